@@ -1,0 +1,2 @@
+/** On-sale load generator for MySQL-protocol clusters. */
+package io.blipdb.bench;

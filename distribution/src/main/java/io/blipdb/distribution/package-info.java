@@ -1,0 +1,2 @@
+/** Command-line entry point and release archive. */
+package io.blipdb.distribution;

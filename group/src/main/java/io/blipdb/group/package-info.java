@@ -1,0 +1,2 @@
+/** Virtual synchrony over opaque bytes. */
+package io.blipdb.group;

@@ -1,0 +1,2 @@
+/** MySQL wire protocol and authentication. */
+package io.blipdb.mysql;

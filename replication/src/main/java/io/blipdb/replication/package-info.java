@@ -1,0 +1,2 @@
+/** Certified key-value transactions. */
+package io.blipdb.replication;

@@ -1,0 +1,2 @@
+/** Configuration, wiring, operator commands and admin HTTP. */
+package io.blipdb.server;

@@ -1,0 +1,30 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.blipdb</groupId>
+    <artifactId>blipdb</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>blipdb-sql</artifactId>
+  <description>SQL parser, catalog, planner, executor and sessions.</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.blipdb</groupId>
+      <artifactId>blipdb-replication</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.ibm.icu</groupId>
+      <artifactId>icu4j</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** SQL parser, catalog, planner, executor and sessions. */
+package io.blipdb.sql;

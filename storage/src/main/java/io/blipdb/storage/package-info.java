@@ -1,0 +1,2 @@
+/** Ordered key-value snapshots, batches and checkpoints. */
+package io.blipdb.storage;

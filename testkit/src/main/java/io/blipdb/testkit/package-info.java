@@ -1,0 +1,2 @@
+/** Simulator, fault injection, history checker and system tests. */
+package io.blipdb.testkit;
