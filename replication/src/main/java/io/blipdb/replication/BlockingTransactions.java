@@ -1,0 +1,54 @@
+package io.blipdb.replication;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Drives the asynchronous steps of a {@link Transaction} from a thread that may block. */
+public final class BlockingTransactions {
+    private static final int MAX_ATTEMPT_COUNT = 100;
+
+    private BlockingTransactions() {}
+
+    /** Executes {@code body} as one statement of {@code transaction}, restarting it as often as required. */
+    public static <T extends @Nullable Object> T executeStatement(
+            Transaction transaction, Function<Transaction, T> body) {
+        awaitCompletion(transaction.beginStatement());
+        Savepoint savepoint = transaction.createSavepoint();
+        while (true) {
+            try {
+                return body.apply(transaction);
+            } catch (RestartStatementException restart) {
+                transaction.rollbackTo(savepoint);
+                awaitCompletion(restart.getReadyFuture());
+                transaction.restartStatement();
+            }
+        }
+    }
+
+    /** Waits for {@code future}, and throws the cause of its failure without a wrapper. */
+    public static void awaitCompletion(CompletableFuture<?> future) {
+        try {
+            future.join();
+        } catch (CompletionException failure) {
+            throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+        }
+    }
+
+    static <T extends @Nullable Object> T execute(TransactionManager manager, Function<Transaction, T> body) {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try (Transaction transaction = manager.begin(IsolationLevel.SERIALIZABLE, Runnable::run)) {
+                T result = executeStatement(transaction, body);
+                awaitCompletion(transaction.commit());
+                return result;
+            } catch (TransactionException failure) {
+                boolean retryable = failure.getReason() == TransactionException.Reason.CONFLICT
+                        || failure.getReason() == TransactionException.Reason.DEADLOCK;
+                if (!retryable || attemptCount == MAX_ATTEMPT_COUNT) {
+                    throw failure;
+                }
+            }
+        }
+    }
+}

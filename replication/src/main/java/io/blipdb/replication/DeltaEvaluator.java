@@ -1,0 +1,16 @@
+package io.blipdb.replication;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates guarded deltas. Every node calls it in the total order, so it must be a pure, thread-safe function of its
+ * arguments: no catalog, session, clock or locale.
+ */
+@FunctionalInterface
+public interface DeltaEvaluator {
+    /** Rejects every delta; for users of the key-value layer that never call {@link Transaction#addDelta}. */
+    DeltaEvaluator REJECT_ALL = (value, delta) -> null;
+
+    /** Returns {@code value} after {@code delta}, or null if the guard is false or a result is out of range. */
+    byte @Nullable [] applyDelta(byte[] value, byte[] delta);
+}

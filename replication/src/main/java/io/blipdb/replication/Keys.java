@@ -1,0 +1,45 @@
+package io.blipdb.replication;
+
+import com.google.common.primitives.Ints;
+import java.util.Arrays;
+
+/** Keys are ordered as unsigned bytes and start with a 4-byte big-endian, non-negative keyspace id. */
+public final class Keys {
+    public static final int KEYSPACE_ID_BYTES = Integer.BYTES;
+
+    /** A write to this keyspace changes {@link Transaction#getCatalogVersion()}. */
+    public static final int CATALOG_KEYSPACE_ID = 0;
+
+    private Keys() {}
+
+    public static int getKeyspaceId(byte[] key) {
+        return Ints.fromByteArray(key);
+    }
+
+    /** Returns the smallest key of the keyspace, which is the prefix of all its keys. */
+    public static byte[] getKeyspaceStart(int keyspaceId) {
+        return Ints.toByteArray(keyspaceId);
+    }
+
+    /** Returns the exclusive upper bound of the keyspace. */
+    public static byte[] getKeyspaceEnd(int keyspaceId) {
+        return Ints.toByteArray(keyspaceId + 1);
+    }
+
+    /** Returns the smallest key greater than {@code key}. */
+    public static byte[] getSuccessor(byte[] key) {
+        return Arrays.copyOf(key, key.length + 1);
+    }
+
+    /** Returns the exclusive upper bound of the keys that start with {@code prefix}. */
+    public static byte[] getPrefixEnd(byte[] prefix) {
+        for (int index = prefix.length - 1; index >= KEYSPACE_ID_BYTES; index--) {
+            if (prefix[index] != (byte) 0xFF) {
+                byte[] end = Arrays.copyOf(prefix, index + 1);
+                end[index]++;
+                return end;
+            }
+        }
+        return getKeyspaceEnd(getKeyspaceId(prefix));
+    }
+}

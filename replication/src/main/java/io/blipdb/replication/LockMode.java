@@ -1,0 +1,13 @@
+package io.blipdb.replication;
+
+/** How a read conflicts with concurrent transactions. Locking modes conflict in either commit order. */
+public enum LockMode {
+    /** A snapshot read. At SERIALIZABLE it conflicts with an earlier commit that wrote one of its columns. */
+    PLAIN,
+    /** A foreign key's parent. Conflicts only with its deletion or a write to the columns of the mask. */
+    REFERENCED,
+    /** FOR SHARE. Conflicts with writes and exclusive reads of any column. */
+    SHARED,
+    /** FOR UPDATE, and the reads of UPDATE and DELETE. Conflicts with writes, shared and exclusive reads. */
+    EXCLUSIVE
+}

@@ -1,0 +1,124 @@
+package io.blipdb.replication;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction over one ordered key space (see {@link Keys}). It reads from a local snapshot, buffers its writes, and
+ * is certified in the total order at commit.
+ *
+ * <p>One thread at a time may use it. Arrays passed in or returned are shared and must not be modified. Futures that
+ * are not complete on return complete on the executor given to {@link TransactionManager#begin}. Reads and writes may
+ * throw {@link RestartStatementException}, {@link WouldBlockException} and {@link TransactionException}.
+ */
+public interface Transaction extends AutoCloseable {
+    IsolationLevel getIsolationLevel();
+
+    /**
+     * Starts a statement that reads or writes data. The first call, and every call at READ COMMITTED, waits for a read
+     * barrier and takes a snapshot; other calls return a completed future.
+     */
+    CompletableFuture<@Nullable Void> beginStatement();
+
+    /**
+     * Prepares to execute the current statement again after a {@link RestartStatementException}. It may move the
+     * snapshot forward, so {@link #getCatalogVersion()} may change. It does not wait or throw.
+     */
+    void restartStatement();
+
+    /**
+     * Declares that the current statement has sent output and cannot be executed again. Until the next statement, lock
+     * waits block the calling thread and the snapshot does not move.
+     */
+    void disableStatementRestart();
+
+    /** With false, a read that needs the disk throws {@link WouldBlockException}. The default is true. */
+    void setBlockingAllowed(boolean blockingAllowed);
+
+    /** Sets the limit of each row lock wait. The default is 50 s. */
+    void setLockWaitTimeout(Duration timeout);
+
+    /** Returns the seqno of the last write to the catalog keyspace at the snapshot, without I/O. */
+    long getCatalogVersion();
+
+    long getSnapshotSeqno();
+
+    /**
+     * Returns the value of {@code key}, or null if it is absent or skipped. SHARED and EXCLUSIVE take the row lock.
+     *
+     * @param columnMask the columns that the caller uses; see {@link ColumnMask}
+     */
+    byte @Nullable [] get(byte[] key, long columnMask, LockMode mode, LockWaitPolicy waitPolicy);
+
+    default byte @Nullable [] get(byte[] key, long columnMask, LockMode mode) {
+        return get(key, columnMask, mode, LockWaitPolicy.WAIT);
+    }
+
+    /**
+     * Opens a cursor from {@code from} (inclusive) to {@code to} (exclusive), within one keyspace. The traversed range
+     * is certified in {@code mode}, except with SKIP_LOCKED, which certifies no range. A cursor takes no row locks: a
+     * locking read calls {@link #lockRow} for each row that passes its filter.
+     */
+    Cursor scan(byte[] from, byte[] to, boolean reverse, long columnMask, LockMode mode, LockWaitPolicy waitPolicy);
+
+    default Cursor scan(byte[] from, byte[] to, boolean reverse, long columnMask, LockMode mode) {
+        return scan(from, to, reverse, columnMask, mode, LockWaitPolicy.WAIT);
+    }
+
+    /** Locks and certifies a row in SHARED or EXCLUSIVE {@code mode}. Returns false if SKIP_LOCKED skips it. */
+    boolean lockRow(byte[] key, LockMode mode, LockWaitPolicy waitPolicy);
+
+    /** At every isolation level, fails the commit if {@code key} is written after the current snapshot. No I/O. */
+    void requireUnchanged(byte[] key);
+
+    /**
+     * Locks {@code key} and writes its complete value, in conflict with every concurrent write of the key.
+     *
+     * @param changedColumnMask the columns whose concurrent readers fail; {@link ColumnMask#ALL} if the key may be new
+     */
+    void put(byte[] key, byte[] value, long changedColumnMask);
+
+    /** Writes {@code key} if it is absent. Returns false, and writes nothing, if it exists. */
+    boolean insert(byte[] key, byte[] value);
+
+    void delete(byte[] key);
+
+    /**
+     * Writes an entry of a non-unique index, or deletes it if {@code value} is null. It is cheaper than {@link #put}:
+     * it takes no lock and is not checked against other writes, because the write of its row is.
+     */
+    void writeIndexEntry(byte[] key, byte @Nullable [] value);
+
+    /** Deletes from {@code from} (inclusive) to {@code to} (exclusive) in constant time; for DROP and TRUNCATE. */
+    void deleteRange(byte[] from, byte[] to);
+
+    /**
+     * Adds a guarded delta, which commutes with concurrent writes of the row: the {@link DeltaEvaluator} evaluates it
+     * again in the total order, and the commit fails with CONFLICT if it is rejected there. The caller reads the row
+     * in PLAIN or REFERENCED mode, with a mask that omits the delta's columns. If the transaction later reads those
+     * columns, the delta becomes an ordinary write.
+     *
+     * @param columnMask the columns that the delta changes
+     * @return false if the key is absent or the delta is rejected at the snapshot; nothing is then written or
+     *     certified, and the caller takes its ordinary path
+     */
+    boolean addDelta(byte[] key, byte[] delta, long columnMask);
+
+    boolean hasWrites();
+
+    Savepoint createSavepoint();
+
+    /** Discards the writes made since {@code savepoint}. Reads stay certified and locks stay held. */
+    void rollbackTo(Savepoint savepoint);
+
+    /**
+     * Ends the transaction. The future completes once the writes are durable on a quorum and certified, or fails with
+     * a {@link TransactionException}. Without writes it is complete on return.
+     */
+    CompletableFuture<@Nullable Void> commit();
+
+    /** Rolls back, cancels a pending wait, and releases snapshot and locks. No effect after {@link #commit()}. */
+    @Override
+    void close();
+}

@@ -1,0 +1,35 @@
+package io.blipdb.replication;
+
+/** An expected failure of a transaction, thrown directly or as the cause of a failed future. It has no stack trace. */
+public final class TransactionException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    /** The category, which determines what the client is told. */
+    public enum Reason {
+        /** Certification failed or is certain to fail. The caller rolls the transaction back (1213). */
+        CONFLICT,
+        /** The transaction is the victim of a lock cycle. The caller rolls the transaction back (1213). */
+        DEADLOCK,
+        /** Only the statement fails (1205). */
+        LOCK_WAIT_TIMEOUT,
+        /** A NOWAIT read found the row locked. Only the statement fails (3572). */
+        LOCK_NOT_AVAILABLE,
+        /** The node is outside the primary component, and the transaction is certainly not committed (1047). */
+        NOT_PRIMARY,
+        /** The transaction may or may not be committed. The caller closes the client's connection. */
+        OUTCOME_UNKNOWN,
+        /** A size limit was exceeded. Only the statement fails (1197). */
+        TOO_LARGE
+    }
+
+    private final Reason reason;
+
+    public TransactionException(Reason reason, String message) {
+        super(message, null, false, false);
+        this.reason = reason;
+    }
+
+    public Reason getReason() {
+        return reason;
+    }
+}

@@ -1,0 +1,43 @@
+package io.blipdb.replication;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The entry point of the SQL layer into one node's replicated key-value store. Thread-safe. */
+public interface TransactionManager {
+    /**
+     * Creates a transaction without waiting or taking a snapshot.
+     *
+     * @param completionExecutor completes the transaction's futures. Completions are batched by executor identity, so
+     *     pass the event loop itself. {@code Runnable::run} suits a caller that only blocks on the futures.
+     */
+    Transaction begin(IsolationLevel isolationLevel, Executor completionExecutor);
+
+    /**
+     * Returns a read-only transaction on the latest local snapshot, which may be stale. It needs no barrier and no
+     * {@link Transaction#beginStatement()}, and works outside the primary component. The caller closes it.
+     */
+    Transaction beginLocalRead();
+
+    /** Returns the catalog version of the latest local snapshot. */
+    long getLocalCatalogVersion();
+
+    /** Estimates the contents from {@code from} (inclusive) to {@code to} (exclusive). It may read the disk. */
+    RangeEstimate estimateRange(byte[] from, byte[] to);
+
+    /** Returns the current state and counters without waiting for the group. */
+    ReplicationStatus getStatus();
+
+    /** Returns the keys with the most conflicts seen by this node, in descending order of conflict count. */
+    List<HotKey> getHotKeys();
+
+    /**
+     * Executes {@code body} as a one-statement SERIALIZABLE transaction and commits it, blocking the calling thread.
+     * The body is executed again after a restart, a conflict or a deadlock.
+     */
+    default <T extends @Nullable Object> T executeBlocking(Function<Transaction, T> body) {
+        return BlockingTransactions.execute(this, body);
+    }
+}
