@@ -1,0 +1,33 @@
+package io.blipdb.group.transport;
+
+import java.util.List;
+
+/**
+ * Best-effort frames to other members, by any working route. Only the thread that hosts the protocol core calls it, and
+ * no call blocks or calls the listener.
+ *
+ * <p>Frames of one class to one member arrive intact, once and in order while the path is unchanged. A redial, a route
+ * change or a full queue may drop, delay or reorder them.
+ */
+public interface Transport {
+    /** Member ids are below this value, so a set of members fits a {@code long}. */
+    int MAX_MEMBER_COUNT = 64;
+
+    /** The largest frame. Bulk frames should stay near 256 KiB, since copying one delays the thread's other work. */
+    int MAX_FRAME_BYTES = 8 << 20;
+
+    /** Sets the members to dial. An entry for the local member is ignored. */
+    void setPeers(List<PeerAddress> peers);
+
+    /**
+     * Queues {@code frame} for another member; the caller must not modify it afterwards, but may send it to several
+     * members. All frames queued in one iteration of the event loop share one write per connection.
+     */
+    void send(int memberId, TrafficClass trafficClass, byte[] frame);
+
+    /** Returns whether the path to the member is connected and its bulk queue has room. Poll it before bulk sends. */
+    boolean isWritable(int memberId);
+
+    /** Returns how many stable direct links the member, which may be the local one, is known to have. */
+    int countDirectLinks(int memberId);
+}
