@@ -1,0 +1,378 @@
+package io.blipdb.sql.error;
+
+import com.google.common.base.Strings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The errors and warnings that clients can receive, in numeric order. Numbers, SQL states and message layouts follow
+ * MySQL because drivers and ORMs match on all three. A constant has MySQL's symbol without its {@code ER_} prefix.
+ */
+public enum ErrorCode {
+    DB_CREATE_EXISTS(1007, "HY000", "Can't create database '%s'; database exists"),
+    DB_DROP_EXISTS(1008, "HY000", "Can't drop database '%s'; database doesn't exist"),
+    GET_ERRNO(1030, "HY000", "Storage engine error: %s"),
+    OUT_OF_SORTMEMORY(1038, "HY001", "Out of sort memory, consider increasing server sort buffer size"),
+    CON_COUNT_ERROR(1040, "08004", "Too many connections"),
+    HANDSHAKE_ERROR(1043, "08S01", "Bad handshake"),
+    DBACCESS_DENIED_ERROR(1044, "42000", "Access denied for user '%s'@'%s' to database '%s'"),
+    ACCESS_DENIED_ERROR(1045, "28000", "Access denied for user '%s'@'%s' (using password: %s)"),
+    NO_DB_ERROR(1046, "3D000", "No database selected"),
+    UNKNOWN_COM_ERROR(1047, "08S01", "%s"),
+    BAD_NULL_ERROR(1048, "23000", "Column '%s' cannot be null"),
+    BAD_DB_ERROR(1049, "42000", "Unknown database '%s'"),
+    TABLE_EXISTS_ERROR(1050, "42S01", "Table '%s' already exists"),
+    BAD_TABLE_ERROR(1051, "42S02", "Unknown table '%s'"),
+    NON_UNIQ_ERROR(1052, "23000", "Column '%s' in %s is ambiguous"),
+    SERVER_SHUTDOWN(1053, "08S01", "Server shutdown in progress"),
+    BAD_FIELD_ERROR(1054, "42S22", "Unknown column '%s' in '%s'"),
+    WRONG_FIELD_WITH_GROUP(1055, "42000", "'%s' isn't in GROUP BY"),
+    WRONG_GROUP_FIELD(1056, "42000", "Can't group on '%s'"),
+    TOO_LONG_IDENT(1059, "42000", "Identifier name '%s' is too long"),
+    DUP_FIELDNAME(1060, "42S21", "Duplicate column name '%s'"),
+    DUP_KEYNAME(1061, "42000", "Duplicate key name '%s'"),
+    DUP_ENTRY(1062, "23000", "Duplicate entry '%s' for key '%s'"),
+    WRONG_FIELD_SPEC(1063, "42000", "Incorrect column specifier for column '%s'"),
+    PARSE_ERROR(1064, "42000", "%s near '%s' at line %s"),
+    EMPTY_QUERY(1065, "42000", "Query was empty"),
+    NONUNIQ_TABLE(1066, "42000", "Not unique table/alias: '%s'"),
+    INVALID_DEFAULT(1067, "42000", "Invalid default value for '%s'"),
+    MULTIPLE_PRI_KEY(1068, "42000", "Multiple primary key defined"),
+    TOO_MANY_KEYS(1069, "42000", "Too many keys specified; max %s keys allowed"),
+    TOO_MANY_KEY_PARTS(1070, "42000", "Too many key parts specified; max %s parts allowed"),
+    TOO_LONG_KEY(1071, "42000", "Specified key was too long; max key length is %s bytes"),
+    KEY_COLUMN_DOES_NOT_EXITS(1072, "42000", "Key column '%s' doesn't exist in table"),
+    TOO_BIG_FIELDLENGTH(1074, "42000", "Column length too big for column '%s' (max = %s); use BLOB or TEXT instead"),
+    WRONG_AUTO_KEY(
+            1075,
+            "42000",
+            "Incorrect table definition; there can be only one auto column and it must be defined as a key"),
+    WRONG_SUB_KEY(
+            1089,
+            "HY000",
+            "Incorrect prefix key; the used key part isn't a string, the used length is longer than the key part, or the storage engine doesn't support unique prefix keys"),
+    CANT_REMOVE_ALL_FIELDS(1090, "42000", "You can't delete all columns with ALTER TABLE; use DROP TABLE instead"),
+    CANT_DROP_FIELD_OR_KEY(1091, "42000", "Can't DROP '%s'; check that column/key exists"),
+    UPDATE_TABLE_USED(1093, "HY000", "You can't specify target table '%s' for update in FROM clause"),
+    NO_SUCH_THREAD(1094, "HY000", "Unknown thread id: %s"),
+    KILL_DENIED_ERROR(1095, "HY000", "You are not owner of thread %s"),
+    NO_TABLES_USED(1096, "HY000", "No tables used"),
+    TOO_BIG_SET(1097, "HY000", "Too many strings for column %s and SET"),
+    BLOB_CANT_HAVE_DEFAULT(1101, "42000", "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value"),
+    WRONG_DB_NAME(1102, "42000", "Incorrect database name '%s'"),
+    WRONG_TABLE_NAME(1103, "42000", "Incorrect table name '%s'"),
+    UNKNOWN_ERROR(1105, "HY000", "%s"),
+    UNKNOWN_TABLE(1109, "42S02", "Unknown table '%s' in %s"),
+    FIELD_SPECIFIED_TWICE(1110, "42000", "Column '%s' specified twice"),
+    INVALID_GROUP_FUNC_USE(1111, "HY000", "Invalid use of group function"),
+    TABLE_MUST_HAVE_COLUMNS(1113, "42000", "A table must have at least 1 column"),
+    UNKNOWN_CHARACTER_SET(1115, "42000", "Unknown character set: '%s'"),
+    TOO_MANY_TABLES(1116, "HY000", "Too many tables; a join can use at most %s tables"),
+    TOO_MANY_FIELDS(1117, "HY000", "Too many columns"),
+    TOO_BIG_ROWSIZE(1118, "42000", "Row size too large. The maximum row size, not counting BLOBs, is %s"),
+    HOST_NOT_PRIVILEGED(1130, "HY000", "Host '%s' is not allowed to connect to this MySQL server"),
+    PASSWORD_NO_MATCH(1133, "42000", "Can't find any matching row in the user table"),
+    WRONG_VALUE_COUNT_ON_ROW(1136, "21S01", "Column count doesn't match value count at row %s"),
+    INVALID_USE_OF_NULL(1138, "22004", "Invalid use of NULL value"),
+    MIX_OF_GROUP_FUNC_AND_FIELDS(
+            1140,
+            "42000",
+            "Mixing of GROUP columns (MIN(),MAX(),COUNT(),...) with no GROUP columns is illegal if there is no GROUP BY clause"),
+    NONEXISTING_GRANT(1141, "42000", "There is no such grant defined for user '%s' on host '%s'"),
+    TABLEACCESS_DENIED_ERROR(1142, "42000", "%s command denied to user '%s'@'%s' for table '%s'"),
+    COLUMNACCESS_DENIED_ERROR(1143, "42000", "%s command denied to user '%s'@'%s' for column '%s' in table '%s'"),
+    ILLEGAL_GRANT_FOR_TABLE(
+            1144,
+            "42000",
+            "Illegal GRANT/REVOKE command; please consult the manual to see which privileges can be used"),
+    NO_SUCH_TABLE(1146, "42S02", "Table '%s.%s' doesn't exist"),
+    NONEXISTING_TABLE_GRANT(1147, "42000", "There is no such grant defined for user '%s' on host '%s' on table '%s'"),
+    NOT_ALLOWED_COMMAND(1148, "42000", "The used command is not allowed with this MySQL version"),
+    SYNTAX_ERROR(1149, "42000", "You have an error in your SQL syntax"),
+    NET_PACKET_TOO_LARGE(1153, "08S01", "Got a packet bigger than 'max_allowed_packet' bytes"),
+    NET_PACKETS_OUT_OF_ORDER(1156, "08S01", "Got packets out of order"),
+    WRONG_COLUMN_NAME(1166, "42000", "Incorrect column name '%s'"),
+    WRONG_KEY_COLUMN(1167, "42000", "The used storage engine can't index column '%s'"),
+    BLOB_KEY_WITHOUT_LENGTH(1170, "42000", "BLOB/TEXT column '%s' used in key specification without a key length"),
+    PRIMARY_CANT_HAVE_NULL(
+            1171,
+            "42000",
+            "All parts of a PRIMARY KEY must be NOT NULL; if you need NULL in a key, use UNIQUE instead"),
+    TOO_MANY_ROWS(1172, "42000", "Result consisted of more than one row"),
+    KEY_DOES_NOT_EXITS(1176, "42000", "Key '%s' doesn't exist in table '%s'"),
+    UNKNOWN_SYSTEM_VARIABLE(1193, "HY000", "Unknown system variable '%s'"),
+    TRANS_CACHE_FULL(1197, "HY000", "Transaction size exceeds the limit of %s bytes"),
+    LOCK_WAIT_TIMEOUT(1205, "HY000", "Lock wait timeout exceeded; try restarting transaction"),
+    LOCK_TABLE_FULL(1206, "HY000", "The total number of locks exceeds the lock table size"),
+    WRONG_ARGUMENTS(1210, "HY000", "Incorrect arguments to %s"),
+    LOCK_DEADLOCK(1213, "40001", "Deadlock found when trying to get lock; try restarting transaction"),
+    CANNOT_ADD_FOREIGN(1215, "HY000", "Cannot add foreign key constraint"),
+    WRONG_USAGE(1221, "HY000", "Incorrect usage of %s and %s"),
+    WRONG_NUMBER_OF_COLUMNS_IN_SELECT(1222, "21000", "The used SELECT statements have a different number of columns"),
+    SPECIFIC_ACCESS_DENIED_ERROR(
+            1227, "42000", "Access denied; you need (at least one of) the %s privilege(s) for this operation"),
+    LOCAL_VARIABLE(1228, "HY000", "Variable '%s' is a SESSION variable and can't be used with SET GLOBAL"),
+    GLOBAL_VARIABLE(1229, "HY000", "Variable '%s' is a GLOBAL variable and should be set with SET GLOBAL"),
+    WRONG_VALUE_FOR_VAR(1231, "42000", "Variable '%s' can't be set to the value of '%s'"),
+    WRONG_TYPE_FOR_VAR(1232, "42000", "Incorrect argument type to variable '%s'"),
+    NOT_SUPPORTED_YET(1235, "42000", "This version of BlipDB doesn't yet support '%s'"),
+    INCORRECT_GLOBAL_LOCAL_VAR(1238, "HY000", "Variable '%s' is a %s variable"),
+    WRONG_FK_DEF(1239, "42000", "Incorrect foreign key definition for '%s': %s"),
+    OPERAND_COLUMNS(1241, "21000", "Operand should contain %s column(s)"),
+    SUBQUERY_NO_1_ROW(1242, "21000", "Subquery returns more than 1 row"),
+    UNKNOWN_STMT_HANDLER(1243, "HY000", "Unknown prepared statement handler (%s) given to %s"),
+    ILLEGAL_REFERENCE(1247, "42S22", "Reference '%s' not supported (%s)"),
+    DERIVED_MUST_HAVE_ALIAS(1248, "42000", "Every derived table must have its own alias"),
+    NOT_SUPPORTED_AUTH_MODE(
+            1251,
+            "08004",
+            "Client does not support authentication protocol requested by server; consider upgrading MySQL client"),
+    COLLATION_CHARSET_MISMATCH(1253, "42000", "COLLATION '%s' is not valid for CHARACTER SET '%s'"),
+    CUT_VALUE_GROUP_CONCAT(1260, "HY000", "Row %s was cut by GROUP_CONCAT()"),
+    WARN_TOO_FEW_RECORDS(1261, "01000", "Row %s doesn't contain data for all columns"),
+    WARN_TOO_MANY_RECORDS(1262, "01000", "Row %s was truncated; it contained more data than there were input columns"),
+    WARN_NULL_TO_NOTNULL(1263, "22004", "Column set to default value; NULL supplied to NOT NULL column '%s' at row %s"),
+    WARN_DATA_OUT_OF_RANGE(1264, "22003", "Out of range value for column '%s' at row %s"),
+    WARN_DATA_TRUNCATED(1265, "01000", "Data truncated for column '%s' at row %s"),
+    CANT_AGGREGATE_2COLLATIONS(1267, "HY000", "Illegal mix of collations (%s,%s) and (%s,%s) for operation '%s'"),
+    CANT_AGGREGATE_3COLLATIONS(1270, "HY000", "Illegal mix of collations (%s,%s), (%s,%s), (%s,%s) for operation '%s'"),
+    CANT_AGGREGATE_NCOLLATIONS(1271, "HY000", "Illegal mix of collations for operation '%s'"),
+    UNKNOWN_COLLATION(1273, "HY000", "Unknown collation: '%s'"),
+    WRONG_NAME_FOR_INDEX(1280, "42000", "Incorrect index name '%s'"),
+    UNKNOWN_STORAGE_ENGINE(1286, "42000", "Unknown storage engine '%s'"),
+    WARN_DEPRECATED_SYNTAX(
+            1287, "HY000", "'%s' is deprecated and will be removed in a future release. Please use %s instead"),
+    NON_UPDATABLE_TABLE(1288, "HY000", "The target table %s of the %s is not updatable"),
+    OPTION_PREVENTS_STATEMENT(
+            1290, "HY000", "The MySQL server is running with the %s option so it cannot execute this statement"),
+    DUPLICATED_VALUE_IN_TYPE(1291, "HY000", "Column '%s' has duplicated value '%s' in %s"),
+    TRUNCATED_WRONG_VALUE(1292, "22007", "Truncated incorrect %s value: '%s'"),
+    INCORRECT_TEMPORAL_VALUE(1292, "22007", "Incorrect %s value: '%s'"),
+    INCORRECT_TEMPORAL_VALUE_FOR_FIELD(1292, "22007", "Incorrect %s value: '%s' for column '%s' at row %s"),
+    INVALID_ON_UPDATE(1294, "HY000", "Invalid ON UPDATE clause for '%s' column"),
+    UNSUPPORTED_PS(1295, "HY000", "This command is not supported in the prepared statement protocol yet"),
+    UNKNOWN_TIME_ZONE(1298, "HY000", "Unknown or incorrect time zone: '%s'"),
+    INVALID_CHARACTER_STRING(1300, "HY000", "Invalid %s character string: '%s'"),
+    WARN_ALLOWED_PACKET_OVERFLOWED(1301, "HY000", "Result of %s() was larger than max_allowed_packet (%s) - truncated"),
+    SP_DOES_NOT_EXIST(1305, "42000", "%s %s does not exist"),
+    QUERY_INTERRUPTED(1317, "70100", "Query execution was interrupted"),
+    WRONG_OBJECT(1347, "HY000", "'%s.%s' is not %s"),
+    OBSOLETE_ER_VIEW_SELECT_DERIVED_UNUSED(1349, "HY000", "View's SELECT contains a subquery in the FROM clause"),
+    VIEW_SELECT_VARIABLE(1351, "HY000", "View's SELECT contains a variable or parameter"),
+    VIEW_WRONG_LIST(
+            1353,
+            "HY000",
+            "In definition of view, derived table or common table expression, SELECT list and column names list have different column counts"),
+    VIEW_INVALID(
+            1356,
+            "HY000",
+            "View '%s.%s' references invalid table(s) or column(s) or function(s) or definer/invoker of view lack rights to use them"),
+    NO_DEFAULT_FOR_FIELD(1364, "HY000", "Field '%s' doesn't have a default value"),
+    DIVISION_BY_ZERO(1365, "22012", "Division by 0"),
+    TRUNCATED_WRONG_VALUE_FOR_FIELD(1366, "HY000", "Incorrect %s value: '%s' for column '%s' at row %s"),
+    ILLEGAL_VALUE_FOR_TYPE(1367, "22007", "Illegal %s '%s' value found during parsing"),
+    PS_MANY_PARAM(1390, "HY000", "Prepared statement contains too many placeholders"),
+    CANNOT_USER(1396, "HY000", "Operation %s failed for %s"),
+    DATA_TOO_LONG(1406, "22001", "Data too long for column '%s' at row %s"),
+    CANT_CREATE_USER_WITH_GRANT(1410, "42000", "You are not allowed to create a user with GRANT"),
+    WRONG_VALUE_FOR_TYPE(1411, "HY000", "Incorrect %s value: '%s' for function %s"),
+    STMT_HAS_NO_OPEN_CURSOR(1421, "HY000", "The statement (%s) has no open cursor."),
+    TOO_BIG_SCALE(1425, "42000", "Too big scale %s specified for column '%s'. Maximum is %s."),
+    TOO_BIG_PRECISION(1426, "42000", "Too-big precision %s specified for '%s'. Maximum is %s."),
+    M_BIGGER_THAN_D(1427, "42000", "For float(M,D), double(M,D) or decimal(M,D), M must be >= D (column '%s')."),
+    STACK_OVERRUN_NEED_MORE(1436, "HY000", "Statement nesting exceeds the limit of %s levels"),
+    TOO_BIG_DISPLAYWIDTH(1439, "42000", "Display width out of range for column '%s' (max = %s)"),
+    DATETIME_FUNCTION_OVERFLOW(1441, "22008", "Datetime function: %s field overflow"),
+    ROW_IS_REFERENCED_2(1451, "23000", "Cannot delete or update a parent row: a foreign key constraint fails (%s)"),
+    NO_REFERENCED_ROW_2(1452, "23000", "Cannot add or update a child row: a foreign key constraint fails (%s)"),
+    MAX_PREPARED_STMT_COUNT_REACHED(
+            1461, "42000", "Can't create more than max_prepared_stmt_count statements (current value: %s)"),
+    VIEW_RECURSIVE(1462, "HY000", "`%s`.`%s` contains view recursion"),
+    AUTOINC_READ_FAILED(1467, "HY000", "Failed to read auto-increment value from storage engine"),
+    NON_INSERTABLE_TABLE(1471, "HY000", "The target table %s of the %s is not insertable-into"),
+    WRONG_VALUE(1525, "HY000", "Incorrect %s value: '%s'"),
+    DROP_INDEX_FK(1553, "HY000", "Cannot drop index '%s': needed in a foreign key constraint"),
+    CANT_CHANGE_TX_CHARACTERISTICS(
+            1568, "25001", "Transaction characteristics can't be changed while a transaction is in progress"),
+    WRONG_PARAMCOUNT_TO_NATIVE_FCT(1582, "42000", "Incorrect parameter count in the call to native function '%s'"),
+    WRONG_PARAMETERS_TO_NATIVE_FCT(1583, "42000", "Incorrect parameters in the call to native function '%s'"),
+    VARIABLE_IS_READONLY(1621, "HY000", "%s variable '%s' is read-only. Use SET %s to assign the value"),
+    WARN_DEPRECATED_SYNTAX_NO_REPLACEMENT(1681, "HY000", "'%s' is deprecated and will be removed in a future release."),
+    DATA_OUT_OF_RANGE(1690, "22003", "%s value is out of range in '%s'"),
+    TRUNCATE_ILLEGAL_FK(1701, "42000", "Cannot truncate a table referenced in a foreign key constraint (%s)"),
+    CANT_EXECUTE_IN_READ_ONLY_TRANSACTION(1792, "25006", "Cannot execute statement in a READ ONLY transaction."),
+    FK_NO_INDEX_PARENT(
+            1822,
+            "HY000",
+            "Failed to add the foreign key constraint. Missing index for constraint '%s' in the referenced table '%s'"),
+    FK_CANNOT_OPEN_PARENT(1824, "HY000", "Failed to open the referenced table '%s'"),
+    FK_DUP_NAME(1826, "HY000", "Duplicate foreign key constraint name '%s'"),
+    FK_COLUMN_CANNOT_DROP(1828, "HY000", "Cannot drop column '%s': needed in a foreign key constraint '%s'"),
+    FK_COLUMN_CANNOT_DROP_CHILD(
+            1829, "HY000", "Cannot drop column '%s': needed in a foreign key constraint '%s' of table '%s'"),
+    FK_COLUMN_NOT_NULL(
+            1830, "HY000", "Column '%s' cannot be NOT NULL: needed in a foreign key constraint '%s' SET NULL"),
+    DUP_INDEX(
+            1831,
+            "HY000",
+            "Duplicate index '%s' defined on the table '%s.%s'. This is deprecated and will be disallowed in a future release."),
+    FK_COLUMN_CANNOT_CHANGE(1832, "HY000", "Cannot change column '%s': used in a foreign key constraint '%s'"),
+    FK_COLUMN_CANNOT_CHANGE_CHILD(
+            1833, "HY000", "Cannot change column '%s': used in a foreign key constraint '%s' of table '%s'"),
+    MALFORMED_PACKET(1835, "HY000", "Malformed communication packet."),
+    ALTER_OPERATION_NOT_SUPPORTED(1845, "0A000", "%s is not supported for this operation. Try %s."),
+    ALTER_OPERATION_NOT_SUPPORTED_REASON(1846, "0A000", "%s is not supported. Reason: %s. Try %s."),
+    FK_DEPTH_EXCEEDED(3008, "HY000", "Foreign key cascade delete/update exceeds max depth of %s."),
+    INVALID_ARGUMENT_FOR_LOGARITHM(3020, "HY000", "Invalid argument for logarithm"),
+    QUERY_TIMEOUT(3024, "HY000", "Query execution was interrupted, maximum statement execution time exceeded"),
+    AGGREGATE_ORDER_NON_AGG_QUERY(
+            3029,
+            "HY000",
+            "Expression #%s of ORDER BY contains aggregate function and applies to the result of a non-aggregated query"),
+    USER_LOCK_WRONG_NAME(
+            3057,
+            "42000",
+            "Incorrect user-level lock name '%s'. The name is empty, NULL, or can not be expressed in the current character-set."),
+    USER_LOCK_DEADLOCK(
+            3058,
+            "HY000",
+            "Deadlock found when trying to get user-level lock; try rolling back transaction/releasing locks and restarting lock acquisition."),
+    ILLEGAL_USER_VAR(3061, "42000", "User variable name '%s' is illegal"),
+    INCORRECT_TYPE(3064, "HY000", "Incorrect type for argument %s in function %s."),
+    FIELD_IN_ORDER_NOT_SELECT(
+            3065,
+            "HY000",
+            "Expression #%s of ORDER BY clause is not in SELECT list, references column '%s' which is not in SELECT list; this is incompatible with %s"),
+    GENERATED_COLUMN_FUNCTION_IS_NOT_ALLOWED(
+            3102, "HY000", "Expression of generated column '%s' contains a disallowed function."),
+    NON_DEFAULT_VALUE_FOR_GENERATED_COLUMN(
+            3105, "HY000", "The value specified for generated column '%s' in table '%s' is not allowed."),
+    UNSUPPORTED_ACTION_ON_GENERATED_COLUMN(3106, "HY000", "'%s' is not supported for generated columns."),
+    GENERATED_COLUMN_NON_PRIOR(
+            3107, "HY000", "Generated column can refer only to generated columns defined prior to it."),
+    DEPENDENT_BY_GENERATED_COLUMN(3108, "HY000", "Column '%s' has a generated column dependency."),
+    GENERATED_COLUMN_REF_AUTO_INC(3109, "HY000", "Generated column '%s' cannot refer to auto-increment column."),
+    ACCOUNT_HAS_BEEN_LOCKED(3118, "HY000", "Access denied for user '%s'@'%s'. Account is locked."),
+    INVALID_JSON_TEXT(3140, "22032", "Invalid JSON text: \"%s\" at position %s in value for column '%s'."),
+    INVALID_JSON_TEXT_IN_PARAM(
+            3141, "22032", "Invalid JSON text in argument %s to function %s: \"%s\" at position %s.%s"),
+    INVALID_JSON_PATH(3143, "42000", "Invalid JSON path expression. The error is around character position %s.%s"),
+    INVALID_JSON_CHARSET(3144, "22032", "Cannot create a JSON value from a string with CHARACTER SET '%s'."),
+    INVALID_TYPE_FOR_JSON(
+            3146,
+            "22032",
+            "Invalid data type for JSON data in argument %s to function %s; a JSON string or JSON type is required."),
+    INVALID_JSON_PATH_WILDCARD(
+            3149,
+            "42000",
+            "In this situation, path expressions may not contain the * and ** tokens or an array range."),
+    JSON_USED_AS_KEY(
+            3152, "42000", "JSON column '%s' supports indexing only via generated columns on a specified JSON path."),
+    JSON_VACUOUS_PATH(3153, "42000", "The path expression '$' is not allowed in this context."),
+    JSON_BAD_ONE_OR_ALL_ARG(3154, "42000", "The oneOrAll argument to %s may take these values: 'one' or 'all'."),
+    INVALID_JSON_VALUE_FOR_CAST(3156, "22018", "Invalid JSON value for CAST to %s%s from column %s at row %s"),
+    JSON_DOCUMENT_TOO_DEEP(3157, "22032", "The JSON document exceeds the maximum depth."),
+    JSON_DOCUMENT_NULL_KEY(3158, "22032", "JSON documents may not contain NULL member names."),
+    INVALID_JSON_PATH_ARRAY_CELL(3165, "42000", "A path expression is not a path to a cell in an array."),
+    CAPACITY_EXCEEDED(3170, "HY000", "Memory capacity of %s bytes for '%s' exceeded. %s"),
+    TOO_BIG_ENUM(3504, "HY000", "Too many enumeration values for column %s."),
+    TOO_LONG_SET_ENUM_VALUE(3505, "HY000", "Too long enumeration/set value for column %s."),
+    INVALID_BITWISE_OPERANDS_SIZE(3513, "HY000", "Binary operands of bitwise operators must be of equal length"),
+    INVALID_BITWISE_AGGREGATE_OPERANDS_SIZE(
+            3514,
+            "HY000",
+            "Aggregate bitwise functions cannot accept arguments longer than 511 bytes; consider using the SUBSTRING() function"),
+    UNRESOLVED_TABLE_LOCK(3568, "HY000", "Unresolved table name %s in locking clause."),
+    DUPLICATE_TABLE_LOCK(3569, "HY000", "Table %s appears in multiple locking clauses."),
+    LOCK_NOWAIT(
+            3572, "HY000", "Statement aborted because lock(s) could not be acquired immediately and NOWAIT is set."),
+    CTE_RECURSIVE_REQUIRES_UNION(3573, "HY000", "Recursive Common Table Expression '%s' should contain a UNION"),
+    CTE_RECURSIVE_REQUIRES_NONRECURSIVE_FIRST(
+            3574,
+            "HY000",
+            "Recursive Common Table Expression '%s' should have one or more non-recursive query blocks followed by one or more recursive ones"),
+    CTE_RECURSIVE_FORBIDS_AGGREGATION(
+            3575,
+            "HY000",
+            "Recursive Common Table Expression '%s' can contain neither aggregation nor window functions in recursive query block"),
+    CTE_RECURSIVE_REQUIRES_SINGLE_REFERENCE(
+            3577,
+            "HY000",
+            "In recursive query block of Recursive Common Table Expression '%s', the recursive table must be referenced only once, and not in any subquery"),
+    WINDOW_NO_SUCH_WINDOW(3579, "HY000", "Window name '%s' is not defined."),
+    WINDOW_FRAME_START_ILLEGAL(3584, "HY000", "Window '%s': frame start cannot be UNBOUNDED FOLLOWING."),
+    WINDOW_FRAME_END_ILLEGAL(3585, "HY000", "Window '%s': frame end cannot be UNBOUNDED PRECEDING."),
+    WINDOW_FRAME_ILLEGAL(3586, "HY000", "Window '%s': frame start or end is negative, NULL or of non-integral type"),
+    WINDOW_DUPLICATE_NAME(3591, "HY000", "Window '%s' is defined twice."),
+    WINDOW_INVALID_WINDOW_FUNC_USE(3593, "HY000", "You cannot use the window function '%s' in this context.'"),
+    CTE_MAX_RECURSION_DEPTH(
+            3636,
+            "HY000",
+            "Recursive query aborted after %s iterations. Try increasing @@cte_max_recursion_depth to a larger value."),
+    REGEXP_ILLEGAL_ARGUMENT(3685, "HY000", "Illegal argument to a regular expression."),
+    REGEXP_INDEX_OUTOFBOUNDS_ERROR(3686, "HY000", "Index out of bounds in regular expression search."),
+    REGEXP_RULE_SYNTAX(3688, "HY000", "Syntax error in regular expression on line %s, character %s."),
+    REGEXP_TIME_OUT(3699, "HY000", "Timeout exceeded in regular expression match."),
+    FK_CANNOT_DROP_PARENT(
+            3730, "HY000", "Cannot drop table '%s' referenced by a foreign key constraint '%s' on table '%s'."),
+    FK_NO_COLUMN_PARENT(
+            3734,
+            "HY000",
+            "Failed to add the foreign key constraint. Missing column '%s' for constraint '%s' in the referenced table '%s'"),
+    DEFAULT_VAL_GENERATED_NAMED_FUNCTION_IS_NOT_ALLOWED(
+            3770, "HY000", "Default value expression of column '%s' contains a disallowed function: %s."),
+    DEFAULT_VAL_GENERATED_ROW_VALUE(
+            3771, "HY000", "Default value expression of column '%s' cannot refer to a row value."),
+    DEFAULT_VAL_GENERATED_VARIABLES(
+            3772, "HY000", "Default value expression of column '%s' cannot refer user or system variables."),
+    DEFAULT_AS_VAL_GENERATED(3773, "HY000", "DEFAULT function cannot be used with default value expressions"),
+    FK_INCOMPATIBLE_COLUMNS(
+            3780,
+            "HY000",
+            "Referencing column '%s' and referenced column '%s' in foreign key constraint '%s' are incompatible."),
+    NON_BOOLEAN_EXPR_FOR_CHECK_CONSTRAINT(
+            3812, "HY000", "An expression of non-boolean type specified to a check constraint '%s'."),
+    COLUMN_CHECK_CONSTRAINT_REFERENCES_OTHER_COLUMN(
+            3813, "HY000", "Column check constraint '%s' references other column."),
+    CHECK_CONSTRAINT_NAMED_FUNCTION_IS_NOT_ALLOWED(
+            3814, "HY000", "An expression of a check constraint '%s' contains disallowed function: %s."),
+    CHECK_CONSTRAINT_FUNCTION_IS_NOT_ALLOWED(
+            3815, "HY000", "An expression of a check constraint '%s' contains disallowed function."),
+    CHECK_CONSTRAINT_VARIABLES(
+            3816, "HY000", "An expression of a check constraint '%s' cannot refer to a user or system variable."),
+    CHECK_CONSTRAINT_REFERS_AUTO_INCREMENT_COLUMN(
+            3818, "HY000", "Check constraint '%s' cannot refer to an auto-increment column."),
+    CHECK_CONSTRAINT_VIOLATED(3819, "HY000", "Check constraint '%s' is violated."),
+    CHECK_CONSTRAINT_REFERS_UNKNOWN_COLUMN(3820, "HY000", "Check constraint '%s' refers to non-existing column '%s'."),
+    CHECK_CONSTRAINT_NOT_FOUND(3821, "HY000", "Check constraint '%s' is not found in the table."),
+    CHECK_CONSTRAINT_DUP_NAME(3822, "HY000", "Duplicate check constraint name '%s'."),
+    CANNOT_CONVERT_STRING(3854, "HY000", "Cannot convert string '%s' from %s to %s"),
+    CONSTRAINT_NOT_FOUND(3940, "HY000", "Constraint '%s' does not exist."),
+    CLIENT_LOCAL_FILES_DISABLED(
+            3948, "42000", "Loading local data is disabled; this must be enabled on both the client and server sides"),
+    DEPENDENT_BY_CHECK_CONSTRAINT(
+            3959, "HY000", "Check constraint '%s' uses column '%s', hence column cannot be dropped or renamed."),
+    CHARACTER_SET_MISMATCH(3995, "HY000", "Character set '%s' cannot be used in conjunction with '%s' in call to %s.");
+
+    private final int number;
+    private final String sqlState;
+    private final String messageTemplate;
+
+    ErrorCode(int number, String sqlState, String messageTemplate) {
+        this.number = number;
+        this.sqlState = sqlState;
+        this.messageTemplate = messageTemplate;
+    }
+
+    public int getNumber() {
+        return number;
+    }
+
+    public String getSqlState() {
+        return sqlState;
+    }
+
+    /** Replaces each {@code %s} with the next argument. Never throws, so a miscounted call cannot mask the error. */
+    public String formatMessage(@Nullable Object... arguments) {
+        return Strings.lenientFormat(messageTemplate, arguments);
+    }
+}

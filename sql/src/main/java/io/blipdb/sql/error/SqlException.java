@@ -1,0 +1,45 @@
+package io.blipdb.sql.error;
+
+import org.jspecify.annotations.Nullable;
+
+/** An error reported to the client. It is an expected outcome, such as a duplicate key, so it has no stack trace. */
+public class SqlException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final ErrorCode code;
+
+    /** Creates an error whose message is the template of {@code code} filled with {@code arguments}. */
+    public SqlException(ErrorCode code, @Nullable Object... arguments) {
+        this(code.formatMessage(arguments), code);
+    }
+
+    private SqlException(String message, ErrorCode code) {
+        super(message);
+        this.code = code;
+    }
+
+    /** Creates an error whose {@code message} replaces the template of {@code code}. */
+    public static SqlException withMessage(ErrorCode code, String message) {
+        return new SqlException(message, code);
+    }
+
+    /** Creates error 1235 naming the {@code construct} that is not implemented. */
+    public static SqlException unsupported(String construct) {
+        return new SqlException(ErrorCode.NOT_SUPPORTED_YET, construct);
+    }
+
+    /** Records {@code cause} and returns this exception. */
+    public SqlException withCause(Throwable cause) {
+        initCause(cause);
+        return this;
+    }
+
+    public ErrorCode getCode() {
+        return code;
+    }
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+        return this;
+    }
+}

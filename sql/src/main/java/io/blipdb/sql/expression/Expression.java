@@ -1,0 +1,32 @@
+package io.blipdb.sql.expression;
+
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.convert.Conversions;
+import org.jspecify.annotations.Nullable;
+
+/** A bound, immutable and thread-safe expression. Other packages implement it for subqueries and session state. */
+public interface Expression {
+    SqlType type();
+
+    /** Returns a value in the representation of {@link #type()}, or null for SQL NULL. */
+    @Nullable
+    Object evaluate(@Nullable Object[] row, EvaluationContext context);
+
+    /** Returns whether the value is neither NULL nor zero, as WHERE requires. */
+    default boolean isTrue(@Nullable Object[] row, EvaluationContext context) {
+        return Conversions.convert(evaluate(row, context), type(), SqlType.DOUBLE, context) instanceof Double value
+                && value != 0;
+    }
+
+    default boolean nullable() {
+        return true;
+    }
+
+    default Variability variability() {
+        return Variability.ROW;
+    }
+
+    default Coercibility coercibility() {
+        return Coercibility.IMPLICIT.adjustTo(type());
+    }
+}

@@ -1,0 +1,22 @@
+package io.blipdb.sql.expression;
+
+import io.blipdb.sql.type.SqlType;
+import org.jspecify.annotations.Nullable;
+
+/** A placeholder of a prepared statement, or a literal lifted out of a cached statement. */
+public record ParameterValue(int index, SqlType type) implements Expression {
+    @Override
+    public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
+        return context.getParameter(index);
+    }
+
+    @Override
+    public Variability variability() {
+        return Variability.STATEMENT;
+    }
+
+    @Override
+    public Coercibility coercibility() {
+        return Coercibility.LITERAL.adjustTo(type);
+    }
+}

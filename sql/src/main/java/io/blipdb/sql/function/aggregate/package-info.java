@@ -1,0 +1,2 @@
+/** The built-in aggregate functions. */
+package io.blipdb.sql.function.aggregate;

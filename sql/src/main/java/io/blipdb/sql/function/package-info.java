@@ -1,0 +1,2 @@
+/** The built-in scalar functions. */
+package io.blipdb.sql.function;

@@ -1,0 +1,123 @@
+package io.blipdb.sql.type;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import java.nio.charset.Charset;
+
+/** A character set. Values are Java strings in every set; the set bounds their repertoire and defines their bytes. */
+public enum CharacterSet {
+    UTF8MB4(4),
+    UTF8MB3(3),
+    LATIN1(1),
+    ASCII(1),
+    BINARY(1);
+
+    /** MySQL's latin1 is Windows-1252, with that code page's five unassigned bytes mapped to control characters. */
+    private static final String LATIN1_CHARACTERS = buildLatin1Characters();
+
+    private final int maxBytesPerCharacter;
+
+    CharacterSet(int maxBytesPerCharacter) {
+        this.maxBytesPerCharacter = maxBytesPerCharacter;
+    }
+
+    /** Returns the set called {@code name}, or throws error 1115. */
+    public static CharacterSet forName(String name) {
+        String canonicalName = Ascii.equalsIgnoreCase(name, "utf8") ? "utf8mb3" : name;
+        for (CharacterSet characterSet : values()) {
+            if (Ascii.equalsIgnoreCase(characterSet.name(), canonicalName)) {
+                return characterSet;
+            }
+        }
+        throw new SqlException(ErrorCode.UNKNOWN_CHARACTER_SET, name);
+    }
+
+    public String getName() {
+        return Ascii.toLowerCase(name());
+    }
+
+    public int getMaxBytesPerCharacter() {
+        return maxBytesPerCharacter;
+    }
+
+    public boolean isUnicode() {
+        return maxBytesPerCharacter > 1;
+    }
+
+    public Collation getDefaultCollation() {
+        return switch (this) {
+            case UTF8MB4 -> Collation.UTF8MB4_0900_AI_CI;
+            case UTF8MB3 -> Collation.UTF8MB3_GENERAL_CI;
+            case LATIN1 -> Collation.LATIN1_SWEDISH_CI;
+            case ASCII -> Collation.ASCII_GENERAL_CI;
+            case BINARY -> Collation.BINARY;
+        };
+    }
+
+    public Collation getBinaryCollation() {
+        return this == BINARY ? Collation.BINARY : Collation.forName(name() + "_bin");
+    }
+
+    /** Encodes {@code text}, with a question mark for each character outside the set. BINARY passes UTF-8 through. */
+    public byte[] encode(String text) {
+        String supported = replaceUnsupported(text);
+        if (this != LATIN1) {
+            return supported.getBytes(UTF_8);
+        }
+        byte[] bytes = new byte[supported.length()];
+        for (int i = 0; i < bytes.length; i++) {
+            bytes[i] = (byte) toLatin1(supported.charAt(i));
+        }
+        return bytes;
+    }
+
+    /** Decodes {@code bytes}, with U+FFFD for each malformed sequence. */
+    public String decode(byte[] bytes) {
+        if (this != LATIN1) {
+            return new String(bytes, UTF_8);
+        }
+        char[] characters = new char[bytes.length];
+        for (int i = 0; i < bytes.length; i++) {
+            characters[i] = LATIN1_CHARACTERS.charAt(bytes[i] & 0xFF);
+        }
+        return new String(characters);
+    }
+
+    /** Returns {@code text} with a question mark for each character outside the set. */
+    public String replaceUnsupported(String text) {
+        if (this == UTF8MB4 || this == BINARY || CharMatcher.ascii().matchesAllOf(text)) {
+            return text;
+        }
+        StringBuilder result = new StringBuilder(text.length());
+        text.codePoints().forEach(codePoint -> result.appendCodePoint(contains(codePoint) ? codePoint : '?'));
+        return result.toString();
+    }
+
+    private boolean contains(int codePoint) {
+        return switch (this) {
+            case UTF8MB4, BINARY -> true;
+            case UTF8MB3 -> Character.isBmpCodePoint(codePoint);
+            case LATIN1 -> toLatin1(codePoint) >= 0;
+            case ASCII -> codePoint <= Ascii.MAX;
+        };
+    }
+
+    /** Returns the latin1 byte of {@code codePoint}, or -1. */
+    static int toLatin1(int codePoint) {
+        return codePoint <= Ascii.MAX ? codePoint : LATIN1_CHARACTERS.indexOf(codePoint);
+    }
+
+    private static String buildLatin1Characters() {
+        Charset codePage = Charset.forName("windows-1252");
+        StringBuilder characters = new StringBuilder();
+        for (int code = 0; code <= 0xFF; code++) {
+            char decoded = new String(new byte[] {(byte) code}, codePage).charAt(0);
+            characters.append(decoded == 0xFFFD ? (char) code : decoded);
+        }
+        return characters.toString();
+    }
+}

@@ -1,0 +1,31 @@
+package io.blipdb.sql.type;
+
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import java.time.Instant;
+import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
+
+/** The session state on which conversions between types depend. */
+public interface ConversionContext {
+    ZoneId getTimeZone();
+
+    /** Returns the value of NOW(), which is constant within a statement. */
+    Instant getStatementTime();
+
+    /** Returns whether the session's {@code sql_mode} contains the upper-case flag {@code name}. Not on a hot path. */
+    boolean hasSqlMode(String name);
+
+    /** Returns whether invalid data is an error: the statement changes data, in strict mode and without IGNORE. */
+    boolean isStrict();
+
+    void addWarning(ErrorCode code, String message);
+
+    /** Reports invalid data: throws if {@link #isStrict()}, and adds a warning otherwise. */
+    default void reportInvalidData(ErrorCode code, @Nullable Object... arguments) {
+        if (isStrict()) {
+            throw new SqlException(code, arguments);
+        }
+        addWarning(code, code.formatMessage(arguments));
+    }
+}

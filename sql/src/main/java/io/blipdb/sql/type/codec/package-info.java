@@ -1,0 +1,2 @@
+/** The stored formats of index keys and rows. Both are part of the data directory format. */
+package io.blipdb.sql.type.codec;
