@@ -1,0 +1,45 @@
+package io.blipdb.sql.parser.tree;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that manages accounts and privileges. */
+public sealed interface AccountStatement extends Statement {
+    /** {@code user [IDENTIFIED [WITH plugin] [BY 'password' | AS 'passwordHash']]}. */
+    record UserSpecification(
+            @Nullable UserName user,
+            @Nullable String plugin,
+            @Nullable String password,
+            @Nullable String passwordHash) {}
+
+    /** REQUIRE SSL or NONE, and ACCOUNT LOCK or UNLOCK; null means not written. */
+    record AccountOptions(
+            @Nullable Boolean requireTls, @Nullable Boolean locked) {}
+
+    record CreateUser(List<UserSpecification> users, boolean ifNotExists, AccountOptions options)
+            implements AccountStatement {}
+
+    /** ALTER USER or SET PASSWORD. */
+    record AlterUser(List<UserSpecification> users, boolean ifExists, AccountOptions options)
+            implements AccountStatement {}
+
+    record DropUser(List<UserName> users, boolean ifExists) implements AccountStatement {}
+
+    record UserRename(UserName oldName, UserName newName) {}
+
+    record RenameUser(List<UserRename> renames) implements AccountStatement {}
+
+    /** {@code *.*} if {@code global}. Otherwise a null database is the default one, and a null table is {@code *}. */
+    record PrivilegeLevel(
+            boolean global,
+            @Nullable String database,
+            @Nullable String table) {}
+
+    /** Each privilege is unvalidated upper-case words such as CREATE VIEW or GRANT OPTION; ALL PRIVILEGES is ALL. */
+    record Grant(List<String> privileges, PrivilegeLevel level, List<UserName> users, boolean withGrantOption)
+            implements AccountStatement {}
+
+    /** A null {@code level} is {@code REVOKE ALL, GRANT OPTION}, which applies to every level. */
+    record Revoke(List<String> privileges, @Nullable PrivilegeLevel level, List<UserName> users)
+            implements AccountStatement {}
+}

@@ -1,0 +1,50 @@
+package io.blipdb.sql.parser.tree;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link Query} that produces rows. */
+public sealed interface QueryBody permits Query, QueryBody.Select, QueryBody.SetOperation, QueryBody.ValueRows {
+    /** A query block. {@code from} holds the comma-separated references and is empty for DUAL. */
+    record Select(
+            boolean distinct,
+            boolean straightJoin,
+            boolean calculateFoundRows,
+            List<SelectItem> items,
+            List<TableReference> from,
+            @Nullable ExpressionNode where,
+            List<ExpressionNode> groupBy,
+            boolean withRollup,
+            @Nullable ExpressionNode having,
+            List<NamedWindow> windows,
+            List<LockingClause> locking)
+            implements QueryBody {
+        public Select withLocking(List<LockingClause> newLocking) {
+            return new Select(
+                    distinct,
+                    straightJoin,
+                    calculateFoundRows,
+                    items,
+                    from,
+                    where,
+                    groupBy,
+                    withRollup,
+                    having,
+                    windows,
+                    newLocking);
+        }
+    }
+
+    record NamedWindow(String name, WindowSpecification specification) {}
+
+    enum SetOperator {
+        UNION,
+        INTERSECT,
+        EXCEPT
+    }
+
+    record SetOperation(SetOperator operator, boolean all, QueryBody left, QueryBody right) implements QueryBody {}
+
+    /** {@code VALUES ROW(...), ...}; the rows have equal lengths. */
+    record ValueRows(List<List<ExpressionNode>> rows) implements QueryBody {}
+}

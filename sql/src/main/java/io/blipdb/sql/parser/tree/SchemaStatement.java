@@ -1,0 +1,65 @@
+package io.blipdb.sql.parser.tree;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that defines or maintains databases, tables and views. */
+public sealed interface SchemaStatement extends Statement {
+    record CreateDatabase(String name, boolean ifNotExists, TableOptions options) implements SchemaStatement {}
+
+    record AlterDatabase(@Nullable String name, TableOptions options) implements SchemaStatement {}
+
+    record DropDatabase(String name, boolean ifExists) implements SchemaStatement {}
+
+    /** {@code query} is that of CREATE TABLE ... AS SELECT. */
+    record CreateTable(
+            TableName name,
+            boolean ifNotExists,
+            List<TableElement> elements,
+            TableOptions options,
+            @Nullable Query query)
+            implements SchemaStatement {}
+
+    record CreateTableLike(TableName name, boolean ifNotExists, TableName source) implements SchemaStatement {}
+
+    /**
+     * ALTER TABLE, CREATE INDEX or DROP INDEX. ALGORITHM, LOCK, FORCE and ENABLE or DISABLE KEYS choose a method rather
+     * than a result and leave no action, so {@code actions} can be empty.
+     */
+    record AlterTable(TableName name, List<AlterAction> actions) implements SchemaStatement {}
+
+    record DropTable(List<TableName> names, boolean ifExists) implements SchemaStatement {}
+
+    record TruncateTable(TableName name) implements SchemaStatement {}
+
+    record TableRename(TableName oldName, TableName newName) {}
+
+    record RenameTable(List<TableRename> renames) implements SchemaStatement {}
+
+    enum ViewMode {
+        CREATE,
+        CREATE_OR_REPLACE,
+        ALTER
+    }
+
+    /** {@code queryText} parses to {@code query} under the default sql_mode; a null definer is the current user. */
+    record CreateView(
+            TableName name,
+            ViewMode mode,
+            List<String> columnNames,
+            Query query,
+            String queryText,
+            String algorithm,
+            @Nullable UserName definer,
+            boolean invokerSecurity)
+            implements SchemaStatement {}
+
+    record DropView(List<TableName> names, boolean ifExists) implements SchemaStatement {}
+
+    enum MaintenanceOperation {
+        ANALYZE,
+        OPTIMIZE
+    }
+
+    record MaintainTable(MaintenanceOperation operation, List<TableName> names) implements SchemaStatement {}
+}

@@ -1,0 +1,60 @@
+package io.blipdb.sql.parser.tree;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that changes the state of a session or its transaction. */
+public sealed interface SessionStatement extends Statement {
+    record SetVariables(List<SetItem> items) implements SessionStatement {}
+
+    /**
+     * SET TRANSACTION; the scope UNSPECIFIED applies to the next transaction only.
+     *
+     * @param isolationLevel a value of {@code transaction_isolation}, such as READ-COMMITTED
+     */
+    record SetTransaction(
+            VariableScope scope,
+            @Nullable String isolationLevel,
+            @Nullable Boolean readOnly) implements SessionStatement {}
+
+    record Use(String database) implements SessionStatement {}
+
+    record Begin(@Nullable Boolean readOnly, boolean consistentSnapshot) implements SessionStatement {}
+
+    record Commit(boolean chain, boolean release) implements SessionStatement {}
+
+    record Rollback(boolean chain, boolean release) implements SessionStatement {}
+
+    record CreateSavepoint(String name) implements SessionStatement {}
+
+    record RollbackToSavepoint(String name) implements SessionStatement {}
+
+    record ReleaseSavepoint(String name) implements SessionStatement {}
+
+    record Kill(ExpressionNode connectionId, boolean queryOnly) implements SessionStatement {}
+
+    record TableLock(TableName table, @Nullable String alias, boolean write) {}
+
+    record LockTables(List<TableLock> locks) implements SessionStatement {}
+
+    record UnlockTables() implements SessionStatement {}
+
+    enum FlushTarget {
+        PRIVILEGES,
+        TABLES,
+        STATUS,
+        LOGS
+    }
+
+    record Flush(List<FlushTarget> targets) implements SessionStatement {}
+
+    /** {@code source} is a STRING literal or a user variable. */
+    record Prepare(String name, ExpressionNode source) implements SessionStatement {}
+
+    record Execute(String name, List<String> variableNames) implements SessionStatement {}
+
+    record Deallocate(String name) implements SessionStatement {}
+
+    /** DO, as the equivalent {@code query} whose result is discarded. */
+    record Do(Query query) implements SessionStatement {}
+}

@@ -1,0 +1,48 @@
+package io.blipdb.sql.parser.tree;
+
+import org.jspecify.annotations.Nullable;
+
+/** SHOW, or DESCRIBE of a table. */
+public sealed interface ShowStatement extends Statement {
+    enum ListingKind {
+        DATABASES,
+        TABLES,
+        TABLE_STATUS,
+        COLUMNS,
+        INDEXES,
+        VARIABLES,
+        STATUS,
+        PROCESSLIST,
+        CHARACTER_SETS,
+        COLLATIONS,
+        ENGINES,
+        PLUGINS,
+        PRIVILEGES,
+        TRIGGERS,
+        EVENTS,
+        PROCEDURE_STATUS,
+        FUNCTION_STATUS
+    }
+
+    /** A list of objects. Only COLUMNS and INDEXES have a {@code table}, and only VARIABLES and STATUS a scope. */
+    record ShowListing(
+            ListingKind kind,
+            boolean full,
+            VariableScope scope,
+            @Nullable String database,
+            @Nullable String table,
+            @Nullable String likePattern,
+            @Nullable ExpressionNode where)
+            implements ShowStatement {}
+
+    record ShowCreateDatabase(String name, boolean ifNotExists) implements ShowStatement {}
+
+    record ShowCreateTable(TableName name) implements ShowStatement {}
+
+    record ShowCreateView(TableName name) implements ShowStatement {}
+
+    record ShowGrants(@Nullable UserName user) implements ShowStatement {}
+
+    /** SHOW WARNINGS or ERRORS, or their {@code COUNT(*)} form; {@code rowCount} is the maximum long without LIMIT. */
+    record ShowWarnings(boolean errorsOnly, boolean countOnly, long offset, long rowCount) implements ShowStatement {}
+}

@@ -1,0 +1,21 @@
+package io.blipdb.sql.parser.tree;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A complete statement. Each direct subtype has its own planner. */
+public sealed interface Statement
+        permits Query,
+                Statement.SelectInto,
+                Statement.Explain,
+                WriteStatement,
+                SchemaStatement,
+                AccountStatement,
+                ShowStatement,
+                SessionStatement {
+    /** {@code SELECT ... INTO @a, @b}. */
+    record SelectInto(Query query, List<String> variableNames) implements Statement {}
+
+    /** EXPLAIN of a query or write statement; {@code format} is null, TRADITIONAL, TREE or JSON. */
+    record Explain(Statement statement, @Nullable String format) implements Statement {}
+}

@@ -1,0 +1,45 @@
+package io.blipdb.sql.parser.tree;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An element of a FROM clause. */
+public sealed interface TableReference {
+    /** A table, view or common table expression. */
+    record NamedTable(TableName name, @Nullable String alias, List<IndexHint> indexHints) implements TableReference {}
+
+    record DerivedTable(Query query, String alias, List<String> columnNames, boolean lateral)
+            implements TableReference {}
+
+    /** CROSS JOIN and a comma inside parentheses are INNER; STRAIGHT is an inner join that reads its left side first. */
+    enum JoinType {
+        INNER,
+        STRAIGHT,
+        LEFT,
+        RIGHT
+    }
+
+    record Join(
+            JoinType type,
+            TableReference left,
+            TableReference right,
+            @Nullable ExpressionNode condition,
+            List<String> usingColumns,
+            boolean natural)
+            implements TableReference {}
+
+    enum IndexHintKind {
+        USE,
+        FORCE,
+        IGNORE
+    }
+
+    enum IndexHintScope {
+        ALL,
+        JOIN,
+        ORDER_BY,
+        GROUP_BY
+    }
+
+    record IndexHint(IndexHintKind kind, IndexHintScope scope, List<String> indexNames) {}
+}
