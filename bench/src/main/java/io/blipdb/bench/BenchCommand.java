@@ -1,0 +1,130 @@
+package io.blipdb.bench;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.blipdb.bench.load.Latencies;
+import io.blipdb.bench.load.LatencySummary;
+import io.blipdb.bench.load.LiveReporter;
+import io.blipdb.bench.load.LoadGenerator;
+import io.blipdb.bench.load.LoadOptions;
+import io.blipdb.bench.onsale.OnSale;
+import io.blipdb.bench.onsale.OnSaleResult;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The {@code bench} command. */
+@Command(
+        name = "bench",
+        sortOptions = false,
+        description =
+                "Runs the on-sale against any MySQL-protocol cluster and verifies every node. Exits with 1 after a failed request or a wrong answer.")
+public final class BenchCommand implements Callable<Integer> {
+    /** The content of the {@code --json} file. */
+    record Report(
+            LatencySummary writes,
+            LatencySummary reads,
+            LatencySummary dispatchLag,
+            long retryCount,
+            long failedRequestCount,
+            long violationCount) {}
+
+    @Mixin
+    private TargetOptions targetOptions = new TargetOptions();
+
+    @Option(names = "--rate", description = "Write transactions per second over all nodes (default: ${DEFAULT-VALUE}).")
+    private int writeRate = 1000;
+
+    @Option(names = "--reads-per-write", description = "Reads for each write transaction (default: 20 per 3).")
+    private double readsPerWrite = LoadOptions.DEFAULT_READS_PER_WRITE;
+
+    @Option(
+            names = "--closed-loop",
+            description = "Keep every connection busy; --rate then only sizes the stock of seats.")
+    private boolean closedLoop;
+
+    @Option(names = "--duration", paramLabel = "SECONDS", description = "Measured time (default: ${DEFAULT-VALUE}).")
+    private int durationSeconds = 30;
+
+    @Option(
+            names = "--warmup",
+            paramLabel = "SECONDS",
+            description = "Time before measuring (default: ${DEFAULT-VALUE}).")
+    private int warmupSeconds = 10;
+
+    @Option(
+            names = "--history-gb",
+            description = "Load past bookings up to this size first (default: ${DEFAULT-VALUE}).")
+    private double historyGigabytes = 0.02;
+
+    @Option(names = "--connections", description = "Connections per node (default: rate / 40, from 64 to 1024).")
+    private @Nullable Integer connectionsPerNode;
+
+    @Option(names = "--threads", description = "Load threads (default: rate / 6000, from 1 to 8).")
+    private @Nullable Integer threadCount;
+
+    @Option(names = "--seed", description = "Seed of arrivals, choices and data (default: ${DEFAULT-VALUE}).")
+    private long seed = 1;
+
+    @Option(names = "--json", paramLabel = "FILE", description = "Also write the figures to this file.")
+    private @Nullable Path jsonFile;
+
+    @Override
+    public Integer call() throws SQLException, IOException, InterruptedException {
+        checkArgument(
+                durationSeconds > 0 && warmupSeconds >= 0,
+                "--duration (%s) must be positive and --warmup (%s) must not be negative",
+                durationSeconds,
+                warmupSeconds);
+        PrintStream output = System.out;
+        Duration totalDuration = Duration.ofSeconds(warmupSeconds).plusSeconds(durationSeconds);
+        try (OnSale onSale = OnSale.loadData(
+                targetOptions.createTarget(),
+                createLoadOptions(),
+                totalDuration,
+                (long) (historyGigabytes * 1e9),
+                output)) {
+            LoadGenerator generator = onSale.startLoad();
+            LiveReporter.reportSeconds(generator, warmupSeconds, () -> "warm-up", output);
+            Latencies latencies = LiveReporter.reportSeconds(generator, durationSeconds, () -> "", output);
+            OnSaleResult result = onSale.verifyNodes(generator.stop());
+            Report report = new Report(
+                    LatencySummary.of(latencies.writes(), durationSeconds),
+                    LatencySummary.of(latencies.reads(), durationSeconds),
+                    LatencySummary.of(latencies.dispatchLag(), durationSeconds),
+                    result.load().retryCount(),
+                    result.getFailedRequestCount(),
+                    result.getViolationCount());
+            output.printf(
+                    "%nWrites        %s%nReads         %s%nDispatch lag  %s%n",
+                    report.writes().formatLine(),
+                    report.reads().formatLine(),
+                    report.dispatchLag().formatLine());
+            result.printSummary(output);
+            if (jsonFile != null) {
+                JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValue(jsonFile, report);
+            }
+            return result.isClean() ? 0 : 1;
+        }
+    }
+
+    private LoadOptions createLoadOptions() {
+        LoadOptions defaults = LoadOptions.forRate(writeRate, seed);
+        return new LoadOptions(
+                writeRate,
+                readsPerWrite,
+                closedLoop,
+                Objects.requireNonNullElse(connectionsPerNode, defaults.connectionsPerNode()),
+                Objects.requireNonNullElse(threadCount, defaults.threadCount()),
+                seed);
+    }
+}

@@ -1,0 +1,62 @@
+package io.blipdb.bench.load;
+
+import io.blipdb.bench.client.Target;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+
+/** Runs a workload on randomly chosen nodes and times each request from its scheduled arrival, retries included. */
+public final class LoadGenerator implements AutoCloseable {
+    private static final int DRAIN_TIMEOUT_SECONDS = 60;
+
+    private final List<LoadThread> threads = new ArrayList<>();
+    private long startNanos;
+
+    /** Opens all connections, then starts the arrivals. {@code workloads} has one element per thread. */
+    public void start(Target target, LoadOptions options, List<? extends Workload> workloads) throws SSLException {
+        SplittableRandom random = new SplittableRandom(~options.seed());
+        for (Workload workload : workloads) {
+            threads.add(new LoadThread(target, options, workload, random.split()));
+        }
+        threads.parallelStream().forEach(LoadThread::openConnections);
+        startNanos = System.nanoTime();
+        threads.forEach(thread -> thread.startArrivals(startNanos));
+    }
+
+    /** Returns the current time on the scale of {@link WriteSample#arrivalMillis}. */
+    public long getElapsedMillis() {
+        return (System.nanoTime() - startNanos) / 1_000_000;
+    }
+
+    /** Returns the latencies recorded since the previous call. */
+    public Latencies takeInterval() {
+        Latencies total = Latencies.createEmpty();
+        threads.forEach(thread -> total.add(thread.getRecorder().takeInterval()));
+        return total;
+    }
+
+    /** Ends the arrivals, waits for outstanding requests and closes the connections. */
+    public LoadResult stop() {
+        threads.stream()
+                .map(thread -> thread.stopArrivals().completeOnTimeout(null, DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS))
+                .toList()
+                .forEach(CompletableFuture::join);
+        close();
+        return new LoadResult(
+                threads.stream()
+                        .mapToLong(thread -> thread.getRecorder().getRetryCount())
+                        .sum(),
+                threads.stream().mapToLong(LoadThread::getOutstandingCount).sum(),
+                threads.stream()
+                        .flatMapToLong(thread -> thread.getRecorder().takeEncodedSamples())
+                        .toArray());
+    }
+
+    @Override
+    public void close() {
+        threads.forEach(LoadThread::close);
+    }
+}

@@ -1,0 +1,101 @@
+package io.blipdb.bench.onsale;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.blipdb.bench.client.ParallelTasks;
+import io.blipdb.bench.client.Target;
+import io.blipdb.bench.load.LoadGenerator;
+import io.blipdb.bench.load.LoadOptions;
+import io.blipdb.bench.load.LoadResult;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import javax.net.ssl.SSLException;
+
+/** One run of the on-sale: load the data, generate traffic until stopped, then verify every node. */
+public final class OnSale implements AutoCloseable {
+    /** Bounds the memory for the clients' record of bookings and seats. */
+    private static final long MAXIMUM_WRITE_COUNT = 200_000_000;
+
+    private final Target target;
+    private final LoadOptions options;
+    private final RunState run;
+    private final List<OnSaleWorkload> workloads = new ArrayList<>();
+    private final LoadGenerator generator = new LoadGenerator();
+
+    private OnSale(Target target, LoadOptions options, RunState run) {
+        this.target = target;
+        this.options = options;
+        this.run = run;
+        SplittableRandom random = new SplittableRandom(options.seed());
+        for (int index = 0; index < options.threadCount(); index++) {
+            long firstBookingId = run.getFirstBookingId() + index * (RunState.BOOKING_ID_RANGE / options.threadCount());
+            workloads.add(new OnSaleWorkload(run, firstBookingId, random.split()));
+        }
+    }
+
+    /** Loads {@code historyBytes} of past bookings, and enough seats to sell for {@code maximumDuration}. */
+    public static OnSale loadData(
+            Target target, LoadOptions options, Duration maximumDuration, long historyBytes, PrintStream output)
+            throws SQLException, IOException, InterruptedException {
+        long writeCount = options.writeRate() * maximumDuration.toSeconds();
+        checkArgument(
+                writeCount <= MAXIMUM_WRITE_COUNT,
+                "rate times duration is %s transactions, above the limit of %s",
+                writeCount,
+                MAXIMUM_WRITE_COUNT);
+        return new OnSale(target, options, new DataLoader(target, output).loadRun(historyBytes, writeCount));
+    }
+
+    /** Starts the traffic. {@link LoadGenerator#stop} on the returned generator ends it. */
+    public LoadGenerator startLoad() throws SSLException {
+        generator.start(target, options, workloads);
+        return generator;
+    }
+
+    /** Verifies every node against the stopped load. All nodes must be serving. */
+    public OnSaleResult verifyNodes(LoadResult load) throws SQLException, InterruptedException {
+        int[] checksums = new int[target.endpoints().size()];
+        ParallelTasks.runAll(checksums.length, nodeIndex -> checksums[nodeIndex] = verifyNode(nodeIndex));
+        if (Arrays.stream(checksums).distinct().count() > 1) {
+            run.findings()
+                    .add(
+                            Findings.Kind.INCONSISTENT_ROWS,
+                            "the nodes' seat checksums differ: " + Arrays.toString(checksums));
+        }
+        long bookingCount = workloads.stream()
+                .mapToLong(workload -> workload.getBookings().size())
+                .sum();
+        long seatCount = (long) run.inventory().getEventCount() * SeatInventory.SEATS_PER_EVENT;
+        return new OnSaleResult(
+                load,
+                bookingCount,
+                seatCount,
+                run.findings().getCounts(),
+                run.findings().getExamples());
+    }
+
+    @Override
+    public void close() {
+        generator.close();
+    }
+
+    private int verifyNode(int nodeIndex) throws SQLException {
+        try (Connection connection = target.openConnection(nodeIndex);
+                Statement statement = connection.createStatement()) {
+            NodeVerifier verifier =
+                    new NodeVerifier(run, target.endpoints().get(nodeIndex).toString(), statement);
+            for (OnSaleWorkload workload : workloads) {
+                verifier.verifyBookings(workload.getBookings());
+            }
+            return verifier.verifySeats();
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package io.blipdb.bench.onsale;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.bench.client.AsyncConnection;
+import io.blipdb.bench.load.Operation;
+import io.blipdb.bench.load.Workload;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The buyers of one load thread. Writes are 45% holds, 33% purchases, 12% expiries and 10% refunds. Reads are 20%
+ * seat maps of 20 seats, 50% single seats, 25% bookings that were just written and 5% past bookings.
+ */
+final class OnSaleWorkload implements Workload {
+    private static final int SEAT_MAP_SIZE = 20;
+    private static final int RECENT_BOOKING_COUNT = 256;
+
+    private final RunState run;
+    private final long firstBookingId;
+    private final RandomGenerator random;
+    private final RowGenerator rows;
+    private final List<Booking> bookings = new ArrayList<>();
+    private final Queue<Booking> heldBookings = new ArrayDeque<>();
+    private final List<Booking> purchasedBookings = new ArrayList<>();
+    private final Booking[] recentBookings = new Booking[RECENT_BOOKING_COUNT];
+    private long commitCount;
+
+    OnSaleWorkload(RunState run, long firstBookingId, RandomGenerator random) {
+        this.run = run;
+        this.firstBookingId = firstBookingId;
+        this.random = random;
+        this.rows = new RowGenerator(random);
+    }
+
+    /** Returns every attempted booking, with consecutive ids. Valid once the load has stopped. */
+    List<Booking> getBookings() {
+        return bookings;
+    }
+
+    @Override
+    public Operation createWrite() {
+        int percentile = random.nextInt(100);
+        if (percentile < 45 && !heldBookings.isEmpty()) {
+            return createTransition(
+                    heldBookings.remove(), percentile < 33 ? BookingStatus.PURCHASED : BookingStatus.EXPIRED);
+        }
+        if (percentile >= 90 && !purchasedBookings.isEmpty()) {
+            Collections.swap(purchasedBookings, random.nextInt(purchasedBookings.size()), purchasedBookings.size() - 1);
+            return createTransition(purchasedBookings.removeLast(), BookingStatus.REFUNDED);
+        }
+        return this::attemptHold;
+    }
+
+    @Override
+    public Operation createRead() {
+        int percentile = random.nextInt(100);
+        if (percentile < 5 && run.pastBookingCount() > 0) {
+            return createBookingRead(1 + random.nextLong(run.pastBookingCount()), BookingStatus.PURCHASED);
+        }
+        if (percentile < 30 && commitCount > 0) {
+            Booking booking = recentBookings[random.nextInt((int) Math.min(commitCount, RECENT_BOOKING_COUNT))];
+            return createBookingRead(booking.id, requireNonNull(booking.acknowledgedStatus));
+        }
+        SeatRange seats = run.inventory().pickSeats(random, percentile < 80 ? 1 : SEAT_MAP_SIZE);
+        String sql = "SELECT version, seat_number, status, price FROM seats WHERE " + seats.formatPredicate()
+                + (seats.seatCount() == 1 ? "" : " ORDER BY seat_number");
+        return new VersionedRead(run, sql, run.inventory().getAcknowledgedVersions(seats));
+    }
+
+    private Operation createBookingRead(long bookingId, BookingStatus acknowledgedStatus) {
+        return new VersionedRead(
+                run,
+                "SELECT version, reference, status, total, email FROM bookings WHERE id = " + bookingId,
+                new int[] {acknowledgedStatus.version});
+    }
+
+    /** Each attempt has its own seats and booking id, so that a failed attempt that left rows is detected. */
+    private void attemptHold(AsyncConnection connection, Consumer<Operation.Outcome> onOutcome) {
+        SeatRange seats = run.inventory().pickFreeSeats(random);
+        if (seats == null) {
+            run.findings().add(Findings.Kind.SOLD_OUT, "no free seats are left; a higher --rate loads more");
+            onOutcome.accept(Operation.Outcome.ABANDONED);
+            return;
+        }
+        Booking booking = new Booking(firstBookingId + bookings.size(), seats);
+        bookings.add(booking);
+        createTransition(booking, BookingStatus.HELD).runAttempt(connection, onOutcome);
+    }
+
+    private Operation createTransition(Booking booking, BookingStatus status) {
+        return (connection, onOutcome) -> {
+            Consumer<Operation.Outcome> recordOutcome = outcome -> {
+                if (outcome == Operation.Outcome.SUCCEEDED) {
+                    recordCommit(booking, status);
+                }
+                onOutcome.accept(outcome);
+            };
+            new BookingTransaction(run, booking, status, rows, connection, recordOutcome).begin();
+        };
+    }
+
+    private void recordCommit(Booking booking, BookingStatus status) {
+        recentBookings[(int) (commitCount++ % RECENT_BOOKING_COUNT)] = booking;
+        if (status == BookingStatus.HELD) {
+            heldBookings.add(booking);
+        } else if (status == BookingStatus.PURCHASED) {
+            purchasedBookings.add(booking);
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package io.blipdb.distribution;
+
+import com.google.common.base.Throwables;
+import io.blipdb.bench.BenchCommand;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The entry point behind {@code ./blipdb}. */
+@Command(
+        name = "blipdb",
+        mixinStandardHelpOptions = true,
+        scope = CommandLine.ScopeType.INHERIT,
+        versionProvider = Main.VersionProvider.class,
+        description = "A multi-master SQL cluster that speaks the MySQL protocol.",
+        subcommands = {
+            BenchCommand.class,
+        })
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setExecutionExceptionHandler((failure, commandLine, _) -> reportFailure(failure, commandLine))
+                .execute(arguments));
+    }
+
+    /** Prints one line for bad input and I/O failures, and a stack trace only for a defect. */
+    private static int reportFailure(Exception failure, CommandLine commandLine) {
+        Throwable cause = failure instanceof CompletionException || failure instanceof UncheckedIOException
+                ? Throwables.getRootCause(failure)
+                : failure;
+        if (cause instanceof RuntimeException && !(cause instanceof IllegalArgumentException)) {
+            cause.printStackTrace(commandLine.getErr());
+        }
+        // The message of a FileSystemException is only the path; its class names the cause.
+        commandLine.getErr().println("blipdb: " + (cause instanceof FileSystemException ? cause : cause.getMessage()));
+        return 1;
+    }
+
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"BlipDB " + Main.class.getPackage().getImplementationVersion()};
+        }
+    }
+}
