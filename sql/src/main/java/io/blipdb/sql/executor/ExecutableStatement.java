@@ -1,0 +1,30 @@
+package io.blipdb.sql.executor;
+
+import java.util.List;
+
+/**
+ * A planned statement. It is immutable, and sessions share it. An execution may be abandoned by an exception and then
+ * repeated, so it must keep its state in local variables.
+ */
+public interface ExecutableStatement {
+    /** What the session has to prepare before it calls {@link #execute}. */
+    enum Kind {
+        /** Reads no replicated data: it needs no transaction and no barrier, and never waits for the group. */
+        LOCAL,
+        /** Reads in the session's transaction, with or without locks. */
+        READ,
+        /** Writes in the session's transaction. */
+        WRITE,
+        /** Commits the session's transaction first, runs on a worker thread and starts transactions of its own. */
+        DEFINITION
+    }
+
+    Kind getKind();
+
+    /** Returns the columns of the result set, or an empty list if the statement returns no result set. */
+    default List<ResultColumn> getResultColumns() {
+        return List.of();
+    }
+
+    void execute(StatementContext context, ResultSink sink);
+}

@@ -1,0 +1,60 @@
+package io.blipdb.sql.executor;
+
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Counts the heap that one session's statement holds in sorts, groups, joins and materialized results. All accounts of
+ * a process draw on one limit, so that no combination of queries exhausts the heap.
+ */
+public final class MemoryAccount {
+    private static final long CHUNK_BYTES = 256 * 1024;
+    private static final AtomicLong PROCESS_AVAILABLE_BYTES =
+            new AtomicLong(Runtime.getRuntime().maxMemory() / 3);
+
+    private final AtomicLong availableBytes;
+    private long usedBytes;
+    private long borrowedBytes;
+
+    /** Creates an account that draws on a third of the heap, shared with every other such account. */
+    public MemoryAccount() {
+        this(PROCESS_AVAILABLE_BYTES);
+    }
+
+    MemoryAccount(AtomicLong availableBytes) {
+        this.availableBytes = availableBytes;
+    }
+
+    /** Reserves {@code sizeBytes}, or fails the statement. The first chunk is free, so short statements share nothing. */
+    public void reserve(long sizeBytes) {
+        usedBytes += sizeBytes;
+        if (usedBytes > borrowedBytes + CHUNK_BYTES) {
+            borrow(usedBytes - borrowedBytes);
+        }
+    }
+
+    public void release(long sizeBytes) {
+        usedBytes -= sizeBytes;
+    }
+
+    /** Releases everything. The session calls it after each execution, whether or not that succeeded. */
+    public void reset() {
+        usedBytes = 0;
+        if (borrowedBytes > 0) {
+            availableBytes.addAndGet(borrowedBytes);
+            borrowedBytes = 0;
+        }
+    }
+
+    private void borrow(long sizeBytes) {
+        borrowedBytes += sizeBytes;
+        if (availableBytes.addAndGet(-sizeBytes) < 0) {
+            throw SqlException.withMessage(
+                    ErrorCode.OUT_OF_SORTMEMORY,
+                    "Out of query memory: this statement buffers " + (usedBytes >> 20)
+                            + " MiB for sorts, groups and joins, and all statements together may use a third of the heap."
+                            + " Add an index or a LIMIT, or increase the heap size");
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package io.blipdb.sql.executor;
+
+import io.blipdb.sql.type.SqlType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Describes one column of a result set.
+ *
+ * @param origin the table column that is selected, or null for a computed value
+ */
+public record ResultColumn(
+        String name,
+        SqlType type,
+        boolean nullable,
+        @Nullable Origin origin) {
+    /** The names and key flags that the protocol's column definition carries. */
+    public record Origin(
+            String databaseName,
+            String tableAlias,
+            String tableName,
+            String columnName,
+            boolean primaryKey,
+            boolean uniqueKey,
+            boolean multipleKey,
+            boolean autoIncrement) {}
+
+    /** Creates a nullable computed column. */
+    public ResultColumn(String name, SqlType type) {
+        this(name, type, true, null);
+    }
+}

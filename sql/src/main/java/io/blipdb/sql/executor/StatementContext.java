@@ -1,0 +1,24 @@
+package io.blipdb.sql.executor;
+
+import io.blipdb.replication.Transaction;
+import io.blipdb.replication.WouldBlockException;
+import io.blipdb.sql.expression.EvaluationContext;
+
+/** The services that a session gives to the statement that it executes. One thread at a time uses it. */
+public interface StatementContext extends EvaluationContext {
+    /** Returns the current transaction. Only statements that read or write data may call it. */
+    Transaction getTransaction();
+
+    /**
+     * Accounts for one examined row, so that a long statement leaves the event loop and can be killed.
+     *
+     * @throws WouldBlockException if the statement runs on an event loop and has used up its row budget
+     */
+    void countExaminedRow();
+
+    /** Throws {@link WouldBlockException} unless the current thread may block. */
+    void requireWorkerThread();
+
+    /** Returns the account of the rows that this execution buffers. The session resets it after each execution. */
+    MemoryAccount getMemoryAccount();
+}

@@ -1,0 +1,50 @@
+package io.blipdb.sql.executor.operator;
+
+import io.blipdb.sql.executor.RowConsumer;
+import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.StatementContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The inner side of a hash join. It reads its input once per statement into a hash table, and produces the rows whose
+ * {@code buildKey} equals the current {@code probeKey}. With empty keys it only materializes the input.
+ *
+ * @param input must not depend on any other table of the statement
+ * @param stateSlot holds the hash table
+ */
+public record HashLookup(RowSource input, HashKey buildKey, HashKey probeKey, FrameSlots slots, int stateSlot)
+        implements RowSource {
+    private record HashTable(Map<Object, List<@Nullable Object[]>> rowsByKey) {}
+
+    @Override
+    public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+        Object key = probeKey.computeJoinKey(frame, context);
+        if (key == null) {
+            return true;
+        }
+        HashTable table = frame[stateSlot] instanceof HashTable built ? built : buildTable(frame, context);
+        List<@Nullable Object[]> rows = table.rowsByKey.get(key);
+        return rows == null || slots.replayRows(rows, frame, context, consumer);
+    }
+
+    private HashTable buildTable(@Nullable Object[] frame, StatementContext context) {
+        HashTable table = new HashTable(new HashMap<>());
+        MemoryReservation memory = new MemoryReservation(context);
+        input.produceRows(frame, context, () -> {
+            Object key = buildKey.computeJoinKey(frame, context);
+            if (key != null) {
+                @Nullable Object[] row = slots.saveValues(frame);
+                memory.reserveRow(row);
+                memory.reserveHashEntry(key);
+                table.rowsByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(row);
+            }
+            return true;
+        });
+        frame[stateSlot] = table;
+        return table;
+    }
+}

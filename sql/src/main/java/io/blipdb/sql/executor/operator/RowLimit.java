@@ -1,0 +1,28 @@
+package io.blipdb.sql.executor.operator;
+
+import com.google.common.math.LongMath;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.expression.Expression;
+import org.jspecify.annotations.Nullable;
+
+/** The operands of LIMIT. */
+public record RowLimit(Expression count, Expression offset) {
+    long evaluateOffset(@Nullable Object[] frame, StatementContext context) {
+        return evaluateOperand(offset, frame, context);
+    }
+
+    /** Returns the number of input rows that are needed: offset plus count. */
+    long evaluateEnd(@Nullable Object[] frame, StatementContext context) {
+        return LongMath.saturatedAdd(evaluateOperand(count, frame, context), evaluateOffset(frame, context));
+    }
+
+    private static long evaluateOperand(Expression operand, @Nullable Object[] frame, StatementContext context) {
+        if (!(operand.evaluate(frame, context) instanceof Long value)
+                || (value < 0 && !operand.type().unsigned())) {
+            throw new SqlException(ErrorCode.WRONG_ARGUMENTS, "LIMIT");
+        }
+        return value < 0 ? Long.MAX_VALUE : value;
+    }
+}

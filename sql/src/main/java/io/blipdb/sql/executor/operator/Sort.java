@@ -1,0 +1,75 @@
+package io.blipdb.sql.executor.operator;
+
+import io.blipdb.sql.executor.RowConsumer;
+import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.StatementContext;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A stable sort. Under a LIMIT it retains only a small multiple of the rows that the limit needs. */
+public final class Sort implements RowSource {
+    private static final int MINIMUM_SURPLUS_ROW_COUNT = 64;
+
+    private final RowSource input;
+    private final RowOrder order;
+    private final FrameSlots slots;
+    private final @Nullable RowLimit limit;
+
+    /** Creates a sort that restores {@code slots} for each row. The caller still has to apply {@code limit}. */
+    public Sort(RowSource input, List<SortKey> keys, FrameSlots slots, @Nullable RowLimit limit) {
+        this.input = input;
+        this.order = new RowOrder(keys, slots.size());
+        this.slots = slots;
+        this.limit = limit;
+    }
+
+    @Override
+    public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+        try (MemoryReservation memory = new MemoryReservation(context)) {
+            Buffer buffer = new Buffer(frame, context, memory);
+            input.produceRows(frame, context, buffer);
+            order.sortRows(buffer.rows, context);
+            return slots.replayRows(buffer.rows, frame, context, consumer);
+        }
+    }
+
+    private final class Buffer implements RowConsumer {
+        private final List<@Nullable Object[]> rows = new ArrayList<>();
+        private final @Nullable Object[] frame;
+        private final StatementContext context;
+        private final MemoryReservation memory;
+        private final long neededRowCount;
+        private @Nullable Object @Nullable [] lastNeededRow;
+
+        Buffer(@Nullable Object[] frame, StatementContext context, MemoryReservation memory) {
+            this.frame = frame;
+            this.context = context;
+            this.memory = memory;
+            this.neededRowCount = limit == null ? Long.MAX_VALUE : Math.max(1, limit.evaluateEnd(frame, context));
+        }
+
+        @Override
+        public boolean acceptRow() {
+            @Nullable Object[] row = new @Nullable Object[order.getEndOffset()];
+            order.computeKeys(frame, context, row);
+            if (lastNeededRow == null || order.compare(row, lastNeededRow) < 0) {
+                slots.copyValues(frame, row);
+                memory.reserveRow(row);
+                rows.add(row);
+                if (rows.size() - neededRowCount >= Math.max(neededRowCount, MINIMUM_SURPLUS_ROW_COUNT)) {
+                    discardSurplus();
+                }
+            }
+            return true;
+        }
+
+        private void discardSurplus() {
+            order.sortRows(rows, context);
+            rows.subList((int) neededRowCount, rows.size()).clear();
+            lastNeededRow = rows.getLast();
+            memory.releaseAll();
+            rows.forEach(memory::reserveRow);
+        }
+    }
+}
