@@ -1,0 +1,108 @@
+package io.blipdb.group.log;
+
+import com.google.common.primitives.Ints;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Supplies the writer with files whose blocks are already written, so that its fdatasync needs no file system journal
+ * commit. Files are recycled from discarded segments, or filled with zeros in the background.
+ */
+final class SegmentFilePool {
+    private static final int MAX_SPARE_FILE_COUNT = 2;
+
+    /** Zeros are synced in small steps, so that a commit never waits behind a whole segment of them. */
+    private static final int FILL_STEP_BYTES = 1 << 20;
+
+    private static final ByteBuffer ZEROS =
+            ByteBuffer.allocateDirect(FILL_STEP_BYTES).asReadOnlyBuffer();
+
+    private final LogDirectory directory;
+    private final LogExecutors executors;
+    private final Queue<Integer> spareFileNumbers = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean isFilling = new AtomicBoolean();
+    private int nextFileNumber = 1;
+
+    /** Adopts the segment files of {@code directory} that are not in {@code usedSegments}. */
+    SegmentFilePool(LogDirectory directory, LogExecutors executors, List<Segment> usedSegments) throws IOException {
+        this.directory = directory;
+        this.executors = executors;
+        List<Integer> usedFileNumbers =
+                usedSegments.stream().map(Segment::fileNumber).toList();
+        for (int fileNumber : usedFileNumbers) {
+            nextFileNumber = Math.max(nextFileNumber, fileNumber + 1);
+        }
+        for (String name : directory.listFiles()) {
+            Integer fileNumber = name.startsWith(Segment.FILE_PREFIX)
+                    ? Ints.tryParse(name.substring(Segment.FILE_PREFIX.length()))
+                    : null;
+            if (fileNumber != null && !usedFileNumbers.contains(fileNumber)) {
+                nextFileNumber = Math.max(nextFileNumber, fileNumber + 1);
+                releaseFile(fileNumber);
+            }
+        }
+    }
+
+    boolean hasSpareFile() {
+        return !spareFileNumbers.isEmpty();
+    }
+
+    /** Returns the number of a spare file, or else of a new empty one. Its directory entry is durable. */
+    int acquireFile() throws IOException {
+        Integer spare = spareFileNumbers.poll();
+        if (spare != null) {
+            return spare;
+        }
+        createFile(nextFileNumber, 0);
+        return nextFileNumber++;
+    }
+
+    /** Takes back a file that no durable manifest lists. */
+    void releaseFile(int fileNumber) {
+        if (spareFileNumbers.size() < MAX_SPARE_FILE_COUNT) {
+            spareFileNumbers.add(fileNumber);
+            return;
+        }
+        executors.allocator().execute(() -> {
+            try {
+                directory.deleteFile(Segment.formatFileName(fileNumber));
+            } catch (IOException e) {
+                executors.onFailure().accept(e);
+            }
+        });
+    }
+
+    /** Starts filling a file of {@code sizeBytes}, unless a spare one exists or is being filled. */
+    void prepareSpareFile(long sizeBytes) {
+        if (hasSpareFile() || !isFilling.compareAndSet(false, true)) {
+            return;
+        }
+        int fileNumber = nextFileNumber++;
+        executors.allocator().execute(() -> {
+            try {
+                createFile(fileNumber, sizeBytes);
+                spareFileNumbers.add(fileNumber);
+                isFilling.set(false);
+            } catch (IOException e) {
+                executors
+                        .onFailure()
+                        .accept(new IOException(
+                                "cannot allocate a log segment in " + directory + ": " + e.getMessage(), e));
+            }
+        });
+    }
+
+    private void createFile(int fileNumber, long sizeBytes) throws IOException {
+        try (LogFile file = directory.openFile(Segment.formatFileName(fileNumber))) {
+            for (long offset = 0; offset < sizeBytes; offset += FILL_STEP_BYTES) {
+                file.write(offset, ZEROS.slice(0, (int) Math.min(FILL_STEP_BYTES, sizeBytes - offset)));
+                file.sync();
+            }
+        }
+        directory.sync();
+    }
+}

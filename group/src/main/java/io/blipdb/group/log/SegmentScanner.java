@@ -1,0 +1,115 @@
+package io.blipdb.group.log;
+
+import static io.blipdb.group.log.RecordFormat.ALIGNMENT_BYTES;
+import static io.blipdb.group.log.RecordFormat.HEADER_BYTES;
+import static io.blipdb.group.log.RecordFormat.SYNC_MARKER_LENGTH;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and verifies the records of one segment in order. It accepts any file content. */
+final class SegmentScanner implements Closeable {
+    private static final int WINDOW_BYTES = 256 << 10;
+
+    private record VerifiedRecord(LogEntry entry, long syncedSeqno, boolean isSyncMarker) {}
+
+    private final LogFile file;
+    private final long fileBytes;
+    private final RecordFormat format;
+    private final ByteBuffer window;
+    private long windowOffset;
+    private long nextOffset;
+    private long nextSeqno;
+
+    SegmentScanner(LogDirectory directory, Segment segment) throws IOException {
+        file = directory.openFile(segment.getFileName());
+        fileBytes = file.getSizeBytes();
+        format = new RecordFormat(segment.id());
+        window = ByteBuffer.allocate((int) Math.min(fileBytes, WINDOW_BYTES)).limit(0);
+        nextSeqno = segment.firstSeqno();
+    }
+
+    long getNextSeqno() {
+        return nextSeqno;
+    }
+
+    long getNextOffset() {
+        return nextOffset;
+    }
+
+    /** Continues at a position that an earlier scan of the segment reported. */
+    void seekTo(long seqno, long offset) {
+        nextSeqno = seqno;
+        nextOffset = offset;
+    }
+
+    /** Returns the next entry, or null at the first position that holds no valid one. */
+    @Nullable
+    LogEntry readNextEntry() throws IOException {
+        VerifiedRecord record = readRecord(nextOffset, nextSeqno);
+        if (record == null || record.isSyncMarker()) {
+            return null;
+        }
+        int payloadBytes = record.entry().payload().length;
+        nextOffset += HEADER_BYTES + payloadBytes + RecordFormat.getPaddingBytes(payloadBytes);
+        nextSeqno++;
+        return record.entry();
+    }
+
+    /** Returns whether a later record proves that the entry at which reading stopped had been synced. */
+    boolean wasNextEntrySynced() throws IOException {
+        for (long offset = nextOffset + HEADER_BYTES; offset < fileBytes; offset += ALIGNMENT_BYTES) {
+            VerifiedRecord record = readRecord(offset, nextSeqno + (offset - nextOffset) / HEADER_BYTES);
+            if (record != null && record.syncedSeqno() >= nextSeqno) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+
+    private @Nullable VerifiedRecord readRecord(long offset, long maxSeqno) throws IOException {
+        if (!moveWindowToHeader(offset)) {
+            return null;
+        }
+        int checksum = window.getInt();
+        int length = window.getInt();
+        long seqno = window.getLong();
+        long epoch = window.getLong();
+        long syncedSeqno = window.getLong();
+        long maxLength = Math.min(Log.MAX_PAYLOAD_BYTES, fileBytes - offset - HEADER_BYTES);
+        if (seqno < nextSeqno || seqno > maxSeqno || length < SYNC_MARKER_LENGTH || length > maxLength) {
+            return null;
+        }
+        byte[] payload = new byte[Math.max(length, 0)];
+        int bufferedBytes = Math.min(payload.length, window.remaining());
+        window.get(payload, 0, bufferedBytes);
+        if (bufferedBytes < payload.length) {
+            file.read(
+                    offset + HEADER_BYTES + bufferedBytes,
+                    ByteBuffer.wrap(payload).position(bufferedBytes));
+        }
+        if (checksum != format.computeChecksum(length, seqno, epoch, syncedSeqno, payload)) {
+            return null;
+        }
+        return new VerifiedRecord(new LogEntry(seqno, epoch, payload), syncedSeqno, length == SYNC_MARKER_LENGTH);
+    }
+
+    private boolean moveWindowToHeader(long offset) throws IOException {
+        if (offset + HEADER_BYTES > fileBytes) {
+            return false;
+        }
+        if (offset < windowOffset || offset + HEADER_BYTES > windowOffset + window.limit()) {
+            file.read(offset, window.clear());
+            window.flip();
+            windowOffset = offset;
+        }
+        return window.position((int) (offset - windowOffset)).remaining() >= HEADER_BYTES;
+    }
+}

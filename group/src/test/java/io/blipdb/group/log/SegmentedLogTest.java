@@ -1,0 +1,159 @@
+package io.blipdb.group.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import io.blipdb.group.log.LogRecovery.Verdict;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SegmentedLogTest {
+    private final CrashingLogDirectory directory = new CrashingLogDirectory();
+
+    @Test
+    void renamedDirectoryIsIntactAndCopiedDirectoryIsNot(@TempDir Path root) throws IOException {
+        LogFixture original = new LogFixture(new FileSystemLogDirectory(root.resolve("original")));
+        original.log.writeMetadata(new byte[] {1});
+        original.commitEntries(5, 1);
+        original.log.close();
+        Path renamed = Files.move(root.resolve("original"), root.resolve("renamed"));
+        Path copy = Files.createDirectory(root.resolve("copy"));
+        for (String name : new FileSystemLogDirectory(renamed).listFiles()) {
+            Files.copy(renamed.resolve(name), copy.resolve(name), StandardCopyOption.COPY_ATTRIBUTES);
+        }
+
+        assertThat(readVerdict(new FileSystemLogDirectory(renamed))).isEqualTo(Verdict.INTACT);
+        assertThat(readVerdict(new FileSystemLogDirectory(copy))).isEqualTo(Verdict.RESTORED_COPY);
+        assertThat(new LogFixture(new FileSystemLogDirectory(copy)).readEpochs())
+                .hasSize(5);
+    }
+
+    @Test
+    void damageIsReportedAtEveryStartUntilMetadataIsWritten() throws IOException {
+        new LogFixture(directory).commitEntries(10, 1);
+        corruptEntry(10);
+
+        assertThat(readVerdict(directory)).isEqualTo(Verdict.DAMAGED);
+        LogFixture second = new LogFixture(directory);
+        assertThat(second.log.getRecovery().verdict()).isEqualTo(Verdict.DAMAGED);
+        assertThat(second.readEpochs()).hasSize(9);
+        second.log.writeMetadata(new byte[] {1});
+        second.syncLog();
+        assertThat(readVerdict(directory)).isEqualTo(Verdict.INTACT);
+    }
+
+    @Test
+    void entryLargerThanASegmentSurvivesARestart(@TempDir Path path) throws IOException {
+        byte[] payload = new byte[1_000_001];
+        new Random(1).nextBytes(payload);
+        LogFixture fixture = new LogFixture(new FileSystemLogDirectory(path));
+        fixture.log.append(new LogEntry(1, 1, payload));
+        fixture.commitEntries(2, 1);
+
+        Log reopened = new LogFixture(new FileSystemLogDirectory(path)).log;
+
+        assertThat(reopened.getLastSeqno()).isEqualTo(3);
+        assertThat(reopened.readBlocking(1, 1).getFirst().payload()).isEqualTo(payload);
+    }
+
+    @Test
+    void retentionRecyclesFilesButNeverPassesTheRetainedSeqno() throws IOException {
+        LogOptions options = new LogOptions(4096, 16_384, 0);
+        LogFixture fixture = new LogFixture(directory, options);
+        fixture.commitEntries(300, 1);
+        assertThat(fixture.log.getFirstSeqno()).isEqualTo(1);
+
+        fixture.log.retainFrom(100);
+        fixture.commitEntries(100, 2);
+        assertThat(fixture.log.getFirstSeqno()).isBetween(2L, 100L);
+
+        for (int round = 0; round < 100; round++) {
+            fixture.log.retainFrom(fixture.log.getLastSeqno());
+            fixture.commitEntries(10, 3 + round);
+        }
+        assertThat(fixture.log.getSizeBytes()).isBetween(12_000L, 21_000L);
+        assertThat(directory.listFiles()).hasSizeLessThan(12);
+        assertThat(new LogFixture(directory, options).readEpochs())
+                .endsWith(fixture.readEpochs().toArray(Long[]::new));
+    }
+
+    @Test
+    void readThatOverlapsATruncationReturnsTheNewEntries() throws IOException {
+        LogFixture fixture = new LogFixture(directory);
+        fixture.commitEntries(40, 1);
+        List<LogEntry> entries = new ArrayList<>();
+        fixture.log.read(5, 1, entries::addAll);
+        fixture.tasks.remove().run();
+        fixture.tasks.remove().run();
+
+        fixture.log.truncateAfter(3);
+        fixture.appendEntries(5, 2);
+        fixture.runTasks();
+
+        assertThat(entries).extracting(LogEntry::epoch).containsExactly(2L);
+        assertThat(fixture.log.getEpochStartSeqno(7)).isEqualTo(4);
+    }
+
+    @Test
+    void damagedEntryThatIsAlreadyAppliedIsDiscarded() throws IOException {
+        LogFixture fixture = new LogFixture(directory);
+        fixture.commitEntries(100, 1);
+        fixture.log.retainFrom(90);
+        corruptEntry(10);
+
+        assertThat(fixture.log.readBlocking(10, 1)).isEmpty();
+        assertThat(fixture.log.getFirstSeqno()).isBetween(11L, 90L);
+        assertThat(fixture.failures).isEmpty();
+    }
+
+    @Test
+    void damagedEntryThatIsStillRequiredStopsTheNode() throws IOException {
+        LogFixture fixture = new LogFixture(directory);
+        fixture.commitEntries(100, 1);
+        corruptEntry(10);
+
+        assertThat(fixture.log.readBlocking(10, 1)).isEmpty();
+        assertThat(fixture.failures.getFirst()).hasMessageContaining("entry 10 has a bad checksum");
+        assertThat(readVerdict(directory)).isEqualTo(Verdict.DAMAGED);
+    }
+
+    @Test
+    void noSyncCompletesAfterAFailedFsync() throws IOException {
+        LogFixture fixture = new LogFixture(directory);
+        fixture.commitEntries(3, 1);
+        List<Long> syncedSeqnos = new ArrayList<>();
+        for (int operationCount : new int[] {1, Integer.MAX_VALUE}) {
+            directory.failAfter(operationCount);
+            fixture.appendEntries(1, 1);
+            fixture.log.sync(() -> syncedSeqnos.add(fixture.log.getLastSeqno()));
+            fixture.runTasks();
+        }
+
+        assertThat(syncedSeqnos).isEmpty();
+        assertThat(fixture.failures).hasSize(1);
+        assertThat(fixture.log.getUnsyncedBytes()).isPositive();
+    }
+
+    private static Verdict readVerdict(LogDirectory directory) throws IOException {
+        try (SegmentedLog log = new LogFixture(directory).log) {
+            return log.getRecovery().verdict();
+        }
+    }
+
+    private void corruptEntry(long seqno) {
+        for (String name : directory.listFiles()) {
+            int offset = Bytes.indexOf(
+                    directory.getContent(name), LogFixture.createEntry(seqno, 1).payload());
+            if (offset >= 0) {
+                directory.getContent(name)[offset] ^= 1;
+            }
+        }
+    }
+}
