@@ -1,0 +1,61 @@
+package io.blipdb.group;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Primary-component virtual synchrony with a uniform total order: a message is delivered only once it is durable on a
+ * quorum. Every method is thread-safe and returns without blocking. Callbacks run on the group's thread and must not
+ * block.
+ */
+public interface Group {
+    /** The largest payload of {@link #broadcast}. */
+    int MAX_MESSAGE_BYTES = 512 << 20;
+
+    /** The largest payload of {@link #send}. */
+    int MAX_DIRECT_MESSAGE_BYTES = 4 << 20;
+
+    int getLocalMemberId();
+
+    /** Joins the group and delivers everything after {@code position}, which the consumer's store holds durably. */
+    void start(DeliveryPosition position, GroupListener listener);
+
+    /**
+     * Orders {@code payload}, which must not be modified afterwards, exactly once and FIFO per member. {@code context}
+     * comes back exactly once: in the local {@link Delivery.Message} or in {@link GroupListener#onBroadcastFailed}.
+     */
+    void broadcast(byte[] payload, Object context);
+
+    /** Finds a seqno at or after every message that any member delivered before this call. Calls share rounds. */
+    void requestBarrier(BarrierCallback callback);
+
+    /** Reports that all batches through {@code seqno} are applied, which reopens the delivery window. */
+    void acknowledge(long seqno);
+
+    /** Reports that a restart resumes at or after {@code position}, so the log may discard what precedes it. */
+    void reportDurable(DeliveryPosition position);
+
+    /** Retains the log after the last {@link #reportDurable} position. A donor pins before it takes a snapshot. */
+    LogPin pinLog();
+
+    /**
+     * Answers {@link GroupListener#onSnapshotNeeded}: delivery resumes after {@code position}, which the store now
+     * holds durably. After a failed transfer, pass the unchanged position to be asked again with current donors.
+     */
+    void installSnapshot(DeliveryPosition position);
+
+    /** Sends {@code payload} to one member, possibly the local one. It may be lost, duplicated or reordered. */
+    void send(int memberId, Channel channel, byte[] payload);
+
+    /**
+     * Replaces the configured members, which adds, removes or reweights some. Completes once the new list is committed.
+     * Votes follow by joint quorum when every newcomer has caught up; {@link #getStatus} shows the progress.
+     */
+    CompletableFuture<Void> reconfigure(List<Member> members);
+
+    /** Hands over the sequencer role and leaves the view before a shutdown. Completes within a few seconds. */
+    CompletableFuture<Void> leave();
+
+    /** Returns a recent status without waiting for the group's thread. */
+    GroupStatus getStatus();
+}

@@ -1,0 +1,48 @@
+package io.blipdb.group;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The settings of one member.
+ *
+ * @param members the members of a new cluster. Afterwards the log defines members and weights, and this list only
+ *     overrides their addresses.
+ * @param handoverTimeout how long the sequencer may be silent or slow before a quorum replaces it
+ * @param evictionTimeout how long a member may be unreachable before it leaves the view
+ * @param forceNewCluster turns the local data into the origin of a cluster of {@code members} with a new cluster id;
+ *     the other members must start empty. Set it for one start only, after the permanent loss of a quorum or to restore
+ *     a backup. Commits that this member does not hold are lost.
+ */
+public record GroupConfig(
+        int localId,
+        List<Member> members,
+        Duration handoverTimeout,
+        Duration evictionTimeout,
+        boolean forceNewCluster) {
+    public static final Duration DEFAULT_HANDOVER_TIMEOUT = Duration.ofMillis(100);
+    public static final Duration DEFAULT_EVICTION_TIMEOUT = Duration.ofSeconds(10);
+    private static final long MIN_HANDOVER_TIMEOUT_MILLIS = 40;
+
+    public GroupConfig {
+        members = Member.validateAll(members);
+        checkArgument(
+                members.stream().anyMatch(member -> member.id() == localId), "localId %s is not in members", localId);
+        checkArgument(
+                handoverTimeout.toMillis() >= MIN_HANDOVER_TIMEOUT_MILLIS,
+                "handoverTimeout must be at least %s ms, got %s ms",
+                MIN_HANDOVER_TIMEOUT_MILLIS,
+                handoverTimeout.toMillis());
+        checkArgument(
+                evictionTimeout.compareTo(handoverTimeout) > 0,
+                "evictionTimeout %s must exceed handoverTimeout %s",
+                evictionTimeout,
+                handoverTimeout);
+    }
+
+    public static GroupConfig createDefault(int localId, List<Member> members) {
+        return new GroupConfig(localId, members, DEFAULT_HANDOVER_TIMEOUT, DEFAULT_EVICTION_TIMEOUT, false);
+    }
+}
