@@ -14,8 +14,7 @@ public interface Expression {
 
     /** Returns whether the value is neither NULL nor zero, as WHERE requires. */
     default boolean isTrue(@Nullable Object[] row, EvaluationContext context) {
-        return Conversions.convert(evaluate(row, context), type(), SqlType.DOUBLE, context) instanceof Double value
-                && value != 0;
+        return Conversions.isTrue(evaluate(row, context), type(), context);
     }
 
     default boolean nullable() {

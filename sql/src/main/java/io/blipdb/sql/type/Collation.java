@@ -7,32 +7,37 @@ import java.util.Arrays;
 import java.util.Optional;
 
 /** The supported collations, with MySQL's names and ids. */
+@SuppressWarnings("ImmutableEnumChecker") // Every StringOrder is immutable.
 public enum Collation {
-    LATIN1_SWEDISH_CI(8, CharacterSet.LATIN1),
-    ASCII_GENERAL_CI(11, CharacterSet.ASCII),
-    UTF8MB3_GENERAL_CI(33, CharacterSet.UTF8MB3),
-    UTF8MB4_GENERAL_CI(45, CharacterSet.UTF8MB4),
-    UTF8MB4_BIN(46, CharacterSet.UTF8MB4),
-    LATIN1_BIN(47, CharacterSet.LATIN1),
-    BINARY(63, CharacterSet.BINARY),
-    ASCII_BIN(65, CharacterSet.ASCII),
-    UTF8MB3_BIN(83, CharacterSet.UTF8MB3),
-    UTF8MB3_UNICODE_CI(192, CharacterSet.UTF8MB3),
-    UTF8MB4_UNICODE_CI(224, CharacterSet.UTF8MB4),
-    UTF8MB4_UNICODE_520_CI(246, CharacterSet.UTF8MB4),
-    UTF8MB4_0900_AI_CI(255, CharacterSet.UTF8MB4),
-    UTF8MB4_0900_AS_CS(278, CharacterSet.UTF8MB4),
-    UTF8MB4_0900_AS_CI(305, CharacterSet.UTF8MB4),
-    UTF8MB4_0900_BIN(309, CharacterSet.UTF8MB4);
+    LATIN1_SWEDISH_CI(8, CharacterSet.LATIN1, CharacterOrder.SWEDISH),
+    ASCII_GENERAL_CI(11, CharacterSet.ASCII, CharacterOrder.GENERAL),
+    UTF8MB3_GENERAL_CI(33, CharacterSet.UTF8MB3, CharacterOrder.GENERAL),
+    UTF8MB4_GENERAL_CI(45, CharacterSet.UTF8MB4, CharacterOrder.GENERAL),
+    UTF8MB4_BIN(46, CharacterSet.UTF8MB4, CharacterOrder.CODE_POINT),
+    LATIN1_BIN(47, CharacterSet.LATIN1, CharacterOrder.LATIN1_BYTE),
+    BINARY(63, CharacterSet.BINARY, CharacterOrder.CODE_POINT),
+    ASCII_BIN(65, CharacterSet.ASCII, CharacterOrder.CODE_POINT),
+    UTF8MB3_BIN(83, CharacterSet.UTF8MB3, CharacterOrder.CODE_POINT),
+    UTF8MB3_UNICODE_CI(192, CharacterSet.UTF8MB3, UnicodeOrder.PRIMARY),
+    UTF8MB4_UNICODE_CI(224, CharacterSet.UTF8MB4, UnicodeOrder.PRIMARY),
+    UTF8MB4_UNICODE_520_CI(246, CharacterSet.UTF8MB4, UnicodeOrder.PRIMARY),
+    UTF8MB4_0900_AI_CI(255, CharacterSet.UTF8MB4, UnicodeOrder.PRIMARY),
+    UTF8MB4_0900_AS_CS(278, CharacterSet.UTF8MB4, UnicodeOrder.TERTIARY),
+    UTF8MB4_0900_AS_CI(305, CharacterSet.UTF8MB4, UnicodeOrder.SECONDARY),
+    UTF8MB4_0900_BIN(309, CharacterSet.UTF8MB4, CharacterOrder.CODE_POINT);
 
     public static final Collation DEFAULT = UTF8MB4_0900_AI_CI;
 
     private final int id;
     private final CharacterSet characterSet;
+    private final StringOrder order;
     private final boolean padSpace;
+    private final boolean caseInsensitive;
 
-    Collation(int id, CharacterSet characterSet) {
+    Collation(int id, CharacterSet characterSet, StringOrder order) {
+        this.order = order;
         this.id = id;
+        this.caseInsensitive = name().endsWith("_CI");
         this.characterSet = characterSet;
         this.padSpace = characterSet != CharacterSet.BINARY && !name().contains("_0900_");
     }
@@ -67,5 +72,39 @@ public enum Collation {
     /** Returns whether trailing spaces are insignificant. */
     public boolean isPadSpace() {
         return padSpace;
+    }
+
+    public int compare(String left, String right) {
+        return left.equals(right) ? 0 : order.compare(removePadding(left), removePadding(right));
+    }
+
+    /** Returns bytes whose unsigned order is that of {@link #compare}. They are stored in indexes. */
+    public byte[] createSortKey(String text) {
+        return order.createSortKey(removePadding(text));
+    }
+
+    /** Returns bytes with which the sort key of every string that matches {@code LIKE 'prefix%'} starts. */
+    public byte[] createSortKeyPrefix(String prefix) {
+        return order.createSortKeyPrefix(removePadding(prefix));
+    }
+
+    /** Returns whether two single characters are equal, which is how LIKE and LOCATE match. */
+    public boolean areCharactersEqual(int leftCodePoint, int rightCodePoint) {
+        if (leftCodePoint == rightCodePoint) {
+            return true;
+        }
+        if ((leftCodePoint | rightCodePoint) <= Ascii.MAX) {
+            return caseInsensitive
+                    && Ascii.toLowerCase((char) leftCodePoint) == Ascii.toLowerCase((char) rightCodePoint);
+        }
+        return order.compare(Character.toString(leftCodePoint), Character.toString(rightCodePoint)) == 0;
+    }
+
+    public boolean isCaseInsensitive() {
+        return caseInsensitive;
+    }
+
+    private String removePadding(String text) {
+        return padSpace ? Values.trimTrailingSpaces(text) : text;
     }
 }

@@ -21,6 +21,11 @@ public interface ConversionContext {
 
     void addWarning(ErrorCode code, String message);
 
+    /** Records a condition of the level Note. */
+    default void addNote(ErrorCode code, String message) {
+        addWarning(code, message);
+    }
+
     /** Reports invalid data: throws if {@link #isStrict()}, and adds a warning otherwise. */
     default void reportInvalidData(ErrorCode code, @Nullable Object... arguments) {
         if (isStrict()) {

@@ -1,23 +1,76 @@
 package io.blipdb.sql.type.codec;
 
-import io.blipdb.sql.error.SqlException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the parts of a key that {@link KeyWriter} built. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class KeyReader {
-    public KeyReader(byte[] key, int offset) {}
+    private final byte[] key;
+    private int offset;
+
+    public KeyReader(byte[] key, int offset) {
+        this.key = key;
+        this.offset = offset;
+    }
 
     /** Reads the next part, which must be {@linkplain KeyPart#isDecodable() decodable}. */
     public @Nullable Object readValue(KeyPart part) {
-        throw SqlException.unsupported("key");
+        int tag = readByte(part);
+        if (tag == KeyWriter.NULL_TAG) {
+            return null;
+        }
+        if (tag == KeyWriter.STRING_TAG) {
+            return readEscaped(part);
+        }
+        long value = tag <= KeyWriter.NEGATIVE_TAG ? -1 : 0;
+        if (!PackedValues.isPackable(part.type())) {
+            return readWideDecimal(part, (byte) value, getByteCount(tag));
+        }
+        for (int remaining = getByteCount(tag); remaining > 0; remaining--) {
+            value = (value << Byte.SIZE) | readByte(part);
+        }
+        return PackedValues.unpackValue(part.type(), value);
     }
 
     public void skipValue(KeyPart part) {
-        throw SqlException.unsupported("key");
+        int current = readByte(part);
+        if (current == KeyWriter.STRING_TAG) {
+            while (current != KeyWriter.TERMINATOR) {
+                current = readByte(part);
+            }
+        } else if (current != KeyWriter.NULL_TAG) {
+            offset += getByteCount(current);
+        }
     }
 
     public int getOffset() {
-        throw SqlException.unsupported("key");
+        return offset;
+    }
+
+    private BigDecimal readWideDecimal(KeyPart part, byte signByte, int byteCount) {
+        byte[] bytes = new byte[byteCount + 1];
+        bytes[0] = signByte;
+        for (int i = 1; i < bytes.length; i++) {
+            bytes[i] = (byte) readByte(part);
+        }
+        return new BigDecimal(new BigInteger(bytes), part.type().scale());
+    }
+
+    private byte[] readEscaped(KeyPart part) {
+        ByteWriter bytes = new ByteWriter(key.length - offset);
+        for (int current = readByte(part); current != KeyWriter.TERMINATOR; current = readByte(part)) {
+            bytes.writeByte(current == KeyWriter.ESCAPE ? readByte(part) - 1 : current);
+        }
+        return bytes.toByteArray();
+    }
+
+    private int readByte(KeyPart part) {
+        int stored = key[offset++];
+        return (part.descending() ? ~stored : stored) & 0xFF;
+    }
+
+    private static int getByteCount(int tag) {
+        return tag <= KeyWriter.NEGATIVE_TAG ? KeyWriter.NEGATIVE_TAG - tag : tag - KeyWriter.NON_NEGATIVE_TAG;
     }
 }

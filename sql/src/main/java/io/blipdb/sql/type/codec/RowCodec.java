@@ -1,19 +1,153 @@
 package io.blipdb.sql.type.codec;
 
-import io.blipdb.sql.error.SqlException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.json.JsonReader;
+import io.blipdb.sql.type.json.JsonValue;
+import io.blipdb.sql.type.json.JsonWriter;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes and decodes stored rows. Immutable. A codec over a subset of a table's fields decodes only those. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * Encodes and decodes stored rows. Immutable. A codec over a subset of a table's fields decodes only those.
+ *
+ * <p>A row is one cell per slot, in slot order. A cell's first byte is the length of its payload, or marks a four-byte
+ * length, NULL or a small integer. A reader therefore skips cells without knowing their types, and recognises a column
+ * that was added later because the row ends before its slot.
+ */
 public final class RowCodec {
-    public RowCodec(List<RowField> fields) {}
+    private static final int LONG_PAYLOAD_TAG = 0xBF;
+    private static final int NULL_TAG = 0xC0;
+    private static final int ZERO_TAG = 0xC1;
+    private static final int MAX_INLINE_INTEGER = 0xFF - ZERO_TAG;
+
+    private final RowField[] fields;
+    private final boolean[] packable;
+
+    public RowCodec(List<RowField> fields) {
+        this.fields = fields.toArray(new RowField[0]);
+        Arrays.sort(this.fields, Comparator.comparingInt(RowField::slot));
+        packable = new boolean[this.fields.length];
+        for (int i = 0; i < packable.length; i++) {
+            packable[i] = PackedValues.isPackable(this.fields[i].type());
+        }
+    }
 
     public byte[] encodeRow(@Nullable Object[] row, int rowOffset) {
-        throw SqlException.unsupported("row");
+        ByteWriter output = new ByteWriter(estimateSizeBytes(row, rowOffset));
+        int nextSlot = 0;
+        for (int i = 0; i < fields.length; i++) {
+            RowField field = fields[i];
+            while (nextSlot++ < field.slot()) {
+                output.writeByte(NULL_TAG);
+            }
+            Object value = row[rowOffset + field.rowIndex()];
+            if (value == null) {
+                output.writeByte(NULL_TAG);
+            } else if (packable[i]) {
+                writeInteger(output, PackedValues.packValue(field.type(), value));
+            } else {
+                writePayload(output, encodePayload(field.type(), value));
+            }
+        }
+        return output.toByteArray();
     }
 
     public void decodeRow(byte[] encoded, @Nullable Object[] row, int rowOffset) {
-        throw SqlException.unsupported("row");
+        int offset = 0;
+        int slot = 0;
+        for (int i = 0; i < fields.length; i++) {
+            RowField field = fields[i];
+            for (; slot < field.slot() && offset < encoded.length; slot++) {
+                offset = findCellEnd(encoded, offset);
+            }
+            row[rowOffset + field.rowIndex()] = offset < encoded.length
+                    ? readCell(encoded, offset, field.type(), packable[i])
+                    : field.missingValue();
+        }
+    }
+
+    private int estimateSizeBytes(@Nullable Object[] row, int rowOffset) {
+        int sizeBytes = fields.length * (1 + Long.BYTES);
+        for (RowField field : fields) {
+            if (row[rowOffset + field.rowIndex()] instanceof String text) {
+                sizeBytes += text.length();
+            }
+        }
+        return sizeBytes;
+    }
+
+    private static void writeInteger(ByteWriter output, long value) {
+        if (value >= 0 && value <= MAX_INLINE_INTEGER) {
+            output.writeByte(ZERO_TAG + (int) value);
+            return;
+        }
+        int byteCount = (Long.SIZE - Long.numberOfLeadingZeros(value < 0 ? ~value : value)) / Byte.SIZE + 1;
+        output.writeByte(byteCount);
+        output.writeLong(value, byteCount);
+    }
+
+    private static void writePayload(ByteWriter output, byte[] payload) {
+        output.writeByte(Math.min(payload.length, LONG_PAYLOAD_TAG));
+        if (payload.length >= LONG_PAYLOAD_TAG) {
+            output.writeLong(payload.length, Integer.BYTES);
+        }
+        output.writeBytes(payload, 0, payload.length);
+    }
+
+    private static byte[] encodePayload(SqlType type, Object value) {
+        return switch (type.family()) {
+            case STRING -> ((String) value).getBytes(UTF_8);
+            case DECIMAL ->
+                ((BigDecimal) value)
+                        .scaleByPowerOfTen(type.scale())
+                        .toBigIntegerExact()
+                        .toByteArray();
+            case JSON -> JsonWriter.formatDocument((JsonValue) value).getBytes(UTF_8);
+            default -> (byte[]) value;
+        };
+    }
+
+    private static int findCellEnd(byte[] encoded, int offset) {
+        int tag = encoded[offset] & 0xFF;
+        if (tag == LONG_PAYLOAD_TAG) {
+            return offset + 1 + Integer.BYTES + (int) readInteger(encoded, offset + 1, Integer.BYTES);
+        }
+        return offset + 1 + (tag < LONG_PAYLOAD_TAG ? tag : 0);
+    }
+
+    private static @Nullable Object readCell(byte[] encoded, int offset, SqlType type, boolean isPackable) {
+        int tag = encoded[offset] & 0xFF;
+        if (tag == NULL_TAG) {
+            return null;
+        }
+        if (isPackable || tag >= ZERO_TAG) {
+            return PackedValues.unpackValue(
+                    type, tag >= ZERO_TAG ? tag - ZERO_TAG : readInteger(encoded, offset + 1, tag));
+        }
+        int from = offset + 1 + (tag == LONG_PAYLOAD_TAG ? Integer.BYTES : 0);
+        return decodePayload(type, encoded, from, findCellEnd(encoded, offset) - from);
+    }
+
+    private static long readInteger(byte[] encoded, int offset, int byteCount) {
+        long value = encoded[offset];
+        for (int i = 1; i < byteCount; i++) {
+            value = (value << Byte.SIZE) | (encoded[offset + i] & 0xFF);
+        }
+        return value;
+    }
+
+    private static Object decodePayload(SqlType type, byte[] encoded, int offset, int length) {
+        return switch (type.family()) {
+            case STRING -> new String(encoded, offset, length, UTF_8);
+            case DECIMAL -> new BigDecimal(new BigInteger(encoded, offset, length), type.scale());
+            case JSON -> JsonReader.parseArgument(new String(encoded, offset, length, UTF_8), 1, "decodeRow");
+            default -> Arrays.copyOfRange(encoded, offset, offset + length);
+        };
     }
 }

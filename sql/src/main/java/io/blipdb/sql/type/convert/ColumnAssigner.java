@@ -1,15 +1,37 @@
 package io.blipdb.sql.type.convert;
 
-import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.ConversionContext;
+import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
 import org.jspecify.annotations.Nullable;
 
 /** Converts values for storage in one column. Immutable. NULL passes through: NOT NULL is the caller's check. */
-@SuppressWarnings("DoNotCallSuggester")
 public record ColumnAssigner(String columnName, SqlType type) {
     /** Returns the canonical stored value; {@code rowNumber} starts at 1 and appears in errors and warnings. */
     public @Nullable Object assign(@Nullable Object value, SqlType source, long rowNumber, ConversionContext context) {
-        throw SqlException.unsupported("assignment");
+        if (value == null) {
+            return null;
+        }
+        if (value instanceof Long number
+                && type.isInteger()
+                && NumericRange.containsInteger(type, number, source.unsigned())) {
+            return value;
+        }
+        AssignedValue assigned = new AssignedValue(value, source, type, columnName, rowNumber, context);
+        return switch (type.kind()) {
+            case NULL -> null;
+            case TINYINT, SMALLINT, MEDIUMINT, INT, BIGINT -> NumericAssignment.toInteger(assigned);
+            case YEAR -> NumericAssignment.toYear(assigned);
+            case BIT -> NumericAssignment.toBits(assigned);
+            case DECIMAL -> NumericAssignment.toDecimal(assigned);
+            case FLOAT, DOUBLE -> NumericAssignment.toFloatingPoint(assigned);
+            case CHAR, VARCHAR, TEXT -> StringAssignment.toCharacters(assigned);
+            case BINARY, VARBINARY, BLOB -> StringAssignment.toBytes(assigned);
+            case ENUM -> StringAssignment.toEnumMember(assigned);
+            case SET -> StringAssignment.toSetMembers(assigned);
+            case JSON -> StringAssignment.toDocument(assigned);
+            case DATE, DATETIME, TIMESTAMP -> TemporalAssignment.toDate(assigned);
+            case TIME -> TemporalAssignment.toTime(assigned);
+        };
     }
 }

@@ -1,21 +1,118 @@
 package io.blipdb.sql.type.convert;
 
-import io.blipdb.sql.error.SqlException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Longs;
 import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.DoubleFormat;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.Temporals;
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.ZeroDates;
+import io.blipdb.sql.type.json.JsonValue;
+import io.blipdb.sql.type.json.JsonWriter;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.util.Arrays;
 
 /** The text form of values, as in the text protocol. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class TextFormat {
+    private static final int MAX_TEMPORAL_LENGTH = 26;
+
     private TextFormat() {}
 
     public static String formatValue(SqlType type, Object value, ZoneId timeZone) {
-        throw SqlException.unsupported("formatting");
+        return switch (type.family()) {
+            case NULL, STRING -> (String) value;
+            case INTEGER -> formatInteger(type, (Long) value);
+            case DECIMAL ->
+                ((BigDecimal) value)
+                        .setScale(type.scale(), RoundingMode.HALF_UP)
+                        .toPlainString();
+            case DOUBLE -> formatFloatingPoint(type, (Double) value);
+            case BINARY -> new String((byte[]) value, UTF_8);
+            case DATE -> formatDate((LocalDate) value).toString();
+            case TIME -> formatTime((Duration) value, type.scale());
+            case DATETIME -> formatDateTime((LocalDateTime) value, type.scale());
+            case TIMESTAMP -> formatDateTime(Temporals.toDateTime((Instant) value, timeZone), type.scale());
+            case JSON -> JsonWriter.formatDocument((JsonValue) value);
+        };
     }
 
     /** Returns the bytes of a text protocol cell: binary strings and BIT unchanged, all else in {@code characterSet}. */
     public static byte[] formatBytes(SqlType type, Object value, ZoneId timeZone, CharacterSet characterSet) {
-        throw SqlException.unsupported("formatting");
+        if (value instanceof byte[] bytes) {
+            return bytes;
+        }
+        if (type.kind() == TypeKind.BIT) {
+            return Arrays.copyOfRange(
+                    Longs.toByteArray((Long) value),
+                    Long.BYTES - Math.ceilDiv((int) type.length(), Byte.SIZE),
+                    Long.BYTES);
+        }
+        return characterSet.encode(formatValue(type, value, timeZone));
+    }
+
+    private static String formatInteger(SqlType type, long value) {
+        if (value == 0 && type.kind() == TypeKind.YEAR) {
+            return "0000";
+        }
+        return type.unsigned() ? Long.toUnsignedString(value) : Long.toString(value);
+    }
+
+    private static String formatFloatingPoint(SqlType type, double value) {
+        if (type.scale() < SqlType.FLOATING_SCALE) {
+            return BigDecimal.valueOf(value)
+                    .setScale(type.scale(), RoundingMode.HALF_EVEN)
+                    .toPlainString();
+        }
+        return type.kind() == TypeKind.FLOAT ? DoubleFormat.formatFloat(value) : DoubleFormat.formatDouble(value);
+    }
+
+    private static StringBuilder formatDate(LocalDate date) {
+        StringBuilder text = new StringBuilder(MAX_TEMPORAL_LENGTH);
+        if (ZeroDates.isZero(date)) {
+            return text.append("0000-00-00");
+        }
+        appendTwoDigits(text, date.getYear() / 100);
+        appendTwoDigits(text, date.getYear() % 100).append('-');
+        appendTwoDigits(text, date.getMonthValue()).append('-');
+        return appendTwoDigits(text, date.getDayOfMonth());
+    }
+
+    private static String formatDateTime(LocalDateTime value, int scale) {
+        StringBuilder text = appendTwoDigits(formatDate(value.toLocalDate()).append(' '), value.getHour());
+        return finishTime(text, value.getMinute(), value.getSecond(), Temporals.getMicroOfSecond(value), scale);
+    }
+
+    private static String formatTime(Duration time, int scale) {
+        Duration magnitude = time.abs();
+        StringBuilder text = new StringBuilder(time.isNegative() ? "-" : "")
+                .append(magnitude.toHours() < 10 ? "0" : "")
+                .append(magnitude.toHours());
+        return finishTime(
+                text,
+                magnitude.toMinutesPart(),
+                magnitude.toSecondsPart(),
+                magnitude.toNanosPart() / Temporals.NANOS_PER_MICRO,
+                scale);
+    }
+
+    private static String finishTime(StringBuilder text, int minutes, int seconds, int micros, int scale) {
+        appendTwoDigits(text.append(':'), minutes);
+        appendTwoDigits(text.append(':'), seconds);
+        if (scale > 0) {
+            text.append('.').append(Long.toString(Temporals.MICROS_PER_SECOND + micros), 1, 1 + scale);
+        }
+        return text.toString();
+    }
+
+    private static StringBuilder appendTwoDigits(StringBuilder text, int number) {
+        return text.append((char) ('0' + number / 10)).append((char) ('0' + number % 10));
     }
 }

@@ -1,0 +1,94 @@
+package io.blipdb.sql.type;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.text.Normalizer2;
+import com.ibm.icu.util.VersionInfo;
+
+/** Orders that give each character one weight. A sort key is the UTF-8 encoding of the weights. */
+enum CharacterOrder implements StringOrder {
+    CODE_POINT,
+    LATIN1_BYTE,
+    GENERAL,
+    SWEDISH;
+
+    private static final int FIRST_LATIN1_LETTER = 0xC0;
+    private static final String SWEDISH_LETTER_WEIGHTS =
+            "AAAA\\[\\CEEEEIIIIDNOOOO]×ØUUUYYÞß" + "AAAA\\[\\CEEEEIIIIDNOOOO]÷ØUUUYYÞÿ";
+    private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
+    @Override
+    public int compare(String left, String right) {
+        int leftIndex = 0;
+        int rightIndex = 0;
+        while (leftIndex < left.length() && rightIndex < right.length()) {
+            int leftCodePoint = left.codePointAt(leftIndex);
+            int rightCodePoint = right.codePointAt(rightIndex);
+            int difference = leftCodePoint == rightCodePoint ? 0 : getWeight(leftCodePoint) - getWeight(rightCodePoint);
+            if (difference != 0) {
+                return difference;
+            }
+            leftIndex += Character.charCount(leftCodePoint);
+            rightIndex += Character.charCount(rightCodePoint);
+        }
+        return Integer.compare(left.length() - leftIndex, right.length() - rightIndex);
+    }
+
+    @Override
+    public byte[] createSortKey(String text) {
+        if (this == CODE_POINT) {
+            return text.getBytes(UTF_8);
+        }
+        StringBuilder weights = new StringBuilder(text.length());
+        for (int i = 0; i < text.length(); i += Character.charCount(text.codePointAt(i))) {
+            weights.appendCodePoint(getWeight(text.codePointAt(i)));
+        }
+        return weights.toString().getBytes(UTF_8);
+    }
+
+    private int getWeight(int codePoint) {
+        if (codePoint <= Ascii.MAX) {
+            return this == GENERAL || this == SWEDISH ? Ascii.toUpperCase((char) codePoint) : codePoint;
+        }
+        return switch (this) {
+            case CODE_POINT -> codePoint;
+            case GENERAL -> getGeneralWeight(codePoint);
+            case LATIN1_BYTE, SWEDISH -> {
+                int code = CharacterSet.toLatin1(codePoint);
+                if (this == SWEDISH && code >= FIRST_LATIN1_LETTER) {
+                    yield SWEDISH_LETTER_WEIGHTS.charAt(code - FIRST_LATIN1_LETTER);
+                }
+                yield code < 0 ? codePoint : code;
+            }
+        };
+    }
+
+    /** The {@code general_ci} weight is the upper-case base letter as of Unicode 3.0, with a few exceptions. */
+    private static int getGeneralWeight(int codePoint) {
+        if (!Character.isBmpCodePoint(codePoint)) {
+            return REPLACEMENT_CHARACTER;
+        }
+        return switch (codePoint) {
+            case 'ß' -> 'S';
+            case 'ϲ' -> 'Σ';
+            case 'Й', 'й' -> 'Й';
+            default -> {
+                String decomposition = Normalizer2.getNFDInstance().getDecomposition(codePoint);
+                int base = decomposition != null
+                                && decomposition.length() > 1
+                                && codePoint < 0x2000
+                                && UCharacter.isLetter(codePoint)
+                        ? decomposition.charAt(0)
+                        : codePoint;
+                int upperCase = UCharacter.toUpperCase(base);
+                yield isInUnicode3(base) && isInUnicode3(upperCase) ? upperCase : base;
+            }
+        };
+    }
+
+    private static boolean isInUnicode3(int codePoint) {
+        return UCharacter.getAge(codePoint).compareTo(VersionInfo.UNICODE_3_0) <= 0;
+    }
+}

@@ -1,0 +1,31 @@
+package io.blipdb.sql.type;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+
+/** MySQL's text form of floating-point numbers: the shortest digits that round-trip. */
+public final class DoubleFormat {
+    private static final int MAX_PLAIN_DIGITS = 15;
+    private static final MathContext FLOAT_PRECISION = new MathContext(6, RoundingMode.HALF_EVEN);
+
+    private DoubleFormat() {}
+
+    public static String formatDouble(double value) {
+        return formatDigits(value, BigDecimal.valueOf(value));
+    }
+
+    public static String formatFloat(double value) {
+        return formatDigits(value, new BigDecimal(value, FLOAT_PRECISION));
+    }
+
+    private static String formatDigits(double value, BigDecimal rounded) {
+        String sign = Double.doubleToRawLongBits(value) < 0 ? "-" : "";
+        BigDecimal magnitude = rounded.abs().stripTrailingZeros();
+        int pointPosition = magnitude.precision() - magnitude.scale();
+        if (pointPosition > -MAX_PLAIN_DIGITS && (pointPosition <= MAX_PLAIN_DIGITS || magnitude.scale() > 0)) {
+            return sign + magnitude.toPlainString();
+        }
+        return sign + magnitude.scaleByPowerOfTen(1 - pointPosition).toPlainString() + "e" + (pointPosition - 1);
+    }
+}

@@ -1,0 +1,99 @@
+package io.blipdb.sql.type;
+
+import com.google.common.base.Ascii;
+import com.ibm.icu.text.Collator;
+import com.ibm.icu.text.RawCollationKey;
+import com.ibm.icu.util.ULocale;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * The Unicode Collation Algorithm at one strength, from ICU's root collation. ICU changes its sort keys between
+ * versions, so the ICU version is part of the data directory format; {@code CollationTest} pins the keys.
+ */
+final class UnicodeOrder implements StringOrder {
+    static final UnicodeOrder PRIMARY = new UnicodeOrder(Collator.PRIMARY);
+    static final UnicodeOrder SECONDARY = new UnicodeOrder(Collator.SECONDARY);
+    static final UnicodeOrder TERTIARY = new UnicodeOrder(Collator.TERTIARY);
+
+    /**
+     * ICU's one- or two-byte primary weight of each ASCII character, left-aligned; 0 for an ignorable character. ASCII
+     * has no contractions and its weights are not compressed, so concatenating them gives ICU's key.
+     */
+    private static final char[] ASCII_WEIGHTS = loadAsciiWeights();
+
+    /** A frozen ICU collator takes a lock on each call, so each thread has its own. */
+    @SuppressWarnings("ThreadLocalUsage")
+    private final ThreadLocal<Collator> collators;
+
+    private final boolean isPrimary;
+
+    private UnicodeOrder(int strength) {
+        isPrimary = strength == Collator.PRIMARY;
+        collators = ThreadLocal.withInitial(() -> {
+            Collator collator = Collator.getInstance(ULocale.ROOT);
+            collator.setStrength(strength);
+            return collator;
+        });
+    }
+
+    @Override
+    public int compare(String left, String right) {
+        int commonLength = Math.min(left.length(), right.length());
+        for (int i = 0; i < commonLength; i++) {
+            int leftWeight = getAsciiWeight(left.charAt(i));
+            int rightWeight = getAsciiWeight(right.charAt(i));
+            if (leftWeight == 0 || rightWeight == 0) {
+                break;
+            }
+            if (leftWeight != rightWeight) {
+                return leftWeight - rightWeight;
+            }
+        }
+        return collators.get().compare(left, right);
+    }
+
+    @Override
+    public byte[] createSortKey(String text) {
+        if (!isPrimary) {
+            return createIcuSortKey(text);
+        }
+        byte[] key = new byte[text.length() * 2];
+        int size = 0;
+        for (int i = 0; i < text.length(); i++) {
+            int weight = getAsciiWeight(text.charAt(i));
+            if (weight == 0) {
+                return createIcuSortKey(text);
+            }
+            key[size] = (byte) (weight >> Byte.SIZE);
+            key[size + 1] = (byte) weight;
+            size += (byte) weight == 0 ? 1 : 2;
+        }
+        return Arrays.copyOf(key, size);
+    }
+
+    /** A key of any strength starts with the primary weights. */
+    @Override
+    public byte[] createSortKeyPrefix(String prefix) {
+        return PRIMARY.createSortKey(prefix);
+    }
+
+    byte[] createIcuSortKey(String text) {
+        RawCollationKey key = collators.get().getRawCollationKey(text, null);
+        return Arrays.copyOf(key.bytes, key.size - 1); // The last byte is a terminator.
+    }
+
+    private static int getAsciiWeight(char character) {
+        return character < ASCII_WEIGHTS.length ? ASCII_WEIGHTS[character] : 0;
+    }
+
+    private static char[] loadAsciiWeights() {
+        char[] weights = new char[Ascii.MAX + 1];
+        for (int character = 0; character < weights.length; character++) {
+            byte[] key = PRIMARY.createIcuSortKey(Character.toString(character));
+            weights[character] =
+                    key.length > 2 ? 0 : ByteBuffer.wrap(Arrays.copyOf(key, 2)).getChar();
+        }
+        return weights;
+    }
+}

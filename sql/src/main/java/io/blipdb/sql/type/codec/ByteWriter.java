@@ -1,0 +1,57 @@
+package io.blipdb.sql.type.codec;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** A growable byte array. Unlike {@code ByteArrayOutputStream}, it takes no lock and writes a word at a time. */
+final class ByteWriter {
+    private static final VarHandle BIG_ENDIAN_LONG =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    private byte[] bytes;
+    private int size;
+
+    ByteWriter(int capacityBytes) {
+        bytes = new byte[capacityBytes];
+    }
+
+    int getSize() {
+        return size;
+    }
+
+    void writeByte(int value) {
+        reserveBytes(1);
+        bytes[size++] = (byte) value;
+    }
+
+    /** Appends the low {@code byteCount} bytes of {@code value}, most significant first. */
+    void writeLong(long value, int byteCount) {
+        reserveBytes(Long.BYTES);
+        BIG_ENDIAN_LONG.set(bytes, size, value << (Long.SIZE - byteCount * Byte.SIZE));
+        size += byteCount;
+    }
+
+    void writeBytes(byte[] source, int from, int to) {
+        reserveBytes(to - from);
+        System.arraycopy(source, from, bytes, size, to - from);
+        size += to - from;
+    }
+
+    void invertFrom(int offset) {
+        for (int i = offset; i < size; i++) {
+            bytes[i] = (byte) ~bytes[i];
+        }
+    }
+
+    byte[] toByteArray() {
+        return Arrays.copyOf(bytes, size);
+    }
+
+    private void reserveBytes(int byteCount) {
+        if (byteCount > bytes.length - size) {
+            bytes = Arrays.copyOf(bytes, Math.max(size + byteCount + Long.BYTES, bytes.length * 2));
+        }
+    }
+}

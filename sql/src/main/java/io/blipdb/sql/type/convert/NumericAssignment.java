@@ -1,0 +1,131 @@
+package io.blipdb.sql.type.convert;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.type.NumericRange;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.Temporals;
+import io.blipdb.sql.type.TypeFamily;
+import io.blipdb.sql.type.TypeKind;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+
+/** Assignment to numeric columns. Outside strict mode, a value out of range becomes the nearest one in range. */
+final class NumericAssignment {
+    private static final int MIN_YEAR = 1901;
+    private static final int MAX_YEAR = 2155;
+
+    private NumericAssignment() {}
+
+    static long toInteger(AssignedValue assigned) {
+        BigDecimal exact = assigned.value() instanceof Double number
+                ? new BigDecimal(Math.rint(number))
+                : readNumber(assigned, "integer");
+        // MySQL rejects a negative DECIMAL for an unsigned column even if it rounds to zero.
+        boolean isNegativeDecimal =
+                assigned.target().unsigned() && assigned.value() instanceof BigDecimal && exact.signum() < 0;
+        return clampToRange(assigned, isNegativeDecimal ? exact : exact.setScale(0, RoundingMode.HALF_UP))
+                .longValue();
+    }
+
+    static long toYear(AssignedValue assigned) {
+        if (assigned.source().isTemporal()) {
+            return checkYear(
+                    assigned,
+                    Math.max(
+                            0,
+                            requireNonNull(TemporalConversions.toDateTime(
+                                            assigned.value(), assigned.source(), assigned.context()))
+                                    .getYear()));
+        }
+        long year = NumericRange.BIGINT
+                .clamp(readNumber(assigned, "integer"))
+                .setScale(0, RoundingMode.HALF_UP)
+                .longValue();
+        boolean isZeroYear =
+                year == 0 && !(assigned.value() instanceof String text && text.startsWith("0") && text.length() != 4);
+        return checkYear(
+                assigned, year >= 0 && year < 100 && !isZeroYear ? Temporals.expandTwoDigitYear((int) year) : year);
+    }
+
+    static long toBits(AssignedValue assigned) {
+        BigDecimal number = assigned.source().isString()
+                ? new BigDecimal(
+                        new BigInteger(1, Conversions.toBytes(assigned.value(), assigned.source(), assigned.context())))
+                : NumericConversions.toDecimal(
+                        NumericConversions.toLong(assigned.value(), assigned.source(), true, assigned.context()), true);
+        NumericRange range = NumericRange.of(assigned.target());
+        if (!range.contains(number)) {
+            assigned.reportCondition(
+                    assigned.context().isStrict() ? ErrorCode.DATA_TOO_LONG : ErrorCode.WARN_DATA_OUT_OF_RANGE);
+        }
+        return range.clamp(number).longValue();
+    }
+
+    static BigDecimal toDecimal(AssignedValue assigned) {
+        BigDecimal exact = readNumber(assigned, "decimal");
+        BigDecimal rounded = exact.setScale(assigned.target().scale(), RoundingMode.HALF_UP);
+        if (!NumericRange.containsDecimal(assigned.target(), rounded)) {
+            return clampToRange(assigned, rounded);
+        }
+        if (rounded.compareTo(exact) != 0) {
+            assigned.addTruncationNote();
+        }
+        return rounded;
+    }
+
+    static double toFloatingPoint(AssignedValue assigned) {
+        SqlType target = assigned.target();
+        double number = assigned.value() instanceof Double given
+                ? given
+                : readNumber(assigned, "double").doubleValue();
+        double maximum = target.kind() == TypeKind.FLOAT ? Float.MAX_VALUE : Double.MAX_VALUE;
+        if (target.scale() < SqlType.FLOATING_SCALE) {
+            double factor = Math.pow(10, target.scale());
+            maximum = Math.min(maximum, Math.pow(10, (double) (target.length() - target.scale())) - 1 / factor);
+            number = Double.isInfinite(number)
+                    ? number
+                    : Math.floor(number) + Math.rint((number - Math.floor(number)) * factor) / factor;
+        }
+        double clamped = Math.clamp(number, target.unsigned() ? 0 : -maximum, maximum);
+        if (clamped != number) {
+            assigned.reportCondition(ErrorCode.WARN_DATA_OUT_OF_RANGE);
+        }
+        return (target.kind() == TypeKind.FLOAT ? (float) clamped : clamped) + 0.0;
+    }
+
+    private static long checkYear(AssignedValue assigned, long year) {
+        if (year != 0 && (year < MIN_YEAR || year > MAX_YEAR)) {
+            assigned.reportCondition(ErrorCode.WARN_DATA_OUT_OF_RANGE);
+            return 0;
+        }
+        return year;
+    }
+
+    private static BigDecimal clampToRange(AssignedValue assigned, BigDecimal number) {
+        NumericRange range = NumericRange.of(assigned.target());
+        if (!range.contains(number)) {
+            assigned.reportCondition(ErrorCode.WARN_DATA_OUT_OF_RANGE);
+        }
+        return range.clamp(number);
+    }
+
+    private static BigDecimal readNumber(AssignedValue assigned, String typeName) {
+        if (!NumericConversions.isText(assigned.value(), assigned.source())) {
+            return NumericConversions.toDecimal(assigned.value(), assigned.source(), assigned.context());
+        }
+        NumericPrefix prefix = NumericPrefix.parseNumber(assigned.getText());
+        if (!prefix.isPresent() || !prefix.isComplete()) {
+            TypeFamily family = assigned.target().family();
+            if (family == TypeFamily.DECIMAL || (family == TypeFamily.INTEGER && !prefix.isPresent())) {
+                assigned.reportIncorrectValue(ErrorCode.TRUNCATED_WRONG_VALUE_FOR_FIELD, typeName);
+            } else if (family == TypeFamily.DOUBLE
+                    || NumericRange.of(assigned.target()).contains(prefix.value())) {
+                assigned.reportCondition(ErrorCode.WARN_DATA_TRUNCATED);
+            }
+        }
+        return prefix.value();
+    }
+}

@@ -1,0 +1,134 @@
+package io.blipdb.sql.type.convert;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.Members;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.Values;
+import io.blipdb.sql.type.json.JsonReader;
+import io.blipdb.sql.type.json.JsonValue;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.BiFunction;
+
+/** Assignment to string, ENUM, SET and JSON columns. */
+final class StringAssignment {
+    private StringAssignment() {}
+
+    static String toCharacters(AssignedValue assigned) {
+        SqlType target = assigned.target();
+        String text = readSupportedText(assigned);
+        int end = target.kind() == TypeKind.TEXT ? findByteLimit(text, target) : findCharacterLimit(text, target);
+        if (end < text.length()) {
+            if (Values.trimTrailingSpaces(text).length() > end) {
+                reportTooLong(assigned);
+            } else if (target.kind() != TypeKind.CHAR) {
+                assigned.addTruncationNote();
+            }
+            text = text.substring(0, end);
+        }
+        return target.kind() == TypeKind.CHAR ? Values.trimTrailingSpaces(text) : text;
+    }
+
+    static byte[] toBytes(AssignedValue assigned) {
+        byte[] bytes = Conversions.toBytes(assigned.value(), assigned.source(), assigned.context());
+        long length = assigned.target().length();
+        if (bytes.length > length) {
+            reportTooLong(assigned);
+        }
+        boolean needsPadding = assigned.target().kind() == TypeKind.BINARY && bytes.length < length;
+        return bytes.length > length || needsPadding ? Arrays.copyOf(bytes, (int) length) : bytes;
+    }
+
+    static String toEnumMember(AssignedValue assigned) {
+        SqlType target = assigned.target();
+        int index = assigned.source().isNumeric()
+                ? -1
+                : Members.findIndex(target, Values.trimTrailingSpaces(assigned.getText()));
+        long number = index >= 0 ? index + 1 : readMemberNumber(assigned);
+        if (number < 1 || number > target.members().size()) {
+            assigned.reportCondition(ErrorCode.WARN_DATA_TRUNCATED);
+            return "";
+        }
+        return Members.fromNumber(target, number);
+    }
+
+    static String toSetMembers(AssignedValue assigned) {
+        SqlType target = assigned.target();
+        long bits = 0;
+        boolean isValid = true;
+        for (String member : Members.splitSet(Values.trimTrailingSpaces(assigned.getText()))) {
+            int index = Members.findIndex(target, member);
+            isValid &= index >= 0;
+            bits |= index >= 0 ? 1L << index : 0;
+        }
+        if (assigned.source().isNumeric() || (bits == 0 && readMemberNumber(assigned) >= 0)) {
+            bits = readMemberNumber(assigned);
+            isValid = Long.SIZE - Long.numberOfLeadingZeros(bits)
+                    <= target.members().size();
+            bits = isValid || assigned.source().isNumeric() ? bits : 0;
+        }
+        if (!isValid) {
+            assigned.reportCondition(ErrorCode.WARN_DATA_TRUNCATED);
+        }
+        return Members.fromNumber(target, bits);
+    }
+
+    static JsonValue toDocument(AssignedValue assigned) {
+        BiFunction<String, Long, SqlException> errorFactory = (reason, position) ->
+                new SqlException(ErrorCode.INVALID_JSON_TEXT, reason, position, assigned.columnName());
+        return switch (assigned.value()) {
+            case JsonValue document -> document;
+            case String text -> JsonReader.parseDocument(text, errorFactory);
+            case byte[] _ -> throw new SqlException(ErrorCode.INVALID_JSON_CHARSET, "binary");
+            default -> throw errorFactory.apply("not a JSON text, may need CAST", 0L);
+        };
+    }
+
+    /** Returns -1 for a string that is not an integer. */
+    private static long readMemberNumber(AssignedValue assigned) {
+        return assigned.value() instanceof Number number
+                ? number.longValue()
+                : Objects.requireNonNullElse(Longs.tryParse(assigned.getText().strip()), -1L);
+    }
+
+    private static String readSupportedText(AssignedValue assigned) {
+        CharacterSet characterSet = assigned.target().collation().getCharacterSet();
+        String text = (String) requireNonNull(
+                Conversions.convert(assigned.value(), assigned.source(), assigned.target(), assigned.context()));
+        String supported = characterSet.replaceUnsupported(text);
+        boolean isMalformed =
+                assigned.value() instanceof byte[] bytes && !Arrays.equals(bytes, characterSet.encode(text));
+        if (isMalformed || !supported.equals(text)) {
+            assigned.reportIncorrectValue(ErrorCode.TRUNCATED_WRONG_VALUE_FOR_FIELD, "string");
+        }
+        return supported;
+    }
+
+    private static int findCharacterLimit(String text, SqlType target) {
+        boolean fits = text.length() <= target.length() || Values.countCharacters(text) <= target.length();
+        return fits ? text.length() : text.offsetByCodePoints(0, (int) target.length());
+    }
+
+    private static int findByteLimit(String text, SqlType target) {
+        if (!target.collation().getCharacterSet().isUnicode() || text.length() * 3L <= target.length()) {
+            return findCharacterLimit(text, target);
+        }
+        CharBuffer characters = CharBuffer.wrap(text);
+        UTF_8.newEncoder().encode(characters, ByteBuffer.allocate((int) target.length()), true);
+        return characters.position();
+    }
+
+    private static void reportTooLong(AssignedValue assigned) {
+        assigned.reportCondition(
+                assigned.context().isStrict() ? ErrorCode.DATA_TOO_LONG : ErrorCode.WARN_DATA_TRUNCATED);
+    }
+}

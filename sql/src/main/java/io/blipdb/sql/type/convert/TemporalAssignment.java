@@ -1,0 +1,93 @@
+package io.blipdb.sql.type.convert;
+
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.Temporals;
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.Values;
+import io.blipdb.sql.type.ZeroDates;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneId;
+
+/** Assignment to temporal columns. Outside strict mode, an invalid value becomes the zero value. */
+final class TemporalAssignment {
+    private TemporalAssignment() {}
+
+    /** Converts for a DATE, DATETIME or TIMESTAMP column. */
+    static Object toDate(AssignedValue assigned) {
+        SqlType target = assigned.target();
+        TemporalParser.Result<LocalDateTime> parsed =
+                TemporalConversions.parseDateTime(assigned.value(), assigned.source(), assigned.context());
+        if (parsed == null || parsed.isTruncated()) {
+            reportInvalid(assigned, ErrorCode.WARN_DATA_TRUNCATED);
+        }
+        if (parsed == null) {
+            return Values.getImplicitDefault(target);
+        }
+        LocalDateTime rounded = Temporals.roundDateTime(parsed.value(), target.scale());
+        if (rounded.getYear() > Temporals.MAX_YEAR
+                || TemporalConversions.isForbiddenZero(rounded, assigned.context())) {
+            reportInvalid(assigned, ErrorCode.WARN_DATA_OUT_OF_RANGE);
+            return Values.getImplicitDefault(target);
+        }
+        if (target.kind() == TypeKind.TIMESTAMP && !ZeroDates.isZero(rounded)) {
+            return toTimestamp(assigned, rounded);
+        }
+        if (target.kind() == TypeKind.DATE && !rounded.toLocalTime().equals(LocalTime.MIDNIGHT)) {
+            assigned.addTruncationNote();
+        }
+        return Conversions.fromDateTime(rounded, target, assigned.context());
+    }
+
+    static Duration toTime(AssignedValue assigned) {
+        TemporalParser.Result<Duration> parsed =
+                TemporalConversions.parseTime(assigned.value(), assigned.source(), assigned.context());
+        if (parsed == null || parsed.isTruncated()) {
+            reportInvalid(assigned, ErrorCode.WARN_DATA_TRUNCATED);
+        }
+        Duration time = parsed == null ? Duration.ZERO : parsed.value();
+        Duration clamped = TemporalConversions.clampTime(time);
+        if (!clamped.equals(time)) {
+            reportInvalid(assigned, ErrorCode.WARN_DATA_OUT_OF_RANGE);
+        }
+        return Temporals.toTime(Temporals.roundMicros(
+                Temporals.toMicros(clamped), assigned.target().scale()));
+    }
+
+    private static Instant toTimestamp(AssignedValue assigned, LocalDateTime localTime) {
+        if (assigned.value() instanceof Instant given) {
+            // The local time is ambiguous in the hour that repeats when daylight saving ends.
+            return checkRange(
+                    assigned,
+                    Temporals.toInstant(Temporals.roundMicros(
+                            Temporals.toMicros(given), assigned.target().scale())));
+        }
+        ZoneId zone = assigned.context().getTimeZone();
+        if (zone.getRules().getValidOffsets(localTime).isEmpty()) {
+            reportInvalid(assigned, ErrorCode.WARN_DATA_TRUNCATED);
+        }
+        return checkRange(assigned, Temporals.toInstant(localTime, zone));
+    }
+
+    private static Instant checkRange(AssignedValue assigned, Instant instant) {
+        if (instant.getEpochSecond() < 1 || instant.getEpochSecond() > Integer.MAX_VALUE) {
+            reportInvalid(assigned, ErrorCode.WARN_DATA_OUT_OF_RANGE);
+            return ZeroDates.TIMESTAMP;
+        }
+        return instant;
+    }
+
+    private static void reportInvalid(AssignedValue assigned, ErrorCode warningCode) {
+        if (assigned.context().isStrict()) {
+            SqlType target = assigned.target();
+            assigned.reportIncorrectValue(
+                    ErrorCode.INCORRECT_TEMPORAL_VALUE_FOR_FIELD,
+                    target.kind() == TypeKind.TIMESTAMP ? "datetime" : target.getName());
+        } else {
+            assigned.reportCondition(warningCode);
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package io.blipdb.sql.type.convert;
+
+import com.google.common.collect.Comparators;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.type.ConversionContext;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.Temporals;
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.ZeroDates;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import org.jspecify.annotations.Nullable;
+
+/** Conversion of a value of any type to a date or time. An invalid value is reported and becomes NULL. */
+public final class TemporalConversions {
+    private static final int[] NUMERIC_DATE_LENGTHS = {6, 8, 12, 14};
+
+    private TemporalConversions() {}
+
+    public static @Nullable LocalDateTime toDateTime(Object value, SqlType source, ConversionContext context) {
+        if (source.isTemporal()) {
+            return convertTemporal(value, context);
+        }
+        TemporalParser.Result<LocalDateTime> parsed = parseDateTime(value, source, context);
+        if (parsed == null || isForbiddenZero(parsed.value(), context)) {
+            context.reportInvalidData(
+                    ErrorCode.INCORRECT_TEMPORAL_VALUE, "datetime", Conversions.toUnquotedText(value, source, context));
+            return null;
+        }
+        if (parsed.isTruncated()) {
+            context.reportInvalidData(
+                    ErrorCode.TRUNCATED_WRONG_VALUE,
+                    parsed.hasTime() ? "datetime" : "date",
+                    Conversions.toUnquotedText(value, source, context));
+        }
+        return parsed.value();
+    }
+
+    public static @Nullable Duration toTime(Object value, SqlType source, ConversionContext context) {
+        TemporalParser.Result<Duration> parsed = parseTime(value, source, context);
+        if (parsed == null || parsed.isTruncated()) {
+            context.reportInvalidData(
+                    ErrorCode.TRUNCATED_WRONG_VALUE, "time", Conversions.toUnquotedText(value, source, context));
+        }
+        return parsed == null ? null : clampTime(parsed.value(), context);
+    }
+
+    /** Limits {@code time} to the range of TIME, reporting a value outside it. */
+    public static Duration clampTime(Duration time, ConversionContext context) {
+        Duration clamped = clampTime(time);
+        if (!clamped.equals(time)) {
+            context.reportInvalidData(
+                    ErrorCode.TRUNCATED_WRONG_VALUE,
+                    "time",
+                    TextFormat.formatValue(SqlType.TIME, time, context.getTimeZone()));
+        }
+        return clamped;
+    }
+
+    static Duration clampTime(Duration time) {
+        return time.isNegative()
+                ? Comparators.max(time, Temporals.MAX_TIME.negated())
+                : Comparators.min(time, Temporals.MAX_TIME);
+    }
+
+    /** Converts without reporting anything; returns null for an invalid value. */
+    public static TemporalParser.@Nullable Result<LocalDateTime> parseDateTime(
+            Object value, SqlType source, ConversionContext context) {
+        if (source.isTemporal()) {
+            return new TemporalParser.Result<>(
+                    convertTemporal(value, context), source.kind() != TypeKind.DATE, source.scale(), false);
+        }
+        return TemporalParser.parseDateTime(
+                source.isNumeric()
+                        ? formatNumericDate(NumericConversions.toDecimal(value, source, context))
+                        : Conversions.toUnquotedText(value, source, context));
+    }
+
+    static TemporalParser.@Nullable Result<Duration> parseTime(
+            Object value, SqlType source, ConversionContext context) {
+        if (source.isTemporal()) {
+            Duration time = value instanceof Duration duration
+                    ? duration
+                    : Temporals.getTimeOfDay(convertTemporal(value, context));
+            return new TemporalParser.Result<>(time, true, source.scale(), false);
+        }
+        return TemporalParser.parseTime(
+                source.isNumeric()
+                        ? NumericConversions.toDecimal(value, source, context).toPlainString()
+                        : Conversions.toUnquotedText(value, source, context));
+    }
+
+    static boolean isForbiddenZero(LocalDateTime value, ConversionContext context) {
+        return ZeroDates.isZero(value) && context.hasSqlMode("NO_ZERO_DATE");
+    }
+
+    /** Rounds a temporal {@code value} to whole seconds, and returns any other value unchanged. */
+    static Object roundToSeconds(Object value) {
+        return switch (value) {
+            case LocalDateTime dateTime -> Temporals.roundDateTime(dateTime, 0);
+            case Duration time -> Temporals.toTime(Temporals.roundMicros(Temporals.toMicros(time), 0));
+            case Instant instant -> Temporals.toInstant(Temporals.roundMicros(Temporals.toMicros(instant), 0));
+            default -> value;
+        };
+    }
+
+    private static LocalDateTime convertTemporal(Object value, ConversionContext context) {
+        return switch (value) {
+            case LocalDateTime dateTime -> dateTime;
+            case LocalDate date -> date.atStartOfDay();
+            case Instant instant -> Temporals.toDateTime(instant, context.getTimeZone());
+            default ->
+                LocalDate.ofInstant(context.getStatementTime(), context.getTimeZone())
+                        .atStartOfDay()
+                        .plus((Duration) value);
+        };
+    }
+
+    /** Restores the leading zeros that a date loses as a number. */
+    private static String formatNumericDate(BigDecimal number) {
+        String digits = number.toBigInteger().toString();
+        for (int length : NUMERIC_DATE_LENGTHS) {
+            if (number.signum() >= 0 && digits.length() <= length) {
+                return "0".repeat(length - digits.length()) + (length > 8 ? number.toPlainString() : digits);
+            }
+        }
+        return "";
+    }
+}

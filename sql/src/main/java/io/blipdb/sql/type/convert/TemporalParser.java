@@ -1,0 +1,181 @@
+package io.blipdb.sql.type.convert;
+
+import com.google.common.base.CharMatcher;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.Temporals;
+import io.blipdb.sql.type.ZeroDates;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the many spellings of dates and times that MySQL accepts. */
+public final class TemporalParser {
+    /**
+     * A parsed value.
+     *
+     * @param hasTime whether the text had a time of day
+     * @param scale the number of fractional second digits in the text, at most 6
+     * @param isTruncated whether unparsed characters follow the value
+     */
+    public record Result<T>(T value, boolean hasTime, int scale, boolean isTruncated) {}
+
+    private static final int DATE_FIELD_COUNT = 3;
+    private static final int DATETIME_FIELD_COUNT = 6;
+    private static final int MIN_DATETIME_LENGTH = "YYMMDDhhmmss".length();
+    private static final CharMatcher PUNCTUATION =
+            CharMatcher.anyOf("!\"#$%&'()*+,-./:;<=>?@[\\]^_`{|}~").precomputed();
+
+    private final String text;
+    private int position;
+    private int scale;
+
+    private TemporalParser(String text) {
+        this.text = text.strip();
+    }
+
+    /** Returns null if {@code text} is not a valid date. All zeros give {@link ZeroDates#DATETIME}. */
+    public static @Nullable Result<LocalDateTime> parseDateTime(String text) {
+        return new TemporalParser(text).readDateTime();
+    }
+
+    /** Returns null if {@code text} is not a valid time. The result can exceed the range of TIME. */
+    public static @Nullable Result<Duration> parseTime(String text) {
+        TemporalParser parser = new TemporalParser(text);
+        Result<LocalDateTime> dateTime = parser.canBeDateTime() ? parseDateTime(text) : null;
+        if (dateTime != null && dateTime.hasTime()) {
+            return new Result<>(
+                    Temporals.getTimeOfDay(dateTime.value()), true, dateTime.scale(), dateTime.isTruncated());
+        }
+        return parser.readTime();
+    }
+
+    /** Returns whether {@code text}, given where a time is expected, is a date with a time of day. */
+    public static boolean isDateTime(String text) {
+        Result<LocalDateTime> dateTime = new TemporalParser(text).canBeDateTime() ? parseDateTime(text) : null;
+        return dateTime != null && dateTime.hasTime();
+    }
+
+    private boolean canBeDateTime() {
+        return text.length() >= MIN_DATETIME_LENGTH
+                && (text.contains(" ") || text.contains("T") || countDigits() >= MIN_DATETIME_LENGTH);
+    }
+
+    private @Nullable Result<LocalDateTime> readDateTime() {
+        int digitCount = countDigits();
+        boolean isCompact = digitCount == text.length()
+                || (digitCount > 4 && (text.charAt(digitCount) == '.' || text.charAt(digitCount) == 'T'));
+        int yearLength = !isCompact ? digitCount : digitCount == 4 || digitCount == 8 || digitCount >= 14 ? 4 : 2;
+        int[] fields = new int[DATETIME_FIELD_COUNT];
+        fields[0] = readNumber(yearLength);
+        int fieldCount = 1;
+        while (fieldCount < DATETIME_FIELD_COUNT && skipSeparators(fieldCount == DATE_FIELD_COUNT)) {
+            fields[fieldCount++] = readNumber(isCompact ? 2 : Integer.MAX_VALUE);
+        }
+        if (digitCount == 0 || fieldCount < DATE_FIELD_COUNT) {
+            return null;
+        }
+        long micros = fieldCount == DATETIME_FIELD_COUNT ? readFractionMicros() : 0;
+        LocalDateTime value = createDateTime(fields, yearLength == 2, micros);
+        return value == null
+                ? null
+                : new Result<>(value, fieldCount > DATE_FIELD_COUNT, scale, position < text.length());
+    }
+
+    private static @Nullable LocalDateTime createDateTime(int[] fields, boolean hasTwoDigitYear, long micros) {
+        if ((fields[0] | fields[1] | fields[2] | fields[3] | fields[4] | fields[5] | micros) == 0) {
+            return ZeroDates.DATETIME;
+        }
+        int year = hasTwoDigitYear ? Temporals.expandTwoDigitYear(fields[0]) : fields[0];
+        try {
+            LocalDateTime value = LocalDateTime.of(year, fields[1], fields[2], fields[3], fields[4], fields[5])
+                    .plusNanos(micros * Temporals.NANOS_PER_MICRO);
+            return value.getYear() <= Temporals.MAX_YEAR ? value : null;
+        } catch (DateTimeException _) {
+            return null;
+        }
+    }
+
+    /** Reads {@code [-][D ]hh:mm[:ss][.fraction]} or {@code [-]hhmmss[.fraction]}. */
+    private @Nullable Result<Duration> readTime() {
+        boolean isNegative = skipBeforeDigit('-');
+        if (!isDigitAt(position) && !text.startsWith(".")) {
+            return null;
+        }
+        long hours = readNumber(Integer.MAX_VALUE);
+        boolean hasDays = skipBeforeDigit(' ');
+        if (hasDays) {
+            hours = hours * 24 + readNumber(Integer.MAX_VALUE);
+        }
+        long minutes = 0;
+        long seconds = 0;
+        if (skipBeforeDigit(':')) {
+            minutes = readNumber(Integer.MAX_VALUE);
+            seconds = skipBeforeDigit(':') ? readNumber(Integer.MAX_VALUE) : 0;
+        } else if (!hasDays) {
+            seconds = hours % 100;
+            minutes = hours / 100 % 100;
+            hours /= 10_000;
+        }
+        if (minutes > 59 || seconds > 59) {
+            return null;
+        }
+        Duration time = Duration.ofHours(hours)
+                .plusMinutes(minutes)
+                .plusSeconds(seconds)
+                .plus(Temporals.toTime(readFractionMicros()));
+        return new Result<>(isNegative ? time.negated() : time, true, scale, position < text.length());
+    }
+
+    /** Reads an optional fraction of a second, rounded at the seventh digit. */
+    private long readFractionMicros() {
+        if (!text.startsWith(".", position)) {
+            return 0;
+        }
+        position++;
+        int end = position + countDigits();
+        scale = Math.min(end - position, SqlType.MAX_TEMPORAL_SCALE);
+        long micros = (long) readNumber(scale) * Temporals.getMicrosPerUnit(scale) + (readNumber(1) >= 5 ? 1 : 0);
+        position = end;
+        return micros;
+    }
+
+    /** Returns whether a digit follows the separators. */
+    private boolean skipSeparators(boolean isBeforeTime) {
+        while (position < text.length()) {
+            char current = text.charAt(position);
+            if (!PUNCTUATION.matches(current)
+                    && !(isBeforeTime && (current == 'T' || Character.isWhitespace(current)))) {
+                break;
+            }
+            position++;
+        }
+        return isDigitAt(position);
+    }
+
+    private boolean skipBeforeDigit(char expected) {
+        boolean isPresent = isDigitAt(position + 1) && text.charAt(position) == expected;
+        position += isPresent ? 1 : 0;
+        return isPresent;
+    }
+
+    private int readNumber(int maxDigits) {
+        long number = 0;
+        for (int i = 0; i < maxDigits && isDigitAt(position); i++) {
+            number = Math.min(number * 10 + text.charAt(position++) - '0', Integer.MAX_VALUE);
+        }
+        return (int) number;
+    }
+
+    private int countDigits() {
+        int end = position;
+        while (isDigitAt(end)) {
+            end++;
+        }
+        return end - position;
+    }
+
+    private boolean isDigitAt(int index) {
+        return index < text.length() && text.charAt(index) >= '0' && text.charAt(index) <= '9';
+    }
+}

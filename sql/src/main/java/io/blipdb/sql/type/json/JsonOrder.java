@@ -1,0 +1,57 @@
+package io.blipdb.sql.type.json;
+
+import com.google.common.collect.Comparators;
+import io.blipdb.sql.type.Collation;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/** MySQL's order of JSON values: null, numbers, strings, objects, arrays, booleans. */
+public final class JsonOrder {
+    private static final Comparator<Iterable<JsonValue>> ELEMENT_ORDER =
+            Comparators.lexicographical(JsonOrder::compare);
+    private static final Comparator<JsonValue.Mapping> OBJECT_ORDER = Comparator.<JsonValue.Mapping>comparingInt(
+                    object -> object.members().size())
+            .thenComparing(object -> object.members().keySet(), Comparators.lexicographical(JsonValue.KEY_ORDER))
+            .thenComparing(JsonValue::getChildren, ELEMENT_ORDER);
+
+    private JsonOrder() {}
+
+    public static int compare(JsonValue left, JsonValue right) {
+        int rankOrder = Integer.compare(getRank(left), getRank(right));
+        if (rankOrder != 0) {
+            return rankOrder;
+        }
+        return switch (left) {
+            case JsonValue.Literal literal -> literal.compareTo((JsonValue.Literal) right);
+            case JsonValue.Numeric number -> number.value().compareTo(((JsonValue.Numeric) right).value());
+            case JsonValue.Text text ->
+                Collation.UTF8MB4_0900_BIN.compare(text.value(), ((JsonValue.Text) right).value());
+            case JsonValue.Array array -> ELEMENT_ORDER.compare(array.elements(), right.getChildren());
+            case JsonValue.Mapping object -> OBJECT_ORDER.compare(object, (JsonValue.Mapping) right);
+        };
+    }
+
+    /** Returns an object that equals that of another value exactly if {@link #compare} returns zero. */
+    public static Object toHashKey(JsonValue value) {
+        List<Object> childKeys =
+                value.getChildren().stream().map(JsonOrder::toHashKey).toList();
+        return switch (value) {
+            case JsonValue.Literal literal -> literal;
+            case JsonValue.Numeric number -> number.value().stripTrailingZeros();
+            case JsonValue.Text text -> text.value();
+            case JsonValue.Array _ -> childKeys;
+            case JsonValue.Mapping object -> Map.entry(object.members().keySet(), childKeys);
+        };
+    }
+
+    private static int getRank(JsonValue value) {
+        return switch (value) {
+            case JsonValue.Literal literal -> literal == JsonValue.Literal.NULL ? 0 : 5;
+            case JsonValue.Numeric _ -> 1;
+            case JsonValue.Text _ -> 2;
+            case JsonValue.Mapping _ -> 3;
+            case JsonValue.Array _ -> 4;
+        };
+    }
+}

@@ -1,0 +1,70 @@
+package io.blipdb.sql.type.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.blipdb.sql.type.TypeFamily;
+import java.math.BigDecimal;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+
+/** An immutable JSON document or part of one. */
+public sealed interface JsonValue {
+    /** The maximum nesting of arrays and objects. */
+    int MAX_DEPTH = 100;
+
+    /** The order in which MySQL keeps object keys: by length in bytes, then by content. */
+    Comparator<String> KEY_ORDER =
+            Comparator.<String>comparingInt(key -> key.getBytes(UTF_8).length).thenComparing(Comparator.naturalOrder());
+
+    /** The three JSON keywords. */
+    enum Literal implements JsonValue {
+        NULL,
+        FALSE,
+        TRUE
+    }
+
+    /** A number; {@code family} is INTEGER, DECIMAL or DOUBLE. */
+    record Numeric(BigDecimal value, TypeFamily family) implements JsonValue {}
+
+    /** A string, or a temporal or binary SQL value in its text form; {@code typeName} is what JSON_TYPE returns. */
+    record Text(String value, String typeName) implements JsonValue {
+        public Text(String value) {
+            this(value, "STRING");
+        }
+    }
+
+    /** An array. */
+    record Array(List<JsonValue> elements) implements JsonValue {}
+
+    /** An object, whose {@code members} are sorted by {@link #KEY_ORDER}. */
+    record Mapping(SortedMap<String, JsonValue> members) implements JsonValue {}
+
+    /** Returns the elements of an array or the member values of an object. */
+    default Collection<JsonValue> getChildren() {
+        return switch (this) {
+            case Array array -> array.elements();
+            case Mapping object -> object.members().values();
+            default -> List.of();
+        };
+    }
+
+    /** Returns the elements of an array; any other value acts as an array of one. */
+    default List<JsonValue> asElements() {
+        return this instanceof Array array ? array.elements() : List.of(this);
+    }
+
+    default int getDepth() {
+        return 1 + getChildren().stream().mapToInt(JsonValue::getDepth).max().orElse(0);
+    }
+
+    default long estimateSizeBytes() {
+        return 64
+                + (this instanceof Text text
+                        ? text.value().length()
+                        : getChildren().stream()
+                                .mapToLong(JsonValue::estimateSizeBytes)
+                                .sum());
+    }
+}
