@@ -1,0 +1,74 @@
+package io.blipdb.sql.account;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A login and its privileges.
+ *
+ * @param locked whether logins are refused
+ * @param tlsRequired whether logins without TLS are refused
+ * @param grants at most one non-empty grant per scope
+ */
+public record Account(
+        AccountName name, Credential credential, boolean locked, boolean tlsRequired, List<Grant> grants) {
+    public Account {
+        grants = List.copyOf(grants);
+    }
+
+    /** Creates {@code root@%} with every privilege. */
+    public static Account createRoot(Credential credential) {
+        Grant grant = new Grant(PrivilegeScope.GLOBAL, EnumSet.allOf(Privilege.class));
+        return new Account(AccountName.ROOT, credential, false, false, List.of(grant));
+    }
+
+    public boolean hasPrivilege(Privilege privilege, PrivilegeScope object) {
+        for (Grant grant : grants) {
+            if (grant.privileges().contains(privilege) && grant.scope().containsScope(object)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether the account holds a privilege on {@code database} or on a table in it. */
+    public boolean canAccessDatabase(String database) {
+        return grants.stream()
+                .filter(grant -> grant.scope().matchesDatabase(database))
+                .anyMatch(grant -> hasPrivilegeOfLevel(grant, Privilege.Level.DATABASE));
+    }
+
+    /** Returns whether the account holds a privilege on the table, which makes its definition visible. */
+    public boolean canAccessTable(String database, String table) {
+        PrivilegeScope object = new PrivilegeScope(database, table);
+        return grants.stream()
+                .filter(grant -> grant.scope().containsScope(object))
+                .anyMatch(grant -> hasPrivilegeOfLevel(grant, Privilege.Level.TABLE));
+    }
+
+    /** Returns the privileges that were granted on exactly {@code scope}. */
+    public Set<Privilege> getGrantedPrivileges(PrivilegeScope scope) {
+        return grants.stream()
+                .filter(grant -> grant.scope().equals(scope))
+                .map(Grant::privileges)
+                .findFirst()
+                .orElse(Set.of());
+    }
+
+    public Account withPrivileges(PrivilegeScope scope, Set<Privilege> privileges) {
+        List<Grant> newGrants = new ArrayList<>(grants);
+        newGrants.removeIf(grant -> grant.scope().equals(scope));
+        if (!privileges.isEmpty()) {
+            newGrants.add(new Grant(scope, privileges));
+        }
+        newGrants.sort(Comparator.comparing(grant -> grant.scope().getLevel()));
+        return new Account(name, credential, locked, tlsRequired, newGrants);
+    }
+
+    private static boolean hasPrivilegeOfLevel(Grant grant, Privilege.Level level) {
+        return grant.privileges().stream().anyMatch(privilege -> privilege.isGrantableAt(level));
+    }
+}

@@ -1,0 +1,117 @@
+package io.blipdb.sql.catalog;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import io.blipdb.sql.account.Accounts;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.Collation;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Every schema object and account at one catalog version. Immutable. Listings are ordered by name. */
+public final class Catalog {
+    private final long version;
+    private final SortedMap<String, Database> databases = new TreeMap<>();
+    private final ImmutableMap<QualifiedName, Table> tables;
+    private final ImmutableMap<QualifiedName, View> views;
+    private final Accounts accounts;
+    private final List<Table> changingTables;
+    private final ListMultimap<QualifiedName, ResolvedForeignKey> foreignKeysByChild = ArrayListMultimap.create();
+    private final ListMultimap<QualifiedName, ResolvedForeignKey> foreignKeysByParent = ArrayListMultimap.create();
+
+    public Catalog(long version, List<Database> databases, List<Table> tables, List<View> views, Accounts accounts) {
+        this.version = version;
+        this.tables = Maps.uniqueIndex(tables, Table::getQualifiedName);
+        this.views = Maps.uniqueIndex(views, View::name);
+        this.accounts = accounts;
+        this.changingTables = tables.stream()
+                .filter(table -> table.getPendingChange() != null)
+                .toList();
+        databases.forEach(database -> this.databases.put(database.name(), database));
+        Database.SYSTEM_NAMES.forEach(name -> this.databases.put(name, new Database(name, Collation.DEFAULT)));
+        for (Table child : tables) {
+            for (ForeignKey foreignKey : child.getForeignKeys()) {
+                ResolvedForeignKey resolved =
+                        ResolvedForeignKey.resolve(foreignKey, child, this.tables.get(foreignKey.parentName()));
+                foreignKeysByChild.put(child.getQualifiedName(), resolved);
+                foreignKeysByParent.put(foreignKey.parentName(), resolved);
+            }
+        }
+    }
+
+    public long getVersion() {
+        return version;
+    }
+
+    /** Returns all databases, the system ones included. */
+    public List<Database> getDatabases() {
+        return List.copyOf(databases.values());
+    }
+
+    public @Nullable Database findDatabase(String name) {
+        return databases.get(Database.normalizeName(name));
+    }
+
+    /** Returns the database, or throws error 1049. */
+    public Database getDatabase(String name) {
+        Database database = findDatabase(name);
+        if (database == null) {
+            throw new SqlException(ErrorCode.BAD_DB_ERROR, name);
+        }
+        return database;
+    }
+
+    public Collection<Table> getTables() {
+        return tables.values();
+    }
+
+    /** Returns the tables that have a pending {@link SchemaChange}. */
+    public List<Table> getChangingTables() {
+        return changingTables;
+    }
+
+    public @Nullable Table findTable(QualifiedName name) {
+        return tables.get(name);
+    }
+
+    /** Returns the base table, or throws error 1049, 1146 or, for a view, 1347. */
+    public Table getTable(QualifiedName name) {
+        Table table = tables.get(name);
+        if (table != null) {
+            return table;
+        }
+        if (views.containsKey(name)) {
+            throw new SqlException(ErrorCode.WRONG_OBJECT, name.database(), name.name(), "BASE TABLE");
+        }
+        throw new SqlException(
+                ErrorCode.NO_SUCH_TABLE, getDatabase(name.database()).name(), name.name());
+    }
+
+    public Collection<View> getViews() {
+        return views.values();
+    }
+
+    public @Nullable View findView(QualifiedName name) {
+        return views.get(name);
+    }
+
+    /** Returns the foreign keys whose child is {@code table}. */
+    public List<ResolvedForeignKey> getOutgoingForeignKeys(Table table) {
+        return List.copyOf(foreignKeysByChild.get(table.getQualifiedName()));
+    }
+
+    /** Returns the foreign keys whose parent is {@code table}. */
+    public List<ResolvedForeignKey> getIncomingForeignKeys(Table table) {
+        return List.copyOf(foreignKeysByParent.get(table.getQualifiedName()));
+    }
+
+    public Accounts getAccounts() {
+        return accounts;
+    }
+}

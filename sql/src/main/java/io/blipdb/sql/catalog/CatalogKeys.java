@@ -1,0 +1,63 @@
+package io.blipdb.sql.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import io.blipdb.replication.Keys;
+import io.blipdb.sql.account.AccountName;
+
+/** The keys of the system keyspaces. A catalog key is keyspace 0, one byte for the kind of record, and its name. */
+public final class CatalogKeys {
+    /** Lower ids are reserved for system keyspaces, whose writes do not change the catalog version. */
+    public static final int FIRST_USER_KEYSPACE_ID = 64;
+
+    static final byte ACCOUNT_KIND = 'a';
+    static final byte DATABASE_KIND = 'd';
+    static final byte NEXT_ID_KIND = 'i';
+    static final byte TABLE_KIND = 't';
+    static final byte VIEW_KIND = 'v';
+
+    private static final int AUTO_INCREMENT_KEYSPACE_ID = 1;
+    private static final int SCHEMA_CHANGE_PROGRESS_KEYSPACE_ID = 2;
+
+    private CatalogKeys() {}
+
+    public static byte[] encodeAccountKey(AccountName name) {
+        return encodeCatalogKey(ACCOUNT_KIND, name.user(), name.host());
+    }
+
+    public static byte[] encodeDatabaseKey(String name) {
+        return encodeCatalogKey(DATABASE_KIND, name);
+    }
+
+    /** Returns the key of the sequence from which keyspaces, counters and schema changes take their ids. */
+    public static byte[] encodeNextIdKey() {
+        return encodeCatalogKey(NEXT_ID_KIND);
+    }
+
+    public static byte[] encodeTableKey(QualifiedName name) {
+        return encodeCatalogKey(TABLE_KIND, name.database(), name.name());
+    }
+
+    public static byte[] encodeViewKey(QualifiedName name) {
+        return encodeCatalogKey(VIEW_KIND, name.database(), name.name());
+    }
+
+    public static byte[] encodeAutoIncrementKey(int autoIncrementId) {
+        return Bytes.concat(Keys.getKeyspaceStart(AUTO_INCREMENT_KEYSPACE_ID), Ints.toByteArray(autoIncrementId));
+    }
+
+    public static byte[] encodeProgressKey(int schemaChangeId) {
+        return Bytes.concat(
+                Keys.getKeyspaceStart(SCHEMA_CHANGE_PROGRESS_KEYSPACE_ID), Ints.toByteArray(schemaChangeId));
+    }
+
+    /** NUL can separate the parts because no name may contain it. */
+    private static byte[] encodeCatalogKey(byte kind, String... nameParts) {
+        return Bytes.concat(
+                Keys.getKeyspaceStart(Keys.CATALOG_KEYSPACE_ID),
+                new byte[] {kind},
+                String.join("\0", nameParts).getBytes(UTF_8));
+    }
+}

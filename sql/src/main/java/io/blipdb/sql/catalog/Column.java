@@ -1,0 +1,63 @@
+package io.blipdb.sql.catalog;
+
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.sql.type.SqlType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of a table.
+ *
+ * @param slot the number under which rows store the value. It survives renaming and reordering and is never reused.
+ * @param encodedMissingValue the value of rows that were written before the column was added; null for SQL NULL
+ */
+public record Column(
+        String name,
+        int slot,
+        SqlType type,
+        boolean nullable,
+        ValueSource source,
+        @Nullable String onUpdateExpression,
+        Visibility visibility,
+        String comment,
+        byte @Nullable [] encodedMissingValue) {
+
+    /** Where a column can be seen. */
+    public enum Visibility {
+        VISIBLE,
+        /** Omitted from {@code *} and from INSERT without a column list, but accessible by name. */
+        INVISIBLE,
+        /** The {@link HiddenRowId}, which SQL cannot name. */
+        HIDDEN
+    }
+
+    public boolean isVisible() {
+        return visibility == Visibility.VISIBLE;
+    }
+
+    public boolean isHidden() {
+        return visibility == Visibility.HIDDEN;
+    }
+
+    public boolean isAutoIncrement() {
+        return source.kind() == ValueSource.Kind.AUTO_INCREMENT;
+    }
+
+    public boolean isGenerated() {
+        return source.kind() == ValueSource.Kind.GENERATED_VIRTUAL
+                || source.kind() == ValueSource.Kind.GENERATED_STORED;
+    }
+
+    /** Returns the literal default as a stored value, or null if the source is of another kind. */
+    public @Nullable Object decodeConstantDefault() {
+        return StoredValues.decodeValue(type, source.encodedConstant());
+    }
+
+    public @Nullable Object decodeMissingValue() {
+        return StoredValues.decodeValue(type, encodedMissingValue);
+    }
+
+    /** Returns the bit of this column in a {@link ColumnMask}. */
+    public long getMask() {
+        return ColumnMask.ofSlot(slot);
+    }
+}

@@ -1,0 +1,33 @@
+package io.blipdb.sql.catalog;
+
+import io.blipdb.sql.type.SqlType;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The primary key of a table that declares none. An id is an increasing counter followed by 64 random bits that identify
+ * the process, so nodes need no coordination. The counter follows the clock only to keep scans in insertion order.
+ */
+public final class HiddenRowId {
+    /** A user's column cannot have this name, because it ends with a space. */
+    public static final String COLUMN_NAME = "row_id ";
+
+    /** A rebuild that drops a primary key uses the old key as the id, hence the variable length. */
+    public static final SqlType TYPE = SqlType.ofVarbinary(SqlType.LOB_BYTES);
+
+    private static final long PROCESS_ID = new SecureRandom().nextLong();
+    private static final AtomicLong COUNTER = new AtomicLong();
+
+    private HiddenRowId() {}
+
+    public static byte[] generate() {
+        long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+        long counter = COUNTER.updateAndGet(previous -> Math.max(previous + 1, nowMicros));
+        return ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(counter)
+                .putLong(PROCESS_ID)
+                .array();
+    }
+}

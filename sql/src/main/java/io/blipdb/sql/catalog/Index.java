@@ -1,0 +1,42 @@
+package io.blipdb.sql.catalog;
+
+import java.util.List;
+
+/**
+ * A complete index, stored in its own keyspace. The primary index holds the rows.
+ *
+ * @param visible whether the planner may choose the index; writes maintain it either way
+ * @param implicit whether the index was created for a foreign key, so that a declared index may replace it
+ */
+public record Index(
+        String name,
+        int keyspaceId,
+        boolean unique,
+        List<IndexPart> parts,
+        boolean visible,
+        boolean implicit,
+        String comment) {
+    public static final String PRIMARY_NAME = "PRIMARY";
+
+    public Index {
+        parts = List.copyOf(parts);
+    }
+
+    public boolean isPrimary() {
+        return name.equals(PRIMARY_NAME);
+    }
+
+    public List<Integer> getColumnPositions() {
+        return parts.stream().map(IndexPart::columnPosition).toList();
+    }
+
+    /** Returns whether the leading parts are exactly {@code columnPositions}, each without a prefix length. */
+    public boolean startsWithColumns(List<Integer> columnPositions) {
+        return parts.stream()
+                .limit(columnPositions.size())
+                .filter(part -> part.prefixLength() == 0)
+                .map(IndexPart::columnPosition)
+                .toList()
+                .equals(columnPositions);
+    }
+}

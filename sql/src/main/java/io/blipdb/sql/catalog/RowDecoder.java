@@ -1,0 +1,10 @@
+package io.blipdb.sql.catalog;
+
+import org.jspecify.annotations.Nullable;
+
+/** Decodes chosen columns of an index entry. Immutable. */
+@FunctionalInterface
+public interface RowDecoder {
+    /** Stores each chosen column in {@code row[rowOffset + position]} and leaves the other elements unchanged. */
+    void decode(byte[] key, byte[] value, @Nullable Object[] row, int rowOffset);
+}

@@ -1,0 +1,13 @@
+package io.blipdb.sql.catalog;
+
+import java.util.List;
+
+/**
+ * An ALTER TABLE in progress. Queries do not see it; writes maintain {@code target} as well as the table.
+ *
+ * @param target the definition that replaces the table's once every row is copied, indexed and validated
+ * @param timeZoneId the time zone of the session that started the change, so that all nodes convert values alike
+ * @param validatedForeignKeys the names of the foreign keys of {@code target} that existing rows must be checked against
+ */
+public record SchemaChange(
+        int id, TableDefinition target, String timeZoneId, long startEpochMillis, List<String> validatedForeignKeys) {}

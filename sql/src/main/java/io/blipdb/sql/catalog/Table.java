@@ -1,0 +1,103 @@
+package io.blipdb.sql.catalog;
+
+import com.google.common.collect.Iterables;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A base table. Its rows are arrays in which a column's index is its position in {@link #getColumns()}. Immutable. */
+public final class Table {
+    private final TableDefinition definition;
+    private final TableLayout layout;
+    private final byte[] descriptorKey;
+    private final byte[] autoIncrementKey;
+
+    public Table(TableDefinition definition) {
+        this.definition = definition;
+        this.layout = new TableLayout(definition.columns(), definition.indexes());
+        this.descriptorKey = CatalogKeys.encodeTableKey(definition.name());
+        this.autoIncrementKey = CatalogKeys.encodeAutoIncrementKey(definition.autoIncrementId());
+    }
+
+    public TableDefinition getDefinition() {
+        return definition;
+    }
+
+    public QualifiedName getQualifiedName() {
+        return definition.name();
+    }
+
+    public String getDatabaseName() {
+        return definition.name().database();
+    }
+
+    public String getName() {
+        return definition.name().name();
+    }
+
+    /** Returns all columns. A hidden row id is the last. */
+    public List<Column> getColumns() {
+        return definition.columns();
+    }
+
+    /** Returns the columns without a hidden row id. */
+    public List<Column> getDeclaredColumns() {
+        return hasHiddenPrimaryKey() ? getColumns().subList(0, getColumns().size() - 1) : getColumns();
+    }
+
+    /** Returns the position of the column with the case-insensitive {@code name}, or -1. */
+    public int findColumnPosition(String name) {
+        return Iterables.indexOf(getDeclaredColumns(), column -> column.name().equalsIgnoreCase(name));
+    }
+
+    /** Returns the position of the AUTO_INCREMENT column, or -1. */
+    public int findAutoIncrementPosition() {
+        return Iterables.indexOf(getColumns(), Column::isAutoIncrement);
+    }
+
+    /** Returns all indexes: the primary one, then the unique ones, then the others. */
+    public List<Index> getIndexes() {
+        return definition.indexes();
+    }
+
+    /** Returns the indexes without a hidden primary key. */
+    public List<Index> getDeclaredIndexes() {
+        return hasHiddenPrimaryKey() ? getIndexes().subList(1, getIndexes().size()) : getIndexes();
+    }
+
+    public Index getPrimaryIndex() {
+        return getIndexes().getFirst();
+    }
+
+    public boolean hasHiddenPrimaryKey() {
+        return getColumns().getLast().isHidden();
+    }
+
+    public List<ForeignKey> getForeignKeys() {
+        return definition.foreignKeys();
+    }
+
+    public List<CheckConstraint> getChecks() {
+        return definition.checks();
+    }
+
+    public @Nullable SchemaChange getPendingChange() {
+        return definition.pendingChange();
+    }
+
+    public TableLayout getLayout() {
+        return layout;
+    }
+
+    /**
+     * Returns the key that every writer of the table passes to {@code Transaction.requireUnchanged}. It is written by
+     * each schema change of this table, or of a table that shares a foreign key with it.
+     */
+    public byte[] getDescriptorKey() {
+        return descriptorKey;
+    }
+
+    /** Returns the key of the next unreserved AUTO_INCREMENT value: 8 big-endian bytes, or absent for 1. */
+    public byte[] getAutoIncrementKey() {
+        return autoIncrementKey;
+    }
+}

@@ -1,0 +1,34 @@
+package io.blipdb.sql.catalog;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a column's value comes from when a statement supplies none.
+ *
+ * @param expression SQL text, for EXPRESSION and the generated kinds
+ * @param encodedConstant for CONSTANT; see {@link Column#decodeConstantDefault()}
+ */
+public record ValueSource(Kind kind, @Nullable String expression, byte @Nullable [] encodedConstant) {
+    public static final ValueSource NONE = new ValueSource(Kind.NONE, null, null);
+    public static final ValueSource AUTO_INCREMENT = new ValueSource(Kind.AUTO_INCREMENT, null, null);
+
+    /** The mutually exclusive sources. */
+    public enum Kind {
+        /** NULL for a nullable column; otherwise there is no default. */
+        NONE,
+        /** A literal other than NULL. */
+        CONSTANT,
+        /** CURRENT_TIMESTAMP, or a parenthesized expression that may refer to other columns. */
+        EXPRESSION,
+        AUTO_INCREMENT,
+        /** Stored exactly like GENERATED_STORED; only the metadata differs. */
+        GENERATED_VIRTUAL,
+        GENERATED_STORED,
+        /** {@link HiddenRowId#generate()}. */
+        ROW_ID
+    }
+
+    public static ValueSource ofExpression(Kind kind, String expression) {
+        return new ValueSource(kind, expression, null);
+    }
+}

@@ -1,0 +1,36 @@
+package io.blipdb.sql.catalog;
+
+import io.blipdb.sql.account.AccountName;
+import java.util.List;
+
+/**
+ * A stored query.
+ *
+ * @param defaultDatabase the database of the unqualified table names in {@code queryText}
+ * @param columnNames the names of the view's columns
+ * @param queryColumnNames the query's own column names at creation. A {@code *} in the query expands differently after
+ *     its table is altered; if the names then differ, the view's columns are found by these names.
+ * @param invokerSecurity whether the query needs the privileges of its user rather than those of {@code definer}
+ */
+public record View(
+        QualifiedName name,
+        String queryText,
+        String defaultDatabase,
+        List<String> columnNames,
+        List<String> queryColumnNames,
+        String algorithm,
+        AccountName definer,
+        boolean invokerSecurity) {
+
+    public View withName(QualifiedName newName) {
+        return new View(
+                newName,
+                queryText,
+                defaultDatabase,
+                columnNames,
+                queryColumnNames,
+                algorithm,
+                definer,
+                invokerSecurity);
+    }
+}

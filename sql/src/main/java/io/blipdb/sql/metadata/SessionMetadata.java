@@ -1,0 +1,41 @@
+package io.blipdb.sql.metadata;
+
+import io.blipdb.sql.account.Account;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The state of a session and its node that SHOW, system tables and DDL read. No method waits for the group. */
+public interface SessionMetadata {
+    /** A note, warning or error; {@code level} is Note, Warning or Error. */
+    record Diagnostic(String level, int code, String message) {}
+
+    /** A client connection; {@code host} is the client's address and port, and {@code command} is Query or Sleep. */
+    record Connection(
+            long id,
+            String user,
+            String host,
+            @Nullable String database,
+            String command,
+            long elapsedSeconds,
+            String state,
+            @Nullable String statementText) {}
+
+    /** Returns the authenticated account with its current privileges. */
+    Account getAccount();
+
+    /** Returns the system variables as SHOW VARIABLES displays them, in any order. */
+    Map<String, String> getSystemVariables(boolean global);
+
+    /** Returns the status variables, in any order. */
+    Map<String, String> getStatusVariables(boolean global);
+
+    /** Returns the text of the user variables that are not NULL. */
+    Map<String, String> getUserVariables();
+
+    /** Returns the diagnostics of the last statement other than SHOW WARNINGS and SHOW ERRORS. */
+    List<Diagnostic> getDiagnostics();
+
+    /** Returns all connections of this node, whatever their account. */
+    List<Connection> getConnections();
+}

@@ -1,0 +1,20 @@
+package io.blipdb.sql.metadata;
+
+import io.blipdb.sql.executor.ResultColumn;
+import io.blipdb.sql.executor.StatementContext;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A read-only table whose rows are computed when it is scanned. Immutable. */
+public interface VirtualTable {
+    List<ResultColumn> getColumns();
+
+    /**
+     * Returns whether the rows describe only this node. A statement that reads only such tables is LOCAL, so that
+     * monitoring never waits for the group; any other makes it a READ.
+     */
+    boolean isLocal();
+
+    /** Returns the rows that the session's account may see; the planner requires no privilege for the table. */
+    List<@Nullable Object[]> getRows(StatementContext context);
+}
