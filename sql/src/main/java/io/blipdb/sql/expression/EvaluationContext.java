@@ -8,4 +8,6 @@ public interface EvaluationContext extends ConversionContext {
     /** Returns the value of a placeholder or lifted literal, in the representation of the type it was bound with. */
     @Nullable
     Object getParameter(int index);
+
+    SessionAccess getSession();
 }

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
  * @param length decimal digits for integers and DECIMAL (BOOL is a TINYINT of length 1), bits for BIT, characters for
  *     CHAR, VARCHAR, ENUM and SET, bytes for the binary types and TEXT, and 0 for temporal types
  * @param scale fractional digits of a number or of seconds; {@link #FLOATING_SCALE} for plain FLOAT and DOUBLE
+ * @param unsigned on VARBINARY, marks a hexadecimal or bit literal, whose bytes are an integer in a numeric context
  * @param collation {@link Collation#BINARY} unless the family is STRING
  * @param members the values of an ENUM or SET
  */
@@ -82,7 +83,7 @@ public record SqlType(
 
     /** Returns CHAR, or BINARY for the binary collation. */
     public static SqlType ofChar(long length, Collation collation) {
-        return ofString(collation == Collation.BINARY ? TypeKind.BINARY : TypeKind.CHAR, length, collation);
+        return ofCollated(collation == Collation.BINARY ? TypeKind.BINARY : TypeKind.CHAR, length, collation);
     }
 
     public static SqlType ofVarchar(long length) {
@@ -91,7 +92,7 @@ public record SqlType(
 
     /** Returns VARCHAR, or VARBINARY for the binary collation. */
     public static SqlType ofVarchar(long length, Collation collation) {
-        return ofString(collation == Collation.BINARY ? TypeKind.VARBINARY : TypeKind.VARCHAR, length, collation);
+        return ofCollated(collation == Collation.BINARY ? TypeKind.VARBINARY : TypeKind.VARCHAR, length, collation);
     }
 
     public static SqlType ofVarbinary(long lengthBytes) {
@@ -104,7 +105,14 @@ public record SqlType(
         while (capacityBytes < Math.min(lengthBytes, LONG_LOB_BYTES)) {
             capacityBytes = (capacityBytes << Byte.SIZE) | 0xFF;
         }
-        return ofString(collation == Collation.BINARY ? TypeKind.BLOB : TypeKind.TEXT, capacityBytes, collation);
+        return ofCollated(collation == Collation.BINARY ? TypeKind.BLOB : TypeKind.TEXT, capacityBytes, collation);
+    }
+
+    /** Returns the type of a computed string: VARCHAR, or a TEXT type if {@code length} characters need one. */
+    public static SqlType ofString(long length, Collation collation) {
+        long lengthBytes =
+                Math.min(length, LONG_LOB_BYTES) * collation.getCharacterSet().getMaxBytesPerCharacter();
+        return lengthBytes > LOB_BYTES ? ofText(lengthBytes, collation) : ofVarchar(length, collation);
     }
 
     public static SqlType ofEnum(List<String> members, Collation collation) {
@@ -128,7 +136,7 @@ public record SqlType(
         return of(TypeKind.TIMESTAMP, 0, scale);
     }
 
-    private static SqlType ofString(TypeKind kind, long length, Collation collation) {
+    private static SqlType ofCollated(TypeKind kind, long length, Collation collation) {
         return new SqlType(kind, length, 0, false, collation, List.of());
     }
 
@@ -167,6 +175,11 @@ public record SqlType(
     /** Returns whether values are character strings or byte strings. */
     public boolean isString() {
         return family() == TypeFamily.STRING || family() == TypeFamily.BINARY;
+    }
+
+    /** Returns whether this is the type of a hexadecimal or bit literal. */
+    public boolean isBinaryLiteral() {
+        return unsigned && kind == TypeKind.VARBINARY;
     }
 
     public boolean isLargeObject() {
@@ -223,7 +236,7 @@ public record SqlType(
                         .collect(Collectors.joining(",", "(", ")"));
             default -> "";
         };
-        boolean showsUnsigned = unsigned && kind != TypeKind.YEAR && kind != TypeKind.BIT;
+        boolean showsUnsigned = unsigned && isNumeric() && kind != TypeKind.YEAR && kind != TypeKind.BIT;
         return getName() + parameters + (showsUnsigned ? " unsigned" : "");
     }
 }

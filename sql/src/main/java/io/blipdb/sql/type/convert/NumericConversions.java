@@ -75,6 +75,7 @@ public final class NumericConversions {
             case DECIMAL -> (BigDecimal) value;
             case DOUBLE -> BigDecimal.valueOf((Double) value);
             case STRING -> toDecimal(Members.toNumber(source, (String) value), true);
+            case BINARY -> toDecimal(new BigInteger(1, (byte[]) value).longValue(), true);
             case JSON -> convertJson((JsonValue) value, context);
             default -> concatenateFields(TextFormat.formatValue(source, value, context.getTimeZone()));
         };
@@ -82,7 +83,8 @@ public final class NumericConversions {
 
     /** Returns whether the number of {@code value} results from parsing it, unlike that of an ENUM or SET. */
     static boolean isText(Object value, SqlType source) {
-        return (source.isString() && !source.hasMembers()) || value instanceof JsonValue.Text;
+        return (source.isString() && !source.hasMembers() && !source.isBinaryLiteral())
+                || value instanceof JsonValue.Text;
     }
 
     private static BigDecimal parseText(Object value, SqlType source, String targetName, ConversionContext context) {

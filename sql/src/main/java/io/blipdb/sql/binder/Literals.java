@@ -1,0 +1,91 @@
+package io.blipdb.sql.binder;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.Constant;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.LiteralKind;
+import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.Temporals;
+import io.blipdb.sql.type.Values;
+import io.blipdb.sql.type.convert.TemporalParser;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/** The types and values of literals. */
+public final class Literals {
+    private static final int PARAMETER_STRING_LENGTH = 16_383;
+
+    private Literals() {}
+
+    /** Returns the value of {@code literal} with the narrowest type that holds it. */
+    public static Constant toConstant(ExpressionNode.Literal literal, Collation connectionCollation) {
+        Object value = toValue(literal);
+        SqlType inferred = Values.inferType(value, connectionCollation);
+        return new Constant(
+                value,
+                switch (literal.kind()) {
+                    case BOOLEAN -> SqlType.PREDICATE;
+                    // A length of 1 would mark the literal as a truth value.
+                    case INTEGER -> inferred.withLength(Math.max(2, inferred.length()));
+                    case UNSIGNED_INTEGER -> SqlType.BIGINT_UNSIGNED;
+                    case HEXADECIMAL, BIT -> inferred.withUnsigned(true);
+                    case TIME, TIMESTAMP ->
+                        SqlType.of(inferred.kind(), 0, parseTemporal(literal).scale());
+                    default -> inferred;
+                });
+    }
+
+    /** Returns the type of the parameter that replaces {@code literal}; it holds every literal of the same shape. */
+    public static SqlType getParameterType(ExpressionNode.Literal literal, Collation connectionCollation) {
+        SqlType type = toConstant(literal, connectionCollation).type();
+        return switch (literal.kind()) {
+            case INTEGER -> SqlType.BIGINT;
+            case STRING, HEXADECIMAL, BIT -> type.withLength(PARAMETER_STRING_LENGTH);
+            case TIME, TIMESTAMP -> SqlType.of(type.kind(), 0, SqlType.MAX_TEMPORAL_SCALE);
+            default -> type;
+        };
+    }
+
+    public static @Nullable Object toValue(ExpressionNode.Literal literal) {
+        return switch (literal.kind()) {
+            case HEXADECIMAL, BIT -> HexFormat.of().parseHex((String) requireNonNull(literal.value()));
+            case DATE -> ((LocalDateTime) parseTemporal(literal).value()).toLocalDate();
+            case TIME, TIMESTAMP -> parseTemporal(literal).value();
+            default -> literal.value();
+        };
+    }
+
+    /** An introducer declares the character set of the literal's bytes; it does not convert them. */
+    static Constant toConstant(ExpressionNode.IntroducedLiteral node, Collation connectionCollation) {
+        CharacterSet characterSet = CharacterSet.forName(node.characterSet());
+        Object given = requireNonNull(toValue(node.literal()));
+        byte[] bytes = given instanceof String text
+                ? connectionCollation.getCharacterSet().encode(text)
+                : (byte[]) given;
+        Object value = characterSet == CharacterSet.BINARY ? bytes : characterSet.decode(bytes);
+        return new Constant(value, Values.inferType(value, characterSet.getDefaultCollation()));
+    }
+
+    private static TemporalParser.Result<?> parseTemporal(ExpressionNode.Literal literal) {
+        String text = (String) requireNonNull(literal.value());
+        TemporalParser.Result<?> parsed = TemporalParser.parseDateTime(text);
+        if (literal.kind() == LiteralKind.TIME) {
+            parsed = TemporalParser.parseTime(text);
+        }
+        if (parsed == null
+                || parsed.isTruncated()
+                || parsed.hasTime() == (literal.kind() == LiteralKind.DATE)
+                || (parsed.value() instanceof Duration time && time.abs().compareTo(Temporals.MAX_TIME) > 0)) {
+            throw new SqlException(
+                    ErrorCode.WRONG_VALUE, literal.kind() == LiteralKind.TIMESTAMP ? "DATETIME" : literal.kind(), text);
+        }
+        return parsed;
+    }
+}

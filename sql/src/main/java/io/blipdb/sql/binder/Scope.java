@@ -1,0 +1,19 @@
+package io.blipdb.sql.binder;
+
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the nodes whose meaning depends on the enclosing statement. */
+@FunctionalInterface
+public interface Scope {
+    /** A scope without columns, subqueries or aggregates. */
+    Scope EMPTY = _ -> null;
+
+    /**
+     * Returns the bound form of {@code node}, or null to leave it to the binder, which asks here first for every node.
+     * A column, subquery, aggregate or window call that the scope declines is an error.
+     */
+    @Nullable
+    Expression bindSpecial(ExpressionNode node);
+}

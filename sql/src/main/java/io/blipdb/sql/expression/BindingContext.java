@@ -1,0 +1,19 @@
+package io.blipdb.sql.expression;
+
+import io.blipdb.sql.parser.tree.VariableScope;
+import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.SqlType;
+
+/** The session state on which the types of expressions depend. */
+public interface BindingContext {
+    SqlType getParameterType(int index);
+
+    /** Returns {@code collation_connection}, the collation of string literals. */
+    Collation getConnectionCollation();
+
+    /** Returns the type of the variable's current value, or NULL. A plan that asks for it must not be cached. */
+    SqlType getUserVariableType(String name);
+
+    /** Throws error 1193 if there is no such variable. */
+    SqlType getSystemVariableType(VariableScope scope, String name);
+}
