@@ -1,0 +1,154 @@
+package io.blipdb.group.runtime;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.group.transport.RoutingTransport;
+import io.blipdb.group.transport.TransportListener;
+import io.blipdb.group.transport.tcp.PeerTls;
+import io.blipdb.group.transport.tcp.SocketBackend;
+import io.blipdb.group.transport.tcp.TcpLinks;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one thread that performs all peer I/O and runs the protocol, so a frame crosses no queue on its way in or out. Each
+ * iteration reads what is available, runs queued tasks, and then writes once per connection.
+ *
+ * <p>An exception from the protocol ends the loop before anything more is sent, because its state may be inconsistent.
+ */
+public final class ProtocolLoop implements Executor, AutoCloseable {
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(5);
+    private static final long MAX_TASK_BATCH_NANOS = MILLISECONDS.toNanos(1);
+
+    private final Thread thread;
+    private final ManualIoEventLoop eventLoop;
+    private final TcpLinks links;
+    private final RoutingTransport transport;
+    private final Consumer<Throwable> onFailure;
+    private @Nullable HostedProtocol protocol;
+    private volatile boolean isRunning = true;
+
+    private ProtocolLoop(int localId, PeerTls tls, Consumer<Throwable> onFailure) {
+        this.onFailure = onFailure;
+        thread = new FastThreadLocalThread(this::runLoop, "group");
+        eventLoop = new ManualIoEventLoop(thread, SocketBackend.createIoHandlerFactory());
+        links = new TcpLinks(localId, tls, eventLoop);
+        transport = new RoutingTransport(localId, links);
+        transport.setListener(new GuardedListener());
+    }
+
+    /** Starts the thread and listens on {@code address}. Frames are dropped until {@link #attachProtocol}. */
+    public static ProtocolLoop start(int localId, InetSocketAddress address, PeerTls tls, Consumer<Throwable> onFailure)
+            throws IOException {
+        ProtocolLoop loop = new ProtocolLoop(localId, tls, onFailure);
+        ChannelFuture binding = loop.links.bind(address, loop.transport);
+        loop.thread.start();
+        if (!binding.awaitUninterruptibly().isSuccess()) {
+            loop.close();
+            throw new IOException(
+                    "cannot listen for peers on " + address + ": "
+                            + binding.cause().getMessage(),
+                    binding.cause());
+        }
+        return loop;
+    }
+
+    public RoutingTransport getTransport() {
+        return transport;
+    }
+
+    /** Starts driving {@code hostedProtocol}. */
+    public void attachProtocol(HostedProtocol hostedProtocol) {
+        execute(() -> protocol = hostedProtocol);
+    }
+
+    /** Runs {@code task} on the loop, or drops it if the loop has stopped. */
+    @Override
+    public void execute(Runnable task) {
+        try {
+            eventLoop.execute(() -> runGuarded(task));
+        } catch (RejectedExecutionException e) {
+            if (isRunning) {
+                throw e;
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        isRunning = false;
+        Uninterruptibles.joinUninterruptibly(thread);
+    }
+
+    private void runLoop() {
+        runGuarded(this::runIterations);
+        eventLoop.shutdownGracefully(0, 0, MILLISECONDS);
+        while (!eventLoop.isTerminated()) {
+            eventLoop.runNow();
+        }
+    }
+
+    private void runIterations() {
+        long nextTickNanos = System.nanoTime();
+        while (isRunning) {
+            boolean canSendMore = links.flush();
+            long waitNanos = nextTickNanos - System.nanoTime();
+            if (canSendMore || waitNanos <= 0) {
+                eventLoop.runNow(MAX_TASK_BATCH_NANOS);
+            } else {
+                eventLoop.run(waitNanos, MAX_TASK_BATCH_NANOS);
+            }
+            long nowNanos = System.nanoTime();
+            if (nowNanos - nextTickNanos >= 0) {
+                nextTickNanos = nowNanos + TICK_NANOS;
+                transport.onTick(nowNanos);
+                links.onTick(nowNanos);
+                if (protocol != null) {
+                    protocol.onTick(nowNanos);
+                }
+            }
+            if (protocol != null) {
+                protocol.flushOutput();
+            }
+        }
+    }
+
+    /** Netty would log an exception and continue. */
+    private void runGuarded(Runnable action) {
+        try {
+            if (isRunning) {
+                action.run();
+            }
+        } catch (RuntimeException | Error e) {
+            isRunning = false;
+            protocol = null;
+            onFailure.accept(e);
+        }
+    }
+
+    private final class GuardedListener implements TransportListener {
+        @Override
+        public void onFrame(int senderId, ByteBuffer frame) {
+            HostedProtocol target = protocol;
+            if (target != null) {
+                runGuarded(() -> target.onFrame(senderId, frame));
+            }
+        }
+
+        @Override
+        public void onPathChanged(int memberId) {
+            if (protocol != null) {
+                protocol.onPathChanged(memberId);
+            }
+        }
+    }
+}

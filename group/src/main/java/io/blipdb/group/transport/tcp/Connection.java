@@ -1,0 +1,86 @@
+package io.blipdb.group.transport.tcp;
+
+import io.blipdb.group.transport.Transport;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import org.jspecify.annotations.Nullable;
+
+/** The sending side of an authenticated connection. It joins length-prefixed packets into one buffer per flush. */
+final class Connection {
+    /** Senders that respect {@link #isWritable} stay near it. */
+    static final int WRITABLE_LIMIT_BYTES = 1 << 20;
+
+    /** Control and relayed packets are sent regardless of writability, and are dropped above this backlog. */
+    private static final int QUEUE_LIMIT_BYTES = 2 * Transport.MAX_FRAME_BYTES;
+
+    /** The plaintext of one TLS record. */
+    private static final int MIN_BUFFER_BYTES = 16 << 10;
+
+    private final Channel channel;
+    private final long remoteProcessId;
+    private @Nullable ByteBuf buffer;
+    private int silentTickCount;
+
+    Connection(Channel channel, long remoteProcessId) {
+        this.channel = channel;
+        this.remoteProcessId = remoteProcessId;
+    }
+
+    long getRemoteProcessId() {
+        return remoteProcessId;
+    }
+
+    boolean wasDialedLocally() {
+        return channel.parent() == null;
+    }
+
+    boolean isActive() {
+        return channel.isActive();
+    }
+
+    boolean isWritable() {
+        return channel.isWritable();
+    }
+
+    int getSilentTickCount() {
+        return silentTickCount;
+    }
+
+    void recordTick() {
+        silentTickCount++;
+    }
+
+    void recordReceipt() {
+        silentTickCount = 0;
+    }
+
+    void send(byte[] header, byte[] body) {
+        if (channel.bytesBeforeWritable() > QUEUE_LIMIT_BYTES) {
+            return;
+        }
+        int packetBytes = header.length + body.length;
+        if (buffer == null || buffer.writableBytes() < Integer.BYTES + packetBytes) {
+            if (buffer != null) {
+                channel.write(buffer, channel.voidPromise());
+            }
+            buffer = channel.alloc().directBuffer(Math.max(MIN_BUFFER_BYTES, Integer.BYTES + packetBytes));
+        }
+        buffer.writeInt(packetBytes).writeBytes(header).writeBytes(body);
+    }
+
+    void flush() {
+        ByteBuf filled = buffer;
+        if (filled != null) {
+            buffer = null;
+            channel.writeAndFlush(filled, channel.voidPromise());
+        }
+    }
+
+    void close() {
+        if (buffer != null) {
+            buffer.release();
+            buffer = null;
+        }
+        Channels.abortChannel(channel);
+    }
+}

@@ -1,0 +1,15 @@
+package io.blipdb.group.transport.tcp;
+
+import io.blipdb.group.transport.LinkListener;
+import io.netty.bootstrap.Bootstrap;
+import java.util.concurrent.Executor;
+
+/** What all links of one member share. {@code resolver} runs blocking name lookups. */
+record LinkContext(
+        int localId,
+        long processId,
+        PeerTls tls,
+        Bootstrap bootstrap,
+        Executor resolver,
+        LinkListener listener,
+        ThrottledWarnings warnings) {}

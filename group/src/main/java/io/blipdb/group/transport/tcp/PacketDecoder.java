@@ -1,0 +1,77 @@
+package io.blipdb.group.transport.tcp;
+
+import io.blipdb.group.transport.MalformedPacketException;
+import io.blipdb.group.transport.Transport;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The receiving side of a connection: one handshake, then length-prefixed packets for the link that it names. */
+final class PacketDecoder extends ByteToMessageDecoder {
+    private static final int MAX_PACKET_BYTES = Transport.MAX_FRAME_BYTES + Transport.MAX_MEMBER_COUNT + 1;
+
+    private record Session(PeerLink link, Connection connection) {}
+
+    private final Function<Handshake, PeerLink> linkFinder;
+    private final ThrottledWarnings warnings;
+    private @Nullable Session session;
+    private boolean hasFailed;
+
+    PacketDecoder(Function<Handshake, PeerLink> linkFinder, ThrottledWarnings warnings) {
+        this.linkFinder = linkFinder;
+        this.warnings = warnings;
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) throws IOException {
+        if (hasFailed) {
+            input.skipBytes(input.readableBytes());
+        } else if (session != null) {
+            session.link().recordReceipt(session.connection());
+        }
+        while (input.readableBytes() >= Integer.BYTES) {
+            int length = input.getInt(input.readerIndex());
+            if (length < 0 || length > (session == null ? Handshake.MAX_BYTES : MAX_PACKET_BYTES)) {
+                throw new MalformedPacketException("invalid packet length " + length);
+            }
+            if (input.readableBytes() < Integer.BYTES + length) {
+                return;
+            }
+            ByteBuffer packet = input.nioBuffer(input.readerIndex() + Integer.BYTES, length);
+            input.skipBytes(Integer.BYTES + length);
+            handlePacket(context.channel(), packet);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        // Resets and timeouts are routine. TLS and protocol errors arrive as DecoderException.
+        if (!hasFailed && !(cause instanceof IOException)) {
+            String host = context.channel().remoteAddress() instanceof InetSocketAddress address
+                    ? address.getHostString()
+                    : "an unknown host";
+            Throwable reason = cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause;
+            warnings.logWarning("Closed a peer connection with " + host + ": " + reason.getMessage());
+        }
+        hasFailed = true;
+        context.close();
+    }
+
+    private void handlePacket(Channel channel, ByteBuffer packet) throws IOException {
+        if (session != null) {
+            session.link().deliverPacket(packet);
+        } else {
+            Handshake handshake = Handshake.decode(packet);
+            PeerLink link = linkFinder.apply(handshake);
+            session = new Session(link, link.acceptHandshake(channel, handshake));
+        }
+    }
+}

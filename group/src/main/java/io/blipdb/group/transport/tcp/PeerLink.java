@@ -1,0 +1,162 @@
+package io.blipdb.group.transport.tcp;
+
+import io.blipdb.group.transport.PeerAddress;
+import io.blipdb.group.transport.TrafficClass;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.security.Principal;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections of one traffic class to one neighbor. It sends on the newest and receives on all, so the two ends need
+ * not agree on which of several overlapping dials won.
+ */
+final class PeerLink {
+    /** Half a second. A silent connection is closed if it is superseded, and no longer excludes another process. */
+    private static final int IDLE_TICK_COUNT = 100;
+
+    /** 100 ms: shorter stalls are mostly scheduling delays, which TLS handshakes would make worse. */
+    private static final int REDIAL_TICK_COUNT = 20;
+
+    /** The lower member id dials. The other waits longer than a blip, or a second if it has no connection. */
+    private static final int FALLBACK_REDIAL_TICK_COUNT = 2400;
+
+    private static final int FALLBACK_DIAL_TICK_COUNT = 200;
+
+    private final LinkContext context;
+    private final int neighborId;
+    private final TrafficClass trafficClass;
+    private final Dialer dialer;
+    private final List<Connection> connections = new ArrayList<>();
+    private @Nullable PeerAddress address;
+    private long stalledTickCount;
+
+    PeerLink(LinkContext context, int neighborId, TrafficClass trafficClass) {
+        this.context = context;
+        this.neighborId = neighborId;
+        this.trafficClass = trafficClass;
+        dialer = new Dialer(
+                context, () -> new PacketDecoder(_ -> this, context.warnings()), channel -> sendHandshake(channel, ""));
+    }
+
+    /** Without an address the link only accepts, as from a new member that the local log does not name yet. */
+    void setAddress(@Nullable PeerAddress address) {
+        this.address = address;
+    }
+
+    void send(byte[] header, byte[] body) {
+        if (!connections.isEmpty()) {
+            connections.getLast().send(header, body);
+        }
+    }
+
+    boolean isWritable() {
+        return !connections.isEmpty() && connections.getLast().isWritable();
+    }
+
+    void flush() {
+        for (Connection connection : connections) {
+            connection.flush();
+        }
+    }
+
+    void recordReceipt(Connection connection) {
+        connection.recordReceipt();
+        context.listener().onBytesReceived(neighborId, trafficClass);
+    }
+
+    void deliverPacket(ByteBuffer packet) {
+        context.listener().onPacket(neighborId, trafficClass, packet);
+    }
+
+    void onTick(long nowNanos) {
+        removeUnusedConnections();
+        boolean isStalled = connections.isEmpty() || context.listener().isStalled(neighborId, trafficClass);
+        stalledTickCount = isStalled ? stalledTickCount + 1 : 0;
+        if (address != null && stalledTickCount > getDialTickCount()) {
+            dialer.dialIfDue(address, nowNanos);
+        } else {
+            dialer.cancelAttempts();
+        }
+    }
+
+    /** Adopts {@code channel} as the newest connection, or throws with the reason for refusing it. */
+    Connection acceptHandshake(Channel channel, Handshake handshake) throws IOException {
+        Connection connection = new Connection(channel, handshake.processId());
+        Principal principal =
+                channel.pipeline().get(SslHandler.class).engine().getSession().getPeerPrincipal();
+        String rejection = findRejection(handshake, principal.getName());
+        if (!connection.wasDialedLocally()) {
+            sendHandshake(channel, rejection);
+        }
+        if (!rejection.isEmpty()) {
+            throw new ProtocolException(rejection);
+        }
+        if (connection.wasDialedLocally()) {
+            dialer.completeAttempt(channel);
+            connections.stream().filter(Connection::wasDialedLocally).forEach(Connection::close);
+        }
+        connections.stream()
+                .filter(other -> other.getRemoteProcessId() != handshake.processId())
+                .forEach(Connection::close);
+        connections.add(connection);
+        stalledTickCount = 0;
+        context.listener().onConnectionChanged(neighborId);
+        return connection;
+    }
+
+    private String findRejection(Handshake handshake, String subject) {
+        if (!handshake.rejection().isEmpty()) {
+            return "refused by the peer: " + handshake.rejection();
+        }
+        if (handshake.senderId() != neighborId
+                || handshake.receiverId() != context.localId()
+                || neighborId == context.localId()) {
+            return "a connection for member id " + handshake.receiverId() + " reached member id " + context.localId();
+        }
+        if (address != null && !subject.equals("CN=" + address.name())) {
+            return "member id " + neighborId + " belongs to " + address.name() + ", but the certificate is for "
+                    + subject;
+        }
+        for (Connection other : connections) {
+            if (other.getRemoteProcessId() != handshake.processId()
+                    && other.isActive()
+                    && other.getSilentTickCount() < IDLE_TICK_COUNT) {
+                return "duplicate node name: another running process is connected as " + subject;
+            }
+        }
+        return "";
+    }
+
+    private void sendHandshake(Channel channel, String rejection) {
+        byte[] packet =
+                new Handshake(context.localId(), neighborId, trafficClass, context.processId(), rejection).encode();
+        channel.writeAndFlush(channel.alloc().buffer().writeInt(packet.length).writeBytes(packet));
+    }
+
+    private int getDialTickCount() {
+        if (context.localId() < neighborId) {
+            return connections.isEmpty() ? 0 : REDIAL_TICK_COUNT;
+        }
+        return connections.isEmpty() ? FALLBACK_DIAL_TICK_COUNT : FALLBACK_REDIAL_TICK_COUNT;
+    }
+
+    private void removeUnusedConnections() {
+        for (int index = connections.size() - 1; index >= 0; index--) {
+            Connection connection = connections.get(index);
+            boolean isNewest = index == connections.size() - 1;
+            connection.recordTick();
+            if (!connection.isActive() || (!isNewest && connection.getSilentTickCount() > IDLE_TICK_COUNT)) {
+                connections.remove(index).close();
+                if (isNewest && !connections.isEmpty()) {
+                    context.listener().onConnectionChanged(neighborId);
+                }
+            }
+        }
+    }
+}
