@@ -13,4 +13,12 @@ public interface DeltaEvaluator {
 
     /** Returns {@code value} after {@code delta}, or null if the guard is false or a result is out of range. */
     byte @Nullable [] applyDelta(byte[] value, byte[] delta);
+
+    /**
+     * Returns the {@link ColumnMask} of the columns that differ between two unequal values of {@code key}, or ALL if
+     * they are not rows. It validates transactions that are older than the certification window.
+     */
+    default long findChangedColumns(byte[] key, byte[] oldValue, byte[] newValue) {
+        return ColumnMask.ALL;
+    }
 }

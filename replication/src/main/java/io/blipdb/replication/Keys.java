@@ -2,6 +2,7 @@ package io.blipdb.replication;
 
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 
 /** Keys are ordered as unsigned bytes and start with a 4-byte big-endian, non-negative keyspace id. */
 public final class Keys {
@@ -24,6 +25,18 @@ public final class Keys {
     /** Returns the exclusive upper bound of the keyspace. */
     public static byte[] getKeyspaceEnd(int keyspaceId) {
         return Ints.toByteArray(keyspaceId + 1);
+    }
+
+    /** Returns whether {@code key} lies from {@code from} (inclusive) to {@code to} (exclusive). */
+    public static boolean isInRange(byte[] key, byte[] from, byte[] to) {
+        return Arrays.compareUnsigned(from, key) <= 0 && Arrays.compareUnsigned(key, to) < 0;
+    }
+
+    /** Hashes with CRC32C. {@link Arrays#hashCode(byte[])} maps keys made of small integers to few values. */
+    public static int hashKey(byte[] key) {
+        var checksum = new CRC32C();
+        checksum.update(key, 0, key.length);
+        return (int) checksum.getValue();
     }
 
     /** Returns the smallest key greater than {@code key}. */

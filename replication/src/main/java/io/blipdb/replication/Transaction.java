@@ -1,6 +1,7 @@
 package io.blipdb.replication;
 
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -69,8 +70,30 @@ public interface Transaction extends AutoCloseable {
     /** Locks and certifies a row in SHARED or EXCLUSIVE {@code mode}. Returns false if SKIP_LOCKED skips it. */
     boolean lockRow(byte[] key, LockMode mode, LockWaitPolicy waitPolicy);
 
+    /**
+     * Optionally precedes a SKIP_LOCKED read. It locks the first {@code rowCount} available rows with one request to
+     * the lock server, where {@link #lockRow} alone needs a request and a restart for each row that it examines.
+     *
+     * @param candidateKeys the keys of the rows that pass the filter, in result order; consumed only as far as needed
+     */
+    void reserveRows(Iterator<byte[]> candidateKeys, long rowCount, LockMode mode);
+
+    /** Reads {@code key} without a lock or certification, to evaluate the filter of a SKIP_LOCKED read. */
+    byte @Nullable [] getUncertified(byte[] key);
+
     /** At every isolation level, fails the commit if {@code key} is written after the current snapshot. No I/O. */
-    void requireUnchanged(byte[] key);
+    default void requireUnchanged(byte[] key) {
+        requireUnchanged(key, ColumnMask.ALL);
+    }
+
+    /** Like {@link #requireUnchanged(byte[])} for some columns. It never fails a writer that commits later. */
+    void requireUnchanged(byte[] key, long columnMask);
+
+    /**
+     * Writes {@code key} without a lock and in conflict with nothing. It is for backfill into a keyspace that no
+     * statement reads yet; the caller certifies the source of the value with {@link #requireUnchanged}.
+     */
+    void putUncertified(byte[] key, byte[] value);
 
     /**
      * Locks {@code key} and writes its complete value, in conflict with every concurrent write of the key.

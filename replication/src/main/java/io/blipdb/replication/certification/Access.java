@@ -1,0 +1,60 @@
+package io.blipdb.replication.certification;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.codec.BinaryReader;
+import io.blipdb.replication.codec.BinaryWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One use of a key, or of the non-empty range from {@code key} (inclusive) to {@code end} (exclusive) in one keyspace.
+ *
+ * @param columnMask the columns that were read or changed
+ */
+public record Access(AccessKind kind, byte[] key, byte @Nullable [] end, long columnMask) {
+    private static final int OBJECT_OVERHEAD_BYTES = 128;
+
+    public static Access ofKey(AccessKind kind, byte[] key, long columnMask) {
+        return new Access(kind, key, null, columnMask);
+    }
+
+    /** Returns the nominal heap cost. It sets the window's horizon, so it is part of the certification rules. */
+    public int getWeightBytes() {
+        return OBJECT_OVERHEAD_BYTES + key.length + (end == null ? 0 : end.length);
+    }
+
+    void writeTo(BinaryWriter writer) {
+        // Adding 1 makes the most frequent mask, ALL, a single byte.
+        writer.writeByte(kind.ordinal()).writeArray(key).writeVarint(columnMask + 1);
+        writer.writeByte(end == null ? 0 : 1);
+        if (end != null) {
+            writer.writeArray(end);
+        }
+    }
+
+    static Access readFrom(BinaryReader reader) {
+        AccessKind kind = reader.readConstant(AccessKind.CONSTANTS);
+        byte[] key = reader.readArray();
+        long columnMask = reader.readVarint() - 1;
+        byte[] end = reader.readByte() == 0 ? null : reader.readArray();
+        checkArgument(key.length >= Keys.KEYSPACE_ID_BYTES, "A key of %s bytes has no keyspace id", key.length);
+        checkArgument(end == null || Arrays.compareUnsigned(key, end) < 0, "A range is empty");
+        return new Access(kind, key, end, columnMask);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Access access
+                && kind == access.kind
+                && columnMask == access.columnMask
+                && Arrays.equals(key, access.key)
+                && Arrays.equals(end, access.end);
+    }
+
+    @Override
+    public int hashCode() {
+        return Keys.hashKey(key) + 31 * Arrays.hashCode(end) + kind.ordinal();
+    }
+}

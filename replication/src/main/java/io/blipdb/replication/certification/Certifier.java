@@ -1,0 +1,132 @@
+package io.blipdb.replication.certification;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.DeltaEvaluator;
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.codec.BinaryReader;
+import io.blipdb.replication.codec.BinaryWriter;
+import io.blipdb.storage.Mutation;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides each writeset of the total order. Verdicts and mutations depend on the log alone: not on batch boundaries,
+ * restarts, time or the node. One thread uses it.
+ */
+public final class Certifier {
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private final DeltaEvaluator deltaEvaluator;
+    private final ConflictWindow window;
+    private long catalogVersion;
+    private long runningHash;
+
+    public Certifier(DeltaEvaluator deltaEvaluator, long windowCapacityBytes) {
+        this(deltaEvaluator, new ConflictWindow(windowCapacityBytes));
+    }
+
+    private Certifier(DeltaEvaluator deltaEvaluator, ConflictWindow window) {
+        this.deltaEvaluator = deltaEvaluator;
+        this.window = window;
+    }
+
+    /** Certifies {@code writeset} at {@code seqno} and, if it commits, appends its mutations to {@code batch}. */
+    public Verdict certifyWriteset(long seqno, Writeset writeset, MutationBatch batch) {
+        Verdict verdict = checkAccesses(writeset);
+        if (verdict.outcome() == Verdict.Outcome.COMMITTED) {
+            verdict = applyWriteset(seqno, writeset, batch);
+        }
+        mixIntoHash(writeset.transactionId() + verdict.outcome().ordinal());
+        advanceTo(seqno, batch);
+        return verdict;
+    }
+
+    /** Moves past {@code seqno}. It is called directly for log entries that are not writesets. */
+    public void advanceTo(long seqno, MutationBatch batch) {
+        long previousSeqno = window.getCertifiedSeqno();
+        checkArgument(seqno > previousSeqno, "Seqno %s does not follow seqno %s", seqno, previousSeqno);
+        LockHistory.purgeGenerations(previousSeqno, seqno, batch);
+        window.setCertifiedSeqno(seqno);
+    }
+
+    public ConflictWindow getWindow() {
+        return window;
+    }
+
+    public long getCatalogVersion() {
+        return catalogVersion;
+    }
+
+    /** Returns a hash of the order, verdicts and delta results of all writesets so far. */
+    public long getRunningHash() {
+        return runningHash;
+    }
+
+    public int estimateEncodedBytes() {
+        return window.estimateEncodedBytes();
+    }
+
+    public void writeTo(BinaryWriter writer) {
+        window.writeTo(writer);
+        writer.writeVarint(catalogVersion).writeLong(runningHash);
+    }
+
+    public static Certifier readFrom(BinaryReader reader, DeltaEvaluator deltaEvaluator) {
+        var certifier = new Certifier(deltaEvaluator, ConflictWindow.readFrom(reader));
+        certifier.catalogVersion = reader.readVarint();
+        certifier.runningHash = reader.readLong();
+        return certifier;
+    }
+
+    private Verdict checkAccesses(Writeset writeset) {
+        boolean covered = true;
+        for (Access access : writeset.accesses()) {
+            if (window.hasConflict(access, writeset.lastSeenSeqno())) {
+                return new Verdict(Verdict.Outcome.CONFLICT, access);
+            }
+            covered &= window.coversAccess(access, writeset.lastSeenSeqno());
+        }
+        return covered ? Verdict.COMMITTED : Verdict.TOO_OLD;
+    }
+
+    private Verdict applyWriteset(long seqno, Writeset writeset, MutationBatch batch) {
+        List<Mutation> deltaResults = new ArrayList<>();
+        for (GuardedDelta delta : writeset.deltas()) {
+            byte[] value = evaluateDelta(delta, batch);
+            if (value == null) {
+                return new Verdict(Verdict.Outcome.CONFLICT, Access.ofKey(AccessKind.DELTA, delta.key(), 0));
+            }
+            mixIntoHash(Keys.hashKey(value));
+            deltaResults.add(new Mutation.Put(delta.key(), value));
+        }
+        addMutations(seqno, writeset.mutations(), batch);
+        addMutations(seqno, deltaResults, batch);
+        LockHistory.recordLocks(writeset.accesses(), seqno, batch);
+        window.addWriteset(seqno, writeset.accesses());
+        return Verdict.COMMITTED;
+    }
+
+    private byte @Nullable [] evaluateDelta(GuardedDelta delta, MutationBatch batch) {
+        Access read = Access.ofKey(AccessKind.READ, delta.key(), ColumnMask.ALL);
+        if (window.coversAccess(read, delta.baseSeqno()) && !window.hasConflict(read, delta.baseSeqno())) {
+            return delta.result();
+        }
+        return GuardedDelta.applySteps(deltaEvaluator, batch.readCurrentValue(delta.key()), delta.steps());
+    }
+
+    private void addMutations(long seqno, List<Mutation> mutations, MutationBatch batch) {
+        for (Mutation mutation : mutations) {
+            batch.addMutation(mutation);
+            if (Keys.getKeyspaceId(mutation.key()) == Keys.CATALOG_KEYSPACE_ID) {
+                catalogVersion = seqno;
+            }
+        }
+    }
+
+    private void mixIntoHash(long value) {
+        runningHash = Long.rotateLeft((runningHash ^ value) * HASH_MULTIPLIER, 31) + 1;
+    }
+}

@@ -1,0 +1,191 @@
+package io.blipdb.replication.certification;
+
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.codec.BinaryReader;
+import io.blipdb.replication.codec.BinaryWriter;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The accesses of the most recently committed writesets, bounded in bytes. Its contents are a function of the log.
+ *
+ * <p>The certifier is the only writer. Other threads search without a lock: they read {@link #getCertifiedSeqno()},
+ * then search, then confirm with {@link #coversAccess} that nothing relevant was purged before or during the search.
+ */
+public final class ConflictWindow {
+    /** About 200,000 keys. All members must use the same capacity, because it determines TOO_OLD verdicts. */
+    public static final long DEFAULT_CAPACITY_BYTES = 32 << 20;
+
+    private static final int SEGMENT_COUNT = 64;
+    private static final int NOMINAL_BYTES_PER_HASH_SLOT = 256;
+    private static final AccessIndex.ConflictRule PROBE_COMMITS_LATER =
+            (probe, kind, columnMask) -> probe.kind().conflictsAfter(probe.columnMask(), kind, columnMask);
+
+    private final long capacityBytes;
+
+    /** The last seqno that accessed any key of each hash value. It answers most single-key searches by itself. */
+    private final AtomicLongArray lastSeqnoByHash;
+
+    /** Latest first, and replaced on change. */
+    private volatile List<WindowSegment> segments = List.of(new WindowSegment());
+
+    private volatile Horizon horizon = Horizon.INITIAL;
+    private volatile long lastRangeDeletionSeqno;
+    private volatile long certifiedSeqno;
+
+    ConflictWindow(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+        this.lastSeqnoByHash =
+                new AtomicLongArray(Integer.highestOneBit((int) (capacityBytes / NOMINAL_BYTES_PER_HASH_SLOT) | 1));
+    }
+
+    /** Returns the seqno up to which every verdict is reflected in the window. */
+    public long getCertifiedSeqno() {
+        return certifiedSeqno;
+    }
+
+    /** Returns whether the window holds every access committed after {@code sinceSeqno}. */
+    public boolean coversAllKeyspaces(long sinceSeqno) {
+        return sinceSeqno >= horizon.maxSeqno();
+    }
+
+    /** Returns whether the window holds everything after {@code sinceSeqno} that may conflict with {@code access}. */
+    public boolean coversAccess(Access access, long sinceSeqno) {
+        return coversAllKeyspaces(sinceSeqno)
+                || access.kind() == AccessKind.UNCERTIFIED_WRITE
+                || sinceSeqno >= horizon.getSeqno(Keys.getKeyspaceId(access.key()));
+    }
+
+    /** Returns the seqno of a writeset after {@code sinceSeqno} that fails {@code access}, or NO_CONFLICT. */
+    public long findConflict(Access access, long sinceSeqno) {
+        boolean searchKeys = access.end() != null || lastSeqnoByHash.getAcquire(getHashSlot(access)) > sinceSeqno;
+        boolean searchRanges = !access.kind().isColumnRead() || lastRangeDeletionSeqno > sinceSeqno;
+        long seqno = AccessIndex.NO_CONFLICT;
+        List<WindowSegment> searched = segments;
+        for (int index = 0; index < searched.size() && seqno == AccessIndex.NO_CONFLICT; index++) {
+            WindowSegment segment = searched.get(index);
+            // The latest segment may be empty, so it says nothing about the earlier ones.
+            if (index > 0 && segment.getLastSeqno() <= sinceSeqno) {
+                break;
+            }
+            if (searchKeys) {
+                seqno = segment.getIndex().findKeyConflict(access, sinceSeqno, PROBE_COMMITS_LATER);
+            }
+            if (searchRanges && seqno == AccessIndex.NO_CONFLICT) {
+                seqno = segment.getIndex().findRangeConflict(access, sinceSeqno, PROBE_COMMITS_LATER);
+            }
+        }
+        return seqno;
+    }
+
+    public boolean hasConflict(Access access, long sinceSeqno) {
+        return findConflict(access, sinceSeqno) != AccessIndex.NO_CONFLICT;
+    }
+
+    /** Returns an access committed after {@code sinceSeqno} that matches {@code predicate}, by linear search. */
+    public @Nullable Access findCommittedAccess(long sinceSeqno, Predicate<Access> predicate) {
+        for (WindowSegment segment : segments) {
+            if (segment.getLastSeqno() <= sinceSeqno) {
+                continue;
+            }
+            for (WindowSegment.Entry entry : segment.getEntries()) {
+                if (entry.seqno() > sinceSeqno) {
+                    Optional<Access> match =
+                            entry.accesses().stream().filter(predicate).findFirst();
+                    if (match.isPresent()) {
+                        return match.get();
+                    }
+                }
+            }
+        }
+        return null;
+    }
+
+    void addWriteset(long seqno, List<Access> accesses) {
+        List<Access> retained = new ArrayList<>(accesses.size());
+        long weightBytes = 0;
+        for (Access access : accesses) {
+            if (access.kind().entersWindow()) {
+                retained.add(access);
+                weightBytes += access.getWeightBytes();
+            }
+        }
+        if (weightBytes > capacityBytes / 2) {
+            // Indexing it would purge the history of every other keyspace.
+            Set<Integer> keyspaceIds = new HashSet<>();
+            retained.forEach(access -> keyspaceIds.add(Keys.getKeyspaceId(access.key())));
+            horizon = horizon.advanceTo(seqno, keyspaceIds);
+        } else if (!retained.isEmpty()) {
+            addEntry(new WindowSegment.Entry(seqno, retained), weightBytes);
+        }
+    }
+
+    void setCertifiedSeqno(long seqno) {
+        certifiedSeqno = seqno;
+    }
+
+    void writeTo(BinaryWriter writer) {
+        writer.writeVarint(capacityBytes).writeVarint(certifiedSeqno);
+        horizon.writeTo(writer);
+        writer.writeList(segments.reversed(), segment -> writer.writeArray(segment.encodeEntries()));
+    }
+
+    static ConflictWindow readFrom(BinaryReader reader) {
+        var window = new ConflictWindow(reader.readVarint());
+        window.certifiedSeqno = reader.readVarint();
+        window.horizon = Horizon.readFrom(reader);
+        // Replaying from a segment boundary reproduces the same boundaries, and therefore the same later purges.
+        for (byte[] segment : reader.readList(reader::readArray)) {
+            WindowSegment.decodeEntries(segment).forEach(entry -> window.addWriteset(entry.seqno(), entry.accesses()));
+        }
+        return window;
+    }
+
+    int estimateEncodedBytes() {
+        return (int) (sumWeights(segments) / 4);
+    }
+
+    private void addEntry(WindowSegment.Entry entry, long weightBytes) {
+        WindowSegment latest = segments.getFirst();
+        latest.addEntry(entry, weightBytes);
+        for (Access access : entry.accesses()) {
+            if (access.end() == null) {
+                lastSeqnoByHash.setRelease(getHashSlot(access), entry.seqno());
+            } else if (access.kind() == AccessKind.WRITE) {
+                lastRangeDeletionSeqno = entry.seqno();
+            }
+        }
+        if (latest.getWeightBytes() >= capacityBytes / SEGMENT_COUNT) {
+            latest.seal();
+            startSegment();
+        }
+    }
+
+    private void startSegment() {
+        List<WindowSegment> retained = new ArrayList<>(segments);
+        Horizon advanced = horizon;
+        while (sumWeights(retained) > capacityBytes) {
+            WindowSegment purged = retained.removeLast();
+            advanced =
+                    advanced.advanceTo(purged.getLastSeqno(), purged.getIndex().getKeyspaceIds());
+        }
+        retained.addFirst(new WindowSegment());
+        // A reader that misses a purged segment must see the horizon that says so.
+        horizon = advanced;
+        segments = retained;
+    }
+
+    private static long sumWeights(List<WindowSegment> segments) {
+        return segments.stream().mapToLong(WindowSegment::getWeightBytes).sum();
+    }
+
+    private int getHashSlot(Access access) {
+        return Keys.hashKey(access.key()) & (lastSeqnoByHash.length() - 1);
+    }
+}

@@ -1,0 +1,74 @@
+package io.blipdb.replication.certification;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.storage.Mutation;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Records in the store the last commit that locked a row without changing it. Beyond the window, a transaction is
+ * validated by comparing two snapshots, where such a lock would otherwise leave no difference; "lock the parent, count,
+ * insert" would then oversell below SERIALIZABLE.
+ *
+ * <p>A record's key is a reserved keyspace id, a generation, the lock kind and the row's key. A generation spans 2.5
+ * hours at 30,000 writesets/s, and the last two are kept.
+ */
+public final class LockHistory {
+    private static final int KEYSPACE_ID = -2;
+    private static final int GENERATION_SHIFT = 28;
+
+    private LockHistory() {}
+
+    /** Returns whether a snapshot at {@code toSeqno} holds every record written after {@code fromSeqno}. */
+    public static boolean coversInterval(long fromSeqno, long toSeqno) {
+        return getGeneration(toSeqno) - getGeneration(fromSeqno) <= 1;
+    }
+
+    /** Returns reads of the records that change if a lock between the two seqnos conflicts with {@code access}. */
+    public static List<Access> listRecordReads(Access access, long fromSeqno, long toSeqno) {
+        List<Access> reads = new ArrayList<>();
+        for (AccessKind kind : List.of(AccessKind.SHARED, AccessKind.EXCLUSIVE)) {
+            if (!access.kind().conflictsAfter(access.columnMask(), kind, ColumnMask.ALL)) {
+                continue;
+            }
+            for (int generation = getGeneration(fromSeqno); generation <= getGeneration(toSeqno); generation++) {
+                byte[] end = access.end() == null ? null : createKey(generation, kind, access.end());
+                reads.add(new Access(AccessKind.READ, createKey(generation, kind, access.key()), end, ColumnMask.ALL));
+            }
+        }
+        return reads;
+    }
+
+    static void recordLocks(List<Access> accesses, long seqno, MutationBatch batch) {
+        for (Access access : accesses) {
+            boolean unchangedWrite = access.kind() == AccessKind.WRITE && access.columnMask() == 0;
+            AccessKind kind = unchangedWrite ? AccessKind.EXCLUSIVE : access.kind();
+            if (access.end() == null && (kind == AccessKind.SHARED || kind == AccessKind.EXCLUSIVE)) {
+                byte[] key = createKey(getGeneration(seqno), kind, access.key());
+                batch.addMutation(new Mutation.Put(key, Longs.toByteArray(seqno)));
+            }
+        }
+    }
+
+    static void purgeGenerations(long previousSeqno, long seqno, MutationBatch batch) {
+        int generation = getGeneration(seqno);
+        if (generation > 1 && generation != getGeneration(previousSeqno)) {
+            batch.addMutation(new Mutation.DeleteRange(createPrefix(0), createPrefix(generation - 1)));
+        }
+    }
+
+    private static int getGeneration(long seqno) {
+        return (int) (seqno >>> GENERATION_SHIFT);
+    }
+
+    private static byte[] createPrefix(int generation) {
+        return Bytes.concat(Ints.toByteArray(KEYSPACE_ID), Ints.toByteArray(generation));
+    }
+
+    private static byte[] createKey(int generation, AccessKind kind, byte[] rowKey) {
+        return Bytes.concat(createPrefix(generation), new byte[] {(byte) kind.ordinal()}, rowKey);
+    }
+}

@@ -1,0 +1,52 @@
+package io.blipdb.replication.certification;
+
+import io.blipdb.replication.codec.BinaryReader;
+import io.blipdb.storage.Mutation;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A decoded transaction; {@link WritesetEncoder} writes the format.
+ *
+ * @param lastSeenSeqno the origin has validated all accesses against every writeset up to this seqno
+ * @param transactionId identifies the transaction to its origin and to the lock server
+ */
+public record Writeset(
+        long lastSeenSeqno,
+        long transactionId,
+        List<Access> accesses,
+        List<Mutation> mutations,
+        List<GuardedDelta> deltas) {
+
+    /** Names the encoding and the certification rules. A release that changes either adds a version. */
+    static final int FORMAT_VERSION = 1;
+
+    public static Writeset decode(byte[] payload) {
+        var reader = new BinaryReader(payload);
+        reader.requireVersion("writeset", FORMAT_VERSION);
+        var writeset = new Writeset(
+                reader.readLong(), reader.readLong(), new ArrayList<>(16), new ArrayList<>(), new ArrayList<>());
+        while (reader.hasRemaining()) {
+            Access access = Access.readFrom(reader);
+            writeset.accesses.add(access);
+            switch (access.kind()) {
+                case WRITE, UNCERTIFIED_WRITE -> writeset.mutations.add(readMutation(access, reader, payload));
+                case DELTA ->
+                    writeset.deltas.add(new GuardedDelta(
+                            access.key(), reader.readList(reader::readArray), reader.readVarint(), reader.readArray()));
+                case READ, REFERENCE, SHARED, EXCLUSIVE -> {}
+                case SNAPSHOT_READ -> throw new IllegalArgumentException("A writeset contains a SNAPSHOT_READ");
+            }
+        }
+        return writeset;
+    }
+
+    private static Mutation readMutation(Access access, BinaryReader reader, byte[] payload) {
+        byte[] end = access.end();
+        if (reader.readByte() == 0) {
+            return end == null ? new Mutation.Delete(access.key()) : new Mutation.DeleteRange(access.key(), end);
+        }
+        int length = reader.readLength();
+        return new Mutation.Put(access.key(), payload, reader.skipBytes(length), length);
+    }
+}

@@ -1,0 +1,45 @@
+package io.blipdb.replication.certification;
+
+import io.blipdb.replication.codec.BinaryWriter;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes a {@link Writeset}: version, last seen seqno, transaction id, then each access followed by its operand. */
+public final class WritesetEncoder {
+    private static final int LAST_SEEN_SEQNO_OFFSET = 1;
+
+    private final BinaryWriter writer;
+
+    public WritesetEncoder(long transactionId, int expectedBytes) {
+        writer = new BinaryWriter(expectedBytes);
+        writer.writeByte(Writeset.FORMAT_VERSION).writeLong(0).writeLong(transactionId);
+    }
+
+    /** Sets the seqno in an encoded writeset, so that validation can be the last step before the broadcast. */
+    public static void setLastSeenSeqno(byte[] payload, long lastSeenSeqno) {
+        ByteBuffer.wrap(payload).putLong(LAST_SEEN_SEQNO_OFFSET, lastSeenSeqno);
+    }
+
+    public void addRead(Access access) {
+        access.writeTo(writer);
+    }
+
+    /** Adds a write, which deletes the key or range if {@code value} is null. Writes are applied in order. */
+    public void addWrite(Access access, byte @Nullable [] value) {
+        access.writeTo(writer);
+        writer.writeByte(value == null ? 0 : 1);
+        if (value != null) {
+            writer.writeArray(value);
+        }
+    }
+
+    public void addDelta(GuardedDelta delta, long columnMask) {
+        Access.ofKey(AccessKind.DELTA, delta.key(), columnMask).writeTo(writer);
+        writer.writeList(delta.steps(), writer::writeArray);
+        writer.writeVarint(delta.baseSeqno()).writeArray(delta.result());
+    }
+
+    public byte[] toByteArray() {
+        return writer.toByteArray();
+    }
+}

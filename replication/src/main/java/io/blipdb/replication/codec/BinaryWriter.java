@@ -1,0 +1,62 @@
+package io.blipdb.replication.codec;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.storage.Varints;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.Consumer;
+
+/** A growable buffer of big-endian integers, varints and length-prefixed arrays. */
+public final class BinaryWriter {
+    private byte[] bytes;
+    private ByteBuffer buffer;
+
+    public BinaryWriter(int expectedBytes) {
+        bytes = new byte[expectedBytes];
+        buffer = ByteBuffer.wrap(bytes);
+    }
+
+    @CanIgnoreReturnValue
+    public BinaryWriter writeByte(int value) {
+        reserveBytes(1).put((byte) value);
+        return this;
+    }
+
+    @CanIgnoreReturnValue
+    public BinaryWriter writeLong(long value) {
+        reserveBytes(Long.BYTES).putLong(value);
+        return this;
+    }
+
+    @CanIgnoreReturnValue
+    public BinaryWriter writeVarint(long value) {
+        Varints.writeVarint(reserveBytes(Varints.MAX_VARINT_BYTES), value);
+        return this;
+    }
+
+    @CanIgnoreReturnValue
+    public BinaryWriter writeArray(byte[] array) {
+        writeVarint(array.length);
+        reserveBytes(array.length).put(array);
+        return this;
+    }
+
+    public <T> void writeList(Collection<T> elements, Consumer<T> elementWriter) {
+        writeVarint(elements.size());
+        elements.forEach(elementWriter);
+    }
+
+    public byte[] toByteArray() {
+        return Arrays.copyOf(bytes, buffer.position());
+    }
+
+    private ByteBuffer reserveBytes(int byteCount) {
+        if (buffer.remaining() < byteCount) {
+            int position = buffer.position();
+            bytes = Arrays.copyOf(bytes, Math.max(position + byteCount, bytes.length + bytes.length / 2));
+            buffer = ByteBuffer.wrap(bytes).position(position);
+        }
+        return buffer;
+    }
+}

@@ -1,0 +1,2 @@
+/** The binary primitives of writesets, persisted state and peer messages. */
+package io.blipdb.replication.codec;

@@ -1,0 +1,47 @@
+package io.blipdb.storage;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * An ordered key-value store without a write-ahead log. After a crash it holds exactly the writes that preceded one
+ * {@link #flush}; the caller replays the rest from its own log.
+ *
+ * <p>One thread, the writer, calls {@link #write}, {@link #createSnapshot}, {@link #flush} and {@link
+ * #installCheckpoint}. Other methods are thread-safe. Keys that start with four 0xFF bytes are reserved.
+ */
+public interface Store extends AutoCloseable {
+    /** Returns the recovery point that the store had when it was opened or when a checkpoint was installed. */
+    RecoveryPoint readRecoveryPoint();
+
+    /** Applies {@code mutations} in order. Readers see them through the next snapshot. */
+    void write(List<Mutation> mutations);
+
+    StoreSnapshot createSnapshot();
+
+    /** Returns whether the writes since the last flush have filled the write buffer. */
+    boolean isFlushNeeded();
+
+    /** Starts to make all earlier writes durable, atomically with {@code recoveryPoint}, and does not wait. */
+    void flush(RecoveryPoint recoveryPoint);
+
+    /** Returns the seqno of the latest completed flush. Throws {@link StorageException} if a flush has failed. */
+    long getDurableSeqno();
+
+    /** Estimates the contents from {@code from} (inclusive) to {@code to} (exclusive). */
+    SizeEstimate estimateSize(byte[] from, byte[] to);
+
+    /**
+     * Creates {@code directory} with a durable copy of the latest completed flush, without blocking the writer.
+     *
+     * @return the recovery point of the copy
+     */
+    RecoveryPoint createCheckpoint(Path directory);
+
+    /** Atomically replaces the contents by the checkpoint in {@code directory}, and removes it. Snapshots stay valid. */
+    void installCheckpoint(Path directory);
+
+    /** Discards unflushed writes. Native resources are released once the last snapshot is closed. */
+    @Override
+    void close();
+}

@@ -1,0 +1,70 @@
+package io.blipdb.storage.rocks;
+
+import com.google.common.io.ByteStreams;
+import com.google.common.io.MoreFiles;
+import io.blipdb.storage.Directories;
+import io.blipdb.storage.RecoveryPoint;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/** Copies the flushed state of a database. RocksDB's own checkpoint would flush at an inconsistent position. */
+final class Checkpoints {
+    /** Bounds the table files that reading a recovery point opens. */
+    private static final int MAX_OPEN_FILE_COUNT = 64;
+
+    private Checkpoints() {}
+
+    static RecoveryPoint createCheckpoint(RocksDB rocks, Path target) throws RocksDBException {
+        rocks.disableFileDeletions();
+        try {
+            copyLiveFiles(rocks.getLiveFiles(false), Path.of(rocks.getName()), target);
+        } catch (IOException failure) {
+            throw new UncheckedIOException("Cannot write a checkpoint to " + target + ": " + failure, failure);
+        } finally {
+            rocks.enableFileDeletions();
+        }
+        Directories.syncDirectory(target);
+        return readRecoveryPoint(target);
+    }
+
+    static RecoveryPoint readRecoveryPoint(Path directory) {
+        try (var options = new Options().setMaxOpenFiles(MAX_OPEN_FILE_COUNT);
+                RocksDB rocks = RocksDB.openReadOnly(options, directory.toString())) {
+            return RecoveryRecord.read(rocks);
+        } catch (RocksDBException failure) {
+            throw Database.describeFailure(directory, failure);
+        }
+    }
+
+    private static void copyLiveFiles(RocksDB.LiveFiles liveFiles, Path source, Path target) throws IOException {
+        MoreFiles.createParentDirectories(target);
+        Files.createDirectory(target);
+        for (String file : liveFiles.files) {
+            String name = Path.of(file).getFileName().toString();
+            if (name.endsWith(".sst")) {
+                linkOrCopy(source.resolve(name), target.resolve(name));
+            } else if (name.startsWith("MANIFEST")) {
+                // The manifest keeps growing; only this prefix describes the listed files.
+                try (InputStream manifest = Files.newInputStream(source.resolve(name))) {
+                    Files.copy(ByteStreams.limit(manifest, liveFiles.manifestFileSize), target.resolve(name));
+                }
+                Files.writeString(target.resolve("CURRENT"), name + "\n");
+            }
+        }
+    }
+
+    private static void linkOrCopy(Path source, Path target) throws IOException {
+        try {
+            Files.createLink(target, source);
+        } catch (FileSystemException crossDeviceLink) {
+            Files.copy(source, target);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package io.blipdb.storage.rocks;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.storage.CacheMissException;
+import io.blipdb.storage.Directories;
+import io.blipdb.storage.StorageException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One open generation. It is reference-counted, because a call into a closed RocksDB handle crashes the process. */
+final class Database {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Database.class);
+
+    /** Records corruption found at run time, which opening the database would not detect. */
+    private static final String CORRUPTION_MARKER = "CORRUPT";
+
+    @FunctionalInterface
+    interface Operation<T> {
+        T execute(RocksDB rocks) throws RocksDBException;
+    }
+
+    private final Path directory;
+    private final RocksDB rocks;
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
+    private final Queue<Long> flushingSeqnos = new ArrayDeque<>();
+    private long durableSeqno;
+    private volatile boolean obsolete;
+
+    private Database(Path directory, RocksDB rocks, long durableSeqno) {
+        this.directory = directory;
+        this.rocks = rocks;
+        this.durableSeqno = durableSeqno;
+    }
+
+    static void createEmpty(Path directory) {
+        try (var options = new Options().setCreateIfMissing(true)) {
+            RocksDB.open(options, directory.toString()).closeE();
+        } catch (RocksDBException failure) {
+            throw describeFailure(directory, failure);
+        }
+    }
+
+    static Database open(Path directory, Options options) {
+        if (Files.exists(directory.resolve(CORRUPTION_MARKER)) || Files.notExists(directory.resolve("CURRENT"))) {
+            throw new StorageException("The store in " + directory + " is corrupt", true, null);
+        }
+        try {
+            RocksDB rocks = RocksDB.open(options, directory.toString());
+            try {
+                return new Database(directory, rocks, RecoveryRecord.read(rocks).seqno());
+            } catch (RocksDBException | RuntimeException failure) {
+                rocks.close();
+                throw failure;
+            }
+        } catch (RocksDBException failure) {
+            throw describeFailure(directory, failure);
+        }
+    }
+
+    /** Returns the handle, which stays valid until the matching {@link #release()}. */
+    RocksDB retain() {
+        if (referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
+            throw new IllegalStateException("The store in " + directory + " is closed");
+        }
+        return rocks;
+    }
+
+    void release() {
+        if (referenceCount.decrementAndGet() == 0) {
+            rocks.close();
+            if (obsolete) {
+                Directories.deleteRecursively(directory);
+            }
+        }
+    }
+
+    void releaseAndDelete() {
+        obsolete = true;
+        release();
+    }
+
+    @CanIgnoreReturnValue
+    <T> T execute(Operation<T> operation) {
+        RocksDB handle = retain();
+        try {
+            return operation.execute(handle);
+        } catch (RocksDBException failure) {
+            throw translateFailure(failure);
+        } finally {
+            release();
+        }
+    }
+
+    void startFlush(long seqno) {
+        try (var options = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
+            execute(handle -> {
+                handle.flush(options);
+                return seqno;
+            });
+        }
+        synchronized (this) {
+            flushingSeqnos.add(seqno);
+        }
+    }
+
+    /** Each flush seals one memtable, and RocksDB commits sealed memtables to its manifest in order. */
+    synchronized long pollDurableSeqno() {
+        if (flushingSeqnos.isEmpty()) {
+            return durableSeqno;
+        }
+        if (execute(handle -> handle.getLongProperty("rocksdb.background-errors")) > 0) {
+            throw new StorageException(
+                    "A flush or compaction failed; check the free disk space and " + directory.resolve("LOG"),
+                    false,
+                    null);
+        }
+        long unflushedCount = execute(handle -> handle.getLongProperty("rocksdb.num-immutable-mem-table"));
+        while (flushingSeqnos.size() > unflushedCount) {
+            durableSeqno = flushingSeqnos.remove();
+        }
+        return durableSeqno;
+    }
+
+    RuntimeException translateFailure(RocksDBException failure) {
+        if (hasCode(failure, Status.Code.Incomplete)) {
+            return new CacheMissException();
+        }
+        StorageException translated = describeFailure(directory, failure);
+        if (translated.isCorruption()) {
+            try {
+                Files.writeString(directory.resolve(CORRUPTION_MARKER), failure.toString());
+            } catch (IOException markerFailure) {
+                LOGGER.error("Cannot mark the store in {} as corrupt", directory, markerFailure);
+            }
+        }
+        return translated;
+    }
+
+    static StorageException describeFailure(Path directory, RocksDBException failure) {
+        boolean corruption = hasCode(failure, Status.Code.Corruption);
+        String condition = corruption ? " is corrupt: " : " failed: ";
+        return new StorageException(
+                "The store in " + directory + condition + failure.getMessage(), corruption, failure);
+    }
+
+    private static boolean hasCode(RocksDBException failure, Status.Code code) {
+        return failure.getStatus() != null && failure.getStatus().getCode() == code;
+    }
+}

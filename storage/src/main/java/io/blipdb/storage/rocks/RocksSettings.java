@@ -1,0 +1,81 @@
+package io.blipdb.storage.rocks;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.HyperClockCache;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.Options;
+
+/**
+ * The resources of a {@link RocksStore}.
+ *
+ * @param memoryBytes native memory for the block cache and the write buffers together
+ * @param coreCount the cores available to the node, which size the writer and compaction pools
+ */
+public record RocksSettings(long memoryBytes, int coreCount) {
+    private static final long MIB = 1 << 20;
+    private static final int WRITE_BUFFER_COUNT = 4;
+
+    /** Never reached: only the caller starts flushes, because only it knows where the contents are consistent. */
+    private static final long AUTOMATIC_FLUSH_BYTES = 8192 * MIB;
+
+    public RocksSettings {
+        checkArgument(memoryBytes >= 16 * MIB, "memoryBytes must be at least 16 MiB, but is %s", memoryBytes);
+        checkArgument(coreCount > 0, "coreCount must be positive, but is %s", coreCount);
+    }
+
+    long getWriteBufferBytes() {
+        return Math.min(memoryBytes / 8, 128 * MIB);
+    }
+
+    long getBlockCacheBytes() {
+        return memoryBytes - WRITE_BUFFER_COUNT * getWriteBufferBytes();
+    }
+
+    int getWriterCount() {
+        return Math.clamp(coreCount / 2, 1, 4);
+    }
+
+    Options createOptions() {
+        // The options keep their own native references to the cache and the filter.
+        try (var blockCache = new HyperClockCache(getBlockCacheBytes(), 0, -1, false);
+                var filter = new BloomFilter(10)) {
+            var tableConfig = new BlockBasedTableConfig()
+                    .setBlockCache(blockCache)
+                    .setBlockSize(8192)
+                    .setFilterPolicy(filter)
+                    // Partitioned and cached, so that memory does not grow with the data.
+                    .setIndexType(IndexType.kTwoLevelIndexSearch)
+                    .setPartitionFilters(true)
+                    .setCacheIndexAndFilterBlocks(true)
+                    .setPinL0FilterAndIndexBlocksInCache(true);
+            return new Options()
+                    .setTableFormatConfig(tableConfig)
+                    .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                    .setWriteBufferSize(AUTOMATIC_FLUSH_BYTES)
+                    .setArenaBlockSize(MIB)
+                    .setMaxWriteBufferNumber(WRITE_BUFFER_COUNT)
+                    .setMemtableWholeKeyFiltering(true)
+                    .setMemtablePrefixBloomSizeRatio(getWriteBufferBytes() / 100.0 / AUTOMATIC_FLUSH_BYTES)
+                    .setAvoidFlushDuringShutdown(true)
+                    .setMaxBgErrorResumeCount(0)
+                    // Safe because snapshots are created only while no write is in progress.
+                    .setUnorderedWrite(true)
+                    .setAvoidUnnecessaryBlockingIO(true)
+                    .setMaxBackgroundJobs(Math.clamp(coreCount / 2, 2, 8))
+                    .setMaxBytesForLevelBase(4 * getWriteBufferBytes())
+                    .setLevel0SlowdownWritesTrigger(32)
+                    .setLevel0StopWritesTrigger(48)
+                    // Spreads write-back, so that a flush does not delay the fsync of the group log.
+                    .setBytesPerSync(MIB)
+                    .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                    .setStatsDumpPeriodSec(0)
+                    .setMaxLogFileSize(16 * MIB)
+                    .setKeepLogFileNum(4);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package io.blipdb.storage.rocks;
+
+import io.blipdb.storage.Mutation;
+import io.blipdb.storage.RecoveryPoint;
+import io.blipdb.storage.SizeEstimate;
+import io.blipdb.storage.StorageException;
+import io.blipdb.storage.Store;
+import io.blipdb.storage.StoreSnapshot;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The production store. Its directory holds one numbered generation, a complete RocksDB database. Installing a
+ * checkpoint is one atomic rename to the next number, and readers of the previous generation finish undisturbed.
+ */
+public final class RocksStore implements Store {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RocksStore.class);
+
+    private final StoreDirectory directory;
+    private final RocksSettings settings;
+    private final Options options;
+    private final ParallelWriter writer;
+    private volatile Database database;
+    private long unflushedBytes;
+    private boolean closed;
+
+    private RocksStore(Path path, RocksSettings settings) {
+        this.directory = new StoreDirectory(path);
+        this.settings = settings;
+        this.options = settings.createOptions();
+        this.database = openDatabase(directory, options);
+        this.writer = new ParallelWriter(settings.getWriterCount());
+    }
+
+    /**
+     * Opens or creates the store in {@code directory}. Corrupt contents are moved to the subdirectory {@code corrupt}
+     * and the store starts empty, to be rebuilt from the log or from a peer.
+     */
+    public static RocksStore open(Path directory, RocksSettings settings) {
+        RocksDB.loadLibrary();
+        return new RocksStore(directory, settings);
+    }
+
+    private static Database openDatabase(StoreDirectory directory, Options options) {
+        Optional<Path> generation = directory.recoverLatestGeneration();
+        if (generation.isPresent()) {
+            try {
+                return Database.open(generation.get(), options);
+            } catch (StorageException failure) {
+                if (!failure.isCorruption()) {
+                    throw failure;
+                }
+                Path quarantine = directory.quarantineGeneration(generation.get());
+                LOGGER.error("{}. Moved it to {}; rebuilding from the log or a peer", failure.getMessage(), quarantine);
+            }
+        }
+        Path staging = directory.prepareStagingDirectory();
+        Database.createEmpty(staging);
+        return Database.open(directory.addGeneration(staging), options);
+    }
+
+    @Override
+    public RecoveryPoint readRecoveryPoint() {
+        return database.execute(RecoveryRecord::read);
+    }
+
+    @Override
+    public void write(List<Mutation> mutations) {
+        unflushedBytes += writer.write(database, mutations);
+    }
+
+    @Override
+    public StoreSnapshot createSnapshot() {
+        return new RocksSnapshot(database);
+    }
+
+    @Override
+    public boolean isFlushNeeded() {
+        return unflushedBytes >= settings.getWriteBufferBytes();
+    }
+
+    @Override
+    public void flush(RecoveryPoint recoveryPoint) {
+        write(RecoveryRecord.encode(recoveryPoint));
+        database.startFlush(recoveryPoint.seqno());
+        write(List.of(RecoveryRecord.createInvalidation()));
+        unflushedBytes = 0;
+    }
+
+    @Override
+    public long getDurableSeqno() {
+        return database.pollDurableSeqno();
+    }
+
+    @Override
+    public SizeEstimate estimateSize(byte[] from, byte[] to) {
+        return database.execute(rocks -> SizeEstimator.estimateSize(rocks, from, to));
+    }
+
+    @Override
+    public RecoveryPoint createCheckpoint(Path target) {
+        return database.execute(rocks -> Checkpoints.createCheckpoint(rocks, target));
+    }
+
+    @Override
+    public void installCheckpoint(Path source) {
+        Checkpoints.readRecoveryPoint(source); // Rejects an unreadable checkpoint while the old contents exist.
+        Database previous = database;
+        database = Database.open(directory.addGeneration(source), options);
+        unflushedBytes = 0;
+        previous.releaseAndDelete();
+    }
+
+    @Override
+    public synchronized void close() {
+        if (!closed) {
+            closed = true;
+            writer.close();
+            database.release();
+            options.close();
+        }
+    }
+}

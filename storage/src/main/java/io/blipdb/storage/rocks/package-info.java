@@ -1,0 +1,2 @@
+/** The production store, on RocksDB. */
+package io.blipdb.storage.rocks;
