@@ -1,15 +1,13 @@
 package io.blipdb.bench.onsale;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.blipdb.bench.client.Queries.queryNumber;
 
-import com.google.common.base.Splitter;
-import com.google.common.io.Resources;
 import io.blipdb.bench.client.ParallelTasks;
+import io.blipdb.bench.client.Queries;
 import io.blipdb.bench.client.Target;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import java.sql.Statement;
@@ -45,10 +43,7 @@ final class DataLoader {
         int firstEventId;
         try (Connection connection = target.openConnection(0);
                 Statement statement = connection.createStatement()) {
-            String schema = Resources.toString(Resources.getResource(DataLoader.class, "schema.sql"), UTF_8);
-            for (String sql : Splitter.on(';').trimResults().omitEmptyStrings().split(schema)) {
-                statement.execute(sql);
-            }
+            Queries.createSchema(statement, DataLoader.class);
             storedCount =
                     queryNumber(statement, "SELECT MAX(id) FROM bookings WHERE id < " + RunState.BOOKING_ID_RANGE);
             firstEventId = 1 + (int) queryNumber(statement, "SELECT MAX(id) FROM events");
@@ -119,12 +114,6 @@ final class DataLoader {
                     throw conflict;
                 }
             }
-        }
-    }
-
-    private static long queryNumber(Statement statement, String sql) throws SQLException {
-        try (ResultSet result = statement.executeQuery(sql)) {
-            return result.next() ? result.getLong(1) : 0;
         }
     }
 }
