@@ -155,6 +155,7 @@ public enum ErrorCode {
     WARN_ALLOWED_PACKET_OVERFLOWED(1301, "HY000", "Result of %s() was larger than max_allowed_packet (%s) - truncated"),
     SP_DOES_NOT_EXIST(1305, "42000", "%s %s does not exist"),
     QUERY_INTERRUPTED(1317, "70100", "Query execution was interrupted"),
+    SP_UNDECLARED_VAR(1327, "42000", "Undeclared variable: %s"),
     WRONG_OBJECT(1347, "HY000", "'%s.%s' is not %s"),
     OBSOLETE_ER_VIEW_SELECT_DERIVED_UNUSED(1349, "HY000", "View's SELECT contains a subquery in the FROM clause"),
     VIEW_SELECT_VARIABLE(1351, "HY000", "View's SELECT contains a variable or parameter"),
@@ -171,6 +172,7 @@ public enum ErrorCode {
     TRUNCATED_WRONG_VALUE_FOR_FIELD(1366, "HY000", "Incorrect %s value: '%s' for column '%s' at row %s"),
     ILLEGAL_VALUE_FOR_TYPE(1367, "22007", "Illegal %s '%s' value found during parsing"),
     PS_MANY_PARAM(1390, "HY000", "Prepared statement contains too many placeholders"),
+    KEY_PART_0(1391, "HY000", "Key part '%s' length cannot be 0"),
     CANNOT_USER(1396, "HY000", "Operation %s failed for %s"),
     DATA_TOO_LONG(1406, "22001", "Data too long for column '%s' at row %s"),
     CANT_CREATE_USER_WITH_GRANT(1410, "42000", "You are not allowed to create a user with GRANT"),
@@ -349,6 +351,8 @@ public enum ErrorCode {
     CONSTRAINT_NOT_FOUND(3940, "HY000", "Constraint '%s' does not exist."),
     CLIENT_LOCAL_FILES_DISABLED(
             3948, "42000", "Loading local data is disabled; this must be enabled on both the client and server sides"),
+    MISPLACED_INTO(3954, "HY000", "Misplaced INTO clause, INTO is not allowed inside subqueries"),
+    MULTIPLE_INTO_CLAUSES(3955, "HY000", "Multiple INTO clauses in one query block."),
     DEPENDENT_BY_CHECK_CONSTRAINT(
             3959, "HY000", "Check constraint '%s' uses column '%s', hence column cannot be dropped or renamed."),
     CHARACTER_SET_MISMATCH(3995, "HY000", "Character set '%s' cannot be used in conjunction with '%s' in call to %s.");

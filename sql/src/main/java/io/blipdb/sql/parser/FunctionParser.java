@@ -1,0 +1,161 @@
+package io.blipdb.sql.parser;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSet;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.DataType;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ExpressionNode.Cast;
+import io.blipdb.sql.parser.tree.ExpressionNode.DefaultValue;
+import io.blipdb.sql.parser.tree.ExpressionNode.Extract;
+import io.blipdb.sql.parser.tree.ExpressionNode.FunctionCall;
+import io.blipdb.sql.parser.tree.ExpressionNode.InsertedValue;
+import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
+import io.blipdb.sql.parser.tree.ExpressionNode.RowConstructor;
+import java.util.List;
+
+/** Parses calls of scalar functions, and normalizes those with their own syntax. */
+final class FunctionParser {
+    private static final ImmutableSet<String> PARENTHESES_OPTIONAL = Keywords.splitWords(
+            "CURRENT_DATE CURRENT_TIME CURRENT_TIMESTAMP CURRENT_USER LOCALTIME LOCALTIMESTAMP UTC_DATE UTC_TIME UTC_TIMESTAMP");
+    private static final ImmutableSet<String> RESERVED_NAMES = Keywords.splitWords(
+            "CHAR CONVERT DATABASE DEFAULT GROUPING IF INSERT LEFT MOD REPEAT REPLACE RIGHT ROW SCHEMA VALUES");
+
+    private FunctionParser() {}
+
+    static boolean isAtFunction(TokenCursor tokens) {
+        Token token = tokens.peek();
+        return PARENTHESES_OPTIONAL.contains(token.keyword())
+                || (tokens.isAt(1, "(")
+                        && (token.isIdentifier()
+                                || RESERVED_NAMES.contains(token.keyword())
+                                || WindowParser.isWindowFunction(token.keyword())));
+    }
+
+    static ExpressionNode parseFunction(TokenCursor tokens) {
+        String name = Ascii.toUpperCase(tokens.advance().name());
+        if (!tokens.isAt("(")) {
+            return new FunctionCall(name, List.of());
+        }
+        if (AggregateParser.isAggregate(name)) {
+            return AggregateParser.parseAggregate(tokens, name);
+        }
+        if (WindowParser.isWindowFunction(name)) {
+            return WindowParser.parseWindowFunction(tokens, name);
+        }
+        return tokens.parseParenthesized(_ -> parseArguments(tokens, name));
+    }
+
+    /** Parses the optional fractional seconds precision between the parentheses of NOW and its relatives. */
+    static List<ExpressionNode> parsePrecision(TokenCursor tokens) {
+        return tokens.isAt(")") ? List.of() : List.of(Literal.ofInteger(LiteralParser.parseLong(tokens)));
+    }
+
+    private static ExpressionNode parseArguments(TokenCursor tokens, String name) {
+        return switch (name) {
+            case "CAST" -> parseCast(tokens);
+            case "CONVERT" -> parseConvert(tokens);
+            case "CHAR" -> parseChar(tokens);
+            case "TRIM" -> parseTrim(tokens);
+            case "SUBSTRING", "SUBSTR", "MID" -> parseSubstring(tokens);
+            case "POSITION" ->
+                new FunctionCall(
+                        "LOCATE",
+                        List.of(
+                                tokens.parseNested(ArithmeticParser::parseArithmetic),
+                                ExpressionParser.parseAfter(tokens, "IN")));
+            case "DATE_ADD", "DATE_SUB" -> TemporalParser.parseDateAddArguments(tokens, name.equals("DATE_SUB"), false);
+            case "ADDDATE", "SUBDATE" -> TemporalParser.parseDateAddArguments(tokens, name.equals("SUBDATE"), true);
+            case "TIMESTAMPADD", "TIMESTAMPDIFF" ->
+                TemporalParser.parseTimestampArguments(tokens, name.equals("TIMESTAMPDIFF"));
+            case "EXTRACT" ->
+                new Extract(TemporalParser.parseUnit(tokens), ExpressionParser.parseAfter(tokens, "FROM"));
+            case "GET_FORMAT" ->
+                new FunctionCall(
+                        name,
+                        List.of(
+                                Literal.ofString(tokens.expectAny("DATE", "TIME", "DATETIME", "TIMESTAMP")),
+                                ExpressionParser.parseAfter(tokens, ",")));
+            case "NOW",
+                    "SYSDATE",
+                    "CURTIME",
+                    "CURRENT_TIME",
+                    "CURRENT_TIMESTAMP",
+                    "LOCALTIME",
+                    "LOCALTIMESTAMP",
+                    "UTC_TIME",
+                    "UTC_TIMESTAMP" -> new FunctionCall(name, parsePrecision(tokens));
+            case "DEFAULT" -> new DefaultValue(NameParser.parseColumnReference(tokens));
+            case "VALUES" -> new InsertedValue(NameParser.parseColumnReference(tokens));
+            case "ROW" -> parseRow(tokens);
+            default -> parsePlainArguments(tokens, name);
+        };
+    }
+
+    private static FunctionCall parsePlainArguments(TokenCursor tokens, String name) {
+        List<ExpressionNode> arguments =
+                tokens.isAt(")") ? List.of() : tokens.parseList(ExpressionParser::parseExpression);
+        if (name.equals("JSON_VALUE") || name.equals("WEIGHT_STRING")) {
+            tokens.rejectUnsupported(name + " with ", "RETURNING", "NULL", "ERROR", "DEFAULT", "AS");
+        }
+        return new FunctionCall(name, arguments);
+    }
+
+    private static RowConstructor parseRow(TokenCursor tokens) {
+        List<ExpressionNode> values = tokens.parseList(ExpressionParser::parseExpression);
+        if (values.size() < 2) {
+            throw tokens.createError("ROW requires at least two values");
+        }
+        return new RowConstructor(values);
+    }
+
+    private static Cast parseCast(TokenCursor tokens) {
+        ExpressionNode operand = ExpressionParser.parseExpression(tokens);
+        if (tokens.acceptSequence("AT", "TIME", "ZONE")) {
+            throw SqlException.unsupported("CAST ... AT TIME ZONE");
+        }
+        tokens.expect("AS");
+        DataType type = DataTypeParser.parseCastType(tokens);
+        tokens.rejectUnsupported("CAST ... ", "ARRAY");
+        return new Cast(operand, type);
+    }
+
+    private static Cast parseConvert(TokenCursor tokens) {
+        ExpressionNode operand = ExpressionParser.parseExpression(tokens);
+        return tokens.accept(",")
+                ? new Cast(operand, DataTypeParser.parseCastType(tokens))
+                : parseUsing(tokens, operand);
+    }
+
+    private static ExpressionNode parseChar(TokenCursor tokens) {
+        ExpressionNode call = new FunctionCall("CHAR", tokens.parseList(ExpressionParser::parseExpression));
+        return tokens.isAt("USING") ? parseUsing(tokens, call) : call;
+    }
+
+    private static Cast parseUsing(TokenCursor tokens, ExpressionNode operand) {
+        tokens.expect("USING");
+        String characterSet = NameParser.parseEncodingName(tokens);
+        return new Cast(
+                operand,
+                new DataType(DataType.Name.CHAR, null, null, false, false, characterSet, null, false, List.of()));
+    }
+
+    private static FunctionCall parseTrim(TokenCursor tokens) {
+        String name = tokens.isAt("LEADING") ? "LTRIM" : tokens.isAt("TRAILING") ? "RTRIM" : "TRIM";
+        boolean hasSide = tokens.acceptAny("LEADING", "TRAILING", "BOTH");
+        boolean affixOmitted = hasSide && tokens.accept("FROM");
+        ExpressionNode first = ExpressionParser.parseExpression(tokens);
+        boolean hasAffix = hasSide ? !affixOmitted : tokens.isAt("FROM");
+        return new FunctionCall(
+                name, hasAffix ? List.of(ExpressionParser.parseAfter(tokens, "FROM"), first) : List.of(first));
+    }
+
+    private static FunctionCall parseSubstring(TokenCursor tokens) {
+        ExpressionNode text = ExpressionParser.parseExpression(tokens);
+        boolean keywordForm = tokens.isAt("FROM");
+        ExpressionNode position = ExpressionParser.parseAfter(tokens, keywordForm ? "FROM" : ",");
+        ExpressionNode length = ExpressionParser.parseClause(tokens, keywordForm ? "FOR" : ",");
+        return new FunctionCall(
+                "SUBSTRING", length == null ? List.of(text, position) : List.of(text, position, length));
+    }
+}

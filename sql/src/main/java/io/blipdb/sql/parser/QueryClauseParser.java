@@ -1,0 +1,93 @@
+package io.blipdb.sql.parser;
+
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
+import io.blipdb.sql.parser.tree.Limit;
+import io.blipdb.sql.parser.tree.LockingClause;
+import io.blipdb.sql.parser.tree.LockingClause.WaitOption;
+import io.blipdb.sql.parser.tree.OrderItem;
+import io.blipdb.sql.parser.tree.TableName;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the optional clauses at the end of a query, some of which UPDATE and DELETE share. */
+final class QueryClauseParser {
+    private QueryClauseParser() {}
+
+    static List<OrderItem> parseOrderBy(TokenCursor tokens) {
+        if (!tokens.accept("ORDER")) {
+            return List.of();
+        }
+        tokens.expect("BY");
+        return tokens.parseList(_ -> new OrderItem(ExpressionParser.parseExpression(tokens), parseDescending(tokens)));
+    }
+
+    static boolean parseDescending(TokenCursor tokens) {
+        return !tokens.accept("ASC") && tokens.accept("DESC");
+    }
+
+    static @Nullable Limit parseLimit(TokenCursor tokens) {
+        Limit limit = parseLimitWithoutOffset(tokens);
+        if (limit == null) {
+            return null;
+        }
+        if (tokens.accept(",")) {
+            return new Limit(parseLimitValue(tokens), limit.rowCount());
+        }
+        return tokens.accept("OFFSET") ? new Limit(limit.rowCount(), parseLimitValue(tokens)) : limit;
+    }
+
+    static @Nullable Limit parseLimitWithoutOffset(TokenCursor tokens) {
+        return tokens.accept("LIMIT") ? new Limit(parseLimitValue(tokens), null) : null;
+    }
+
+    static void parseInto(TokenCursor tokens) {
+        if (!tokens.accept("INTO")) {
+            return;
+        }
+        tokens.rejectUnsupported("SELECT ... INTO ", "OUTFILE", "DUMPFILE");
+        if (!tokens.getIntoVariables().isEmpty()) {
+            throw new SqlException(ErrorCode.MULTIPLE_INTO_CLAUSES);
+        }
+        if (tokens.peek().isIdentifier()) {
+            throw new SqlException(ErrorCode.SP_UNDECLARED_VAR, tokens.peek().name());
+        }
+        tokens.getIntoVariables().addAll(tokens.parseList(NameParser::parseUserVariableName));
+    }
+
+    static List<LockingClause> parseLocking(TokenCursor tokens) {
+        List<LockingClause> clauses = new ArrayList<>();
+        while (true) {
+            if (tokens.accept("LOCK")) {
+                tokens.expect("IN", "SHARE", "MODE");
+                clauses.add(new LockingClause(false, List.of(), WaitOption.WAIT));
+            } else if (tokens.accept("FOR")) {
+                boolean exclusive = tokens.expectAny("UPDATE", "SHARE").equals("UPDATE");
+                List<TableName> tables =
+                        tokens.accept("OF") ? tokens.parseList(NameParser::parseTableWildcard) : List.of();
+                clauses.add(new LockingClause(exclusive, tables, parseWaitOption(tokens)));
+            } else {
+                return clauses;
+            }
+        }
+    }
+
+    private static WaitOption parseWaitOption(TokenCursor tokens) {
+        if (tokens.acceptSequence("SKIP", "LOCKED")) {
+            return WaitOption.SKIP_LOCKED;
+        }
+        return tokens.accept("NOWAIT") ? WaitOption.NOWAIT : WaitOption.WAIT;
+    }
+
+    private static ExpressionNode parseLimitValue(TokenCursor tokens) {
+        Literal literal = tokens.peek().literal();
+        boolean valid = literal == null ? tokens.isAt("?") : literal.value() instanceof Long;
+        if (!valid) {
+            throw tokens.createError("expected a non-negative integer");
+        }
+        return OperandParser.parseOperand(tokens);
+    }
+}

@@ -1,0 +1,242 @@
+package io.blipdb.sql.parser;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.ColumnParser.ParsedColumn;
+import io.blipdb.sql.parser.tree.AccountStatement;
+import io.blipdb.sql.parser.tree.AlterAction;
+import io.blipdb.sql.parser.tree.AlterAction.AddConstraint;
+import io.blipdb.sql.parser.tree.AlterAction.DropIndex;
+import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.parser.tree.SchemaStatement.AlterDatabase;
+import io.blipdb.sql.parser.tree.SchemaStatement.AlterTable;
+import io.blipdb.sql.parser.tree.SchemaStatement.CreateDatabase;
+import io.blipdb.sql.parser.tree.SchemaStatement.CreateTable;
+import io.blipdb.sql.parser.tree.SchemaStatement.CreateTableLike;
+import io.blipdb.sql.parser.tree.SchemaStatement.CreateView;
+import io.blipdb.sql.parser.tree.SchemaStatement.DropDatabase;
+import io.blipdb.sql.parser.tree.SchemaStatement.DropTable;
+import io.blipdb.sql.parser.tree.SchemaStatement.DropView;
+import io.blipdb.sql.parser.tree.SchemaStatement.MaintainTable;
+import io.blipdb.sql.parser.tree.SchemaStatement.MaintenanceOperation;
+import io.blipdb.sql.parser.tree.SchemaStatement.RenameTable;
+import io.blipdb.sql.parser.tree.SchemaStatement.TableRename;
+import io.blipdb.sql.parser.tree.SchemaStatement.TruncateTable;
+import io.blipdb.sql.parser.tree.SchemaStatement.ViewMode;
+import io.blipdb.sql.parser.tree.Statement;
+import io.blipdb.sql.parser.tree.TableElement;
+import io.blipdb.sql.parser.tree.TableElement.IndexKind;
+import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.parser.tree.TableOptions;
+import io.blipdb.sql.parser.tree.UserName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** Parses CREATE, ALTER, DROP, RENAME and table maintenance, each after its first keyword. */
+final class SchemaParser {
+    private static final String[] UNSUPPORTED_OBJECTS = {
+        "PROCEDURE",
+        "FUNCTION",
+        "AGGREGATE",
+        "TRIGGER",
+        "EVENT",
+        "ROLE",
+        "SERVER",
+        "TABLESPACE",
+        "UNDO",
+        "LOGFILE",
+        "RESOURCE",
+        "INSTANCE",
+        "TEMPORARY"
+    };
+
+    private SchemaParser() {}
+
+    static Statement parseCreate(TokenCursor tokens) {
+        ConstraintParser.rejectUnsupportedIndexKind(tokens);
+        if (tokens.accept("TABLE")) {
+            return parseCreateTable(tokens);
+        }
+        if (tokens.acceptAny("DATABASE", "SCHEMA")) {
+            boolean ifNotExists = acceptIfNotExists(tokens);
+            return new CreateDatabase(
+                    NameParser.parseIdentifier(tokens),
+                    ifNotExists,
+                    requireNonNullElse(TableOptionParser.parseDatabaseOptions(tokens), TableOptions.NONE));
+        }
+        if (tokens.isAt("UNIQUE") || tokens.isAt("INDEX")) {
+            return parseCreateIndex(tokens);
+        }
+        if (tokens.accept("USER")) {
+            return AccountParser.parseCreateUser(tokens);
+        }
+        return parseView(tokens, tokens.acceptSequence("OR", "REPLACE") ? ViewMode.CREATE_OR_REPLACE : ViewMode.CREATE);
+    }
+
+    static Statement parseAlter(TokenCursor tokens) {
+        if (tokens.accept("TABLE")) {
+            return AlterTableParser.parseAlterTable(tokens);
+        }
+        if (tokens.acceptAny("DATABASE", "SCHEMA")) {
+            String name = tokens.isAt("CHARSET") ? null : NameParser.parseOptionalIdentifier(tokens);
+            TableOptions options = TableOptionParser.parseDatabaseOptions(tokens);
+            if (options == null) {
+                throw tokens.createError("expected a database option");
+            }
+            return new AlterDatabase(name, options);
+        }
+        return tokens.accept("USER") ? AccountParser.parseAlterUser(tokens) : parseView(tokens, ViewMode.ALTER);
+    }
+
+    static Statement parseDrop(TokenCursor tokens) {
+        tokens.rejectUnsupported("DROP ", UNSUPPORTED_OBJECTS);
+        if (tokens.accept("INDEX")) {
+            DropIndex action = new DropIndex(NameParser.parseIdentifier(tokens));
+            tokens.expect("ON");
+            return completeIndexStatement(tokens, NameParser.parseTableName(tokens), action);
+        }
+        String object = tokens.expectAny("TABLE", "TABLES", "VIEW", "DATABASE", "SCHEMA", "USER");
+        boolean ifExists = tokens.acceptSequence("IF", "EXISTS");
+        return switch (object) {
+            case "DATABASE", "SCHEMA" -> new DropDatabase(NameParser.parseIdentifier(tokens), ifExists);
+            case "USER" -> new AccountStatement.DropUser(tokens.parseList(AccountParser::parseUserName), ifExists);
+            case "VIEW" -> new DropView(parseDroppedNames(tokens), ifExists);
+            default -> new DropTable(parseDroppedNames(tokens), ifExists);
+        };
+    }
+
+    static Statement parseRename(TokenCursor tokens) {
+        if (tokens.accept("USER")) {
+            return new AccountStatement.RenameUser(
+                    parseRenames(tokens, AccountParser::parseUserName, AccountStatement.UserRename::new));
+        }
+        tokens.expectAny("TABLE", "TABLES");
+        return new RenameTable(parseRenames(tokens, NameParser::parseTableName, TableRename::new));
+    }
+
+    static TruncateTable parseTruncate(TokenCursor tokens) {
+        tokens.accept("TABLE");
+        return new TruncateTable(NameParser.parseTableName(tokens));
+    }
+
+    static MaintainTable parseMaintenance(TokenCursor tokens, MaintenanceOperation operation) {
+        tokens.acceptAny("NO_WRITE_TO_BINLOG", "LOCAL");
+        tokens.expectAny("TABLE", "TABLES");
+        List<TableName> names = tokens.parseList(NameParser::parseTableName);
+        if (tokens.isAt(1, "HISTOGRAM")) {
+            throw SqlException.unsupported("histograms");
+        }
+        return new MaintainTable(operation, names);
+    }
+
+    static boolean acceptIfNotExists(TokenCursor tokens) {
+        return tokens.acceptSequence("IF", "NOT", "EXISTS");
+    }
+
+    static List<TableElement> parseTableElements(TokenCursor tokens) {
+        List<TableElement> elements = new ArrayList<>();
+        tokens.expect("(");
+        do {
+            if (ConstraintParser.isAtConstraint(tokens)) {
+                elements.add(ConstraintParser.parseConstraint(tokens));
+            } else {
+                ParsedColumn parsed = ColumnParser.parseColumn(tokens);
+                elements.add(parsed.column());
+                elements.addAll(parsed.constraints());
+            }
+        } while (tokens.accept(","));
+        tokens.expect(")");
+        return List.copyOf(elements);
+    }
+
+    private static SchemaStatement parseCreateTable(TokenCursor tokens) {
+        boolean ifNotExists = acceptIfNotExists(tokens);
+        TableName name = NameParser.parseTableName(tokens);
+        if (tokens.accept("LIKE")) {
+            return new CreateTableLike(name, ifNotExists, NameParser.parseTableName(tokens));
+        }
+        if (tokens.acceptSequence("(", "LIKE")) {
+            TableName source = NameParser.parseTableName(tokens);
+            tokens.expect(")");
+            return new CreateTableLike(name, ifNotExists, source);
+        }
+        List<TableElement> elements =
+                tokens.isAt("(") && !QueryParser.isAtQuery(tokens) ? parseTableElements(tokens) : List.of();
+        TableOptions options = requireNonNullElse(TableOptionParser.parseTableOptions(tokens, true), TableOptions.NONE);
+        tokens.rejectUnsupported("CREATE TABLE ... ", "IGNORE", "REPLACE");
+        Query query = tokens.accept("AS") || QueryParser.isAtQuery(tokens) ? QueryParser.parseQuery(tokens) : null;
+        return new CreateTable(name, ifNotExists, elements, options, query);
+    }
+
+    private static AlterTable parseCreateIndex(TokenCursor tokens) {
+        IndexKind kind = tokens.accept("UNIQUE") ? IndexKind.UNIQUE : IndexKind.NON_UNIQUE;
+        tokens.expect("INDEX");
+        String name = NameParser.parseIdentifier(tokens);
+        ConstraintParser.acceptIndexAlgorithm(tokens);
+        tokens.expect("ON");
+        return completeIndexStatement(
+                tokens,
+                NameParser.parseTableName(tokens),
+                new AddConstraint(ConstraintParser.parseIndexBody(tokens, kind, name)));
+    }
+
+    /** Consumes the ALGORITHM and LOCK clauses that may end CREATE INDEX and DROP INDEX. */
+    private static AlterTable completeIndexStatement(TokenCursor tokens, TableName table, AlterAction action) {
+        if (AlterTableParser.acceptMethodClause(tokens)) {
+            AlterTableParser.acceptMethodClause(tokens);
+        }
+        return new AlterTable(table, List.of(action));
+    }
+
+    private static CreateView parseView(TokenCursor tokens, ViewMode mode) {
+        String algorithm = tokens.acceptSequence("ALGORITHM", "=")
+                ? tokens.expectAny("UNDEFINED", "MERGE", "TEMPTABLE")
+                : "UNDEFINED";
+        UserName definer = tokens.acceptSequence("DEFINER", "=") ? AccountParser.parseUserOrCurrent(tokens) : null;
+        tokens.rejectUnsupported(mode == ViewMode.ALTER ? "ALTER " : "CREATE ", UNSUPPORTED_OBJECTS);
+        boolean invokerSecurity = tokens.acceptSequence("SQL", "SECURITY")
+                && tokens.expectAny("DEFINER", "INVOKER").equals("INVOKER");
+        if (!tokens.accept("VIEW")) {
+            throw tokens.createError("expected TABLE, INDEX, VIEW, DATABASE or USER");
+        }
+        TableName name = NameParser.parseTableName(tokens);
+        List<String> columnNames = NameParser.parseOptionalIdentifierList(tokens);
+        tokens.expect("AS");
+        List<Token> queryTokens = new ArrayList<>();
+        Query query = tokens.parseRecorded(QueryParser::parseQuery, queryTokens);
+        if (tokens.accept("WITH")) {
+            tokens.acceptAny("CASCADED", "LOCAL");
+            tokens.expect("CHECK", "OPTION");
+            throw SqlException.unsupported("WITH CHECK OPTION");
+        }
+        return new CreateView(
+                name,
+                mode,
+                columnNames,
+                query,
+                StoredText.formatTokens(queryTokens, tokens),
+                algorithm,
+                definer,
+                invokerSecurity);
+    }
+
+    /** RESTRICT and CASCADE have no effect in MySQL. */
+    private static List<TableName> parseDroppedNames(TokenCursor tokens) {
+        List<TableName> names = tokens.parseList(NameParser::parseTableName);
+        tokens.acceptAny("RESTRICT", "CASCADE");
+        return names;
+    }
+
+    private static <N, R> List<R> parseRenames(
+            TokenCursor tokens, Function<TokenCursor, N> nameRule, BiFunction<N, N, R> renameFactory) {
+        return tokens.parseList(_ -> {
+            N oldName = nameRule.apply(tokens);
+            tokens.expect("TO");
+            return renameFactory.apply(oldName, nameRule.apply(tokens));
+        });
+    }
+}

@@ -1,0 +1,112 @@
+package io.blipdb.sql.parser;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSet;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
+import io.blipdb.sql.parser.tree.ExpressionNode.IntroducedLiteral;
+import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
+import io.blipdb.sql.parser.tree.LiteralKind;
+import io.blipdb.sql.parser.tree.QueryBody.NamedWindow;
+import io.blipdb.sql.parser.tree.QueryBody.Select;
+import io.blipdb.sql.parser.tree.SelectItem;
+import io.blipdb.sql.parser.tree.SelectItem.AllColumns;
+import io.blipdb.sql.parser.tree.SelectItem.SingleColumn;
+import io.blipdb.sql.parser.tree.TableReference;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Parses one query block, from SELECT through WINDOW. */
+final class SelectParser {
+    private static final int MAX_LABEL_LENGTH = 255;
+    private static final ImmutableSet<String> OPTIONS = Keywords.splitWords(
+            "ALL DISTINCT DISTINCTROW HIGH_PRIORITY STRAIGHT_JOIN SQL_SMALL_RESULT SQL_BIG_RESULT SQL_BUFFER_RESULT SQL_NO_CACHE SQL_CALC_FOUND_ROWS");
+
+    private SelectParser() {}
+
+    static Select createSelect(List<SelectItem> items, List<TableReference> from) {
+        return new Select(false, false, false, items, from, null, List.of(), false, null, List.of(), List.of());
+    }
+
+    static Select parseSelect(TokenCursor tokens) {
+        tokens.expect("SELECT");
+        Set<String> options = new HashSet<>();
+        while (OPTIONS.contains(tokens.peekKeyword())) {
+            options.add(tokens.advance().keyword());
+        }
+        boolean distinct = options.contains("DISTINCT") || options.contains("DISTINCTROW");
+        if (distinct && options.contains("ALL")) {
+            throw new SqlException(ErrorCode.WRONG_USAGE, "ALL", "DISTINCT");
+        }
+        List<SelectItem> items = parseItems(tokens);
+        QueryClauseParser.parseInto(tokens);
+        List<TableReference> from = tokens.accept("FROM") && !tokens.accept("DUAL")
+                ? TableReferenceParser.parseReferences(tokens)
+                : List.of();
+        ExpressionNode where = ExpressionParser.parseClause(tokens, "WHERE");
+        List<ExpressionNode> groupBy =
+                tokens.acceptSequence("GROUP", "BY") ? tokens.parseList(ExpressionParser::parseExpression) : List.of();
+        boolean withRollup = !groupBy.isEmpty() && tokens.acceptSequence("WITH", "ROLLUP");
+        ExpressionNode having = ExpressionParser.parseClause(tokens, "HAVING");
+        List<NamedWindow> windows =
+                tokens.accept("WINDOW") ? tokens.parseList(SelectParser::parseNamedWindow) : List.of();
+        return new Select(
+                distinct,
+                options.contains("STRAIGHT_JOIN"),
+                options.contains("SQL_CALC_FOUND_ROWS"),
+                items,
+                from,
+                where,
+                groupBy,
+                withRollup,
+                having,
+                windows,
+                List.of());
+    }
+
+    static List<SelectItem> parseItems(TokenCursor tokens) {
+        List<SelectItem> items = new ArrayList<>();
+        do {
+            items.add(items.isEmpty() && tokens.accept("*") ? new AllColumns(null) : parseItem(tokens));
+        } while (tokens.accept(","));
+        return List.copyOf(items);
+    }
+
+    private static SelectItem parseItem(TokenCursor tokens) {
+        if (tokens.isAt(1, ".") && (tokens.isAt(2, "*") || (tokens.isAt(3, ".") && tokens.isAt(4, "*")))) {
+            return new AllColumns(NameParser.parseTableWildcard(tokens));
+        }
+        Token first = tokens.peek();
+        ExpressionNode expression = ExpressionParser.parseExpression(tokens);
+        if (tokens.accept("AS") || tokens.peek().isIdentifier() || tokens.isAt(TokenType.STRING)) {
+            String alias = NameParser.parseIdentifierOrString(tokens).stripLeading();
+            return new SingleColumn(expression, alias, alias);
+        }
+        return new SingleColumn(expression, null, createLabel(tokens, first, expression));
+    }
+
+    private static String createLabel(TokenCursor tokens, Token first, ExpressionNode expression) {
+        return switch (expression) {
+            case ColumnReference column -> column.name();
+            case IntroducedLiteral introduced -> createLabel(tokens, first, introduced.literal());
+            case Literal literal when literal.kind() == LiteralKind.NULL -> "NULL";
+            case Literal(LiteralKind kind, String value)
+            when kind == LiteralKind.STRING ->
+                Ascii.truncate(
+                        (first.type() == TokenType.STRING ? first.getString() : value).stripLeading(),
+                        MAX_LABEL_LENGTH,
+                        "");
+            default -> tokens.getTextFrom(first.start(), MAX_LABEL_LENGTH);
+        };
+    }
+
+    private static NamedWindow parseNamedWindow(TokenCursor tokens) {
+        String name = NameParser.parseIdentifier(tokens);
+        tokens.expect("AS");
+        return new NamedWindow(name, WindowParser.parseSpecification(tokens));
+    }
+}

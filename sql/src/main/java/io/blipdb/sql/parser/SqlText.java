@@ -1,0 +1,62 @@
+package io.blipdb.sql.parser;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+
+/**
+ * Lossless conversion between the bytes of a statement and a string. Dumps and drivers put arbitrary bytes in string
+ * literals, so each byte {@code b} that is not valid UTF-8 is carried as the unpaired surrogate {@code U+DC00 + b}.
+ */
+public final class SqlText {
+    private static final int RAW_BYTE_BASE = 0xDC00;
+    private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
+    private SqlText() {}
+
+    public static String decode(byte[] bytes, int offset, int length) {
+        String text = new String(bytes, offset, length, UTF_8);
+        if (text.indexOf(REPLACEMENT_CHARACTER) < 0) {
+            return text;
+        }
+        CharsetDecoder decoder = UTF_8.newDecoder();
+        ByteBuffer input = ByteBuffer.wrap(bytes, offset, length);
+        CharBuffer output = CharBuffer.allocate(length);
+        while (decoder.decode(input, output, true).isError()) {
+            output.put((char) (RAW_BYTE_BASE + Byte.toUnsignedInt(input.get())));
+        }
+        return output.flip().toString();
+    }
+
+    /** The inverse of {@link #decode}. */
+    static byte[] encode(String text) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream(text.length());
+        int runStart = 0;
+        for (int index = 0; index < text.length(); index++) {
+            if (isRawByte(text, index)) {
+                output.writeBytes(text.substring(runStart, index).getBytes(UTF_8));
+                output.write(text.charAt(index) - RAW_BYTE_BASE);
+                runStart = index + 1;
+            }
+        }
+        output.writeBytes(text.substring(runStart).getBytes(UTF_8));
+        return output.toByteArray();
+    }
+
+    static boolean hasRawBytes(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            if (isRawByte(text, index)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isRawByte(String text, int index) {
+        return Character.isLowSurrogate(text.charAt(index))
+                && (index == 0 || !Character.isHighSurrogate(text.charAt(index - 1)));
+    }
+}

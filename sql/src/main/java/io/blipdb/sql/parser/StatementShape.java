@@ -1,0 +1,171 @@
+package io.blipdb.sql.parser;
+
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
+import io.blipdb.sql.parser.tree.Statement;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The text of one statement with its operand literals lifted out. Most drivers interpolate values into the text, so
+ * this single lexer pass is what lets their statements share a cached plan without being parsed.
+ *
+ * <p>Statements with equal keys have equal syntax trees, and literals of the same kinds.
+ */
+public final class StatementShape {
+    /** Larger statements are bulk loads, whose shapes seldom repeat. */
+    private static final int MAX_KEY_LENGTH = 16_384;
+
+    private static final int INITIAL_KEY_CAPACITY = 512;
+    private static final int INITIAL_LITERAL_CAPACITY = 8;
+    private static final String[] LIFTED_STATEMENTS = {"SELECT", "UPDATE", "INSERT", "DELETE", "REPLACE", "WITH"};
+
+    private final String sql;
+    private final int offset;
+    private final ParserOptions options;
+    private final List<Literal> literals = new ArrayList<>();
+    private int[] literalOffsets = new int[INITIAL_LITERAL_CAPACITY];
+    private @Nullable String key;
+    private int endOffset;
+    private boolean hasNextStatement;
+
+    private StatementShape(String sql, int offset, ParserOptions options) {
+        this.sql = sql;
+        this.offset = offset;
+        this.options = options;
+    }
+
+    /** Scans the statement of {@code sql} that starts at {@code offset}. */
+    public static StatementShape scan(String sql, int offset, ParserOptions options) {
+        StatementShape shape = new StatementShape(sql, offset, options);
+        Lexer lexer = new Lexer(sql, offset, options);
+        shape.key = shape.scanKey(lexer);
+        if (shape.key == null) {
+            shape.literals.clear();
+            shape.skipToTerminator(lexer);
+        }
+        shape.scanTrailingTerminators(lexer);
+        return shape;
+    }
+
+    /** Returns the cache key, which includes the parser options, or null if the statement must not be cached. */
+    public @Nullable String getKey() {
+        return key;
+    }
+
+    /** Returns the value of each {@link Parameter} of the syntax tree. */
+    public List<Literal> getLiterals() {
+        return literals;
+    }
+
+    public boolean hasNextStatement() {
+        return hasNextStatement;
+    }
+
+    /** Returns the offset at which to scan the next statement. */
+    public int getEndOffset() {
+        return endOffset;
+    }
+
+    /** Parses the statement, with parameters in place of the lifted literals. */
+    public Statement parse() {
+        int[] liftedOffsets = Arrays.copyOf(literalOffsets, literals.size());
+        return StatementParser.parseStatement(
+                new TokenCursor(new TokenReader(sql, offset, options, liftedOffsets, false)));
+    }
+
+    /** Consumes the statement and its terminator, or returns null before the terminator if it cannot be cached. */
+    private @Nullable String scanKey(Lexer lexer) {
+        StringBuilder builder = new StringBuilder(Math.min(sql.length() - offset + 16, INITIAL_KEY_CAPACITY));
+        builder.append((options.ansiQuotes() ? 1 : 0)
+                + (options.noBackslashEscapes() ? 2 : 0)
+                + (options.pipesAsConcat() ? 4 : 0));
+        LiteralLifting lifting = new LiteralLifting();
+        TokenType type = lexer.scanToken();
+        boolean liftable = isLiftedStatement(lexer);
+        boolean previousLifted = false;
+        int copiedOffset = offset;
+        for (; !isTerminator(type, lexer); type = lexer.scanToken()) {
+            int start = lexer.getStart();
+            int end = lexer.getEnd();
+            // A placeholder could imitate a marker in the key, and adjacent strings form a single literal.
+            if (sql.charAt(start) == '?' || (previousLifted && type == TokenType.STRING)) {
+                return null;
+            }
+            Literal literal = liftable && lifting.canLiftNext() ? readLiftableLiteral(type, start, end) : null;
+            previousLifted = literal != null;
+            if (literal != null) {
+                appendMarker(builder.append(sql, copiedOffset, start), literal);
+                addLiteral(literal, start);
+                copiedOffset = end;
+            }
+            if (builder.length() + end - copiedOffset > MAX_KEY_LENGTH) {
+                return null;
+            }
+            lifting.observeToken(type, sql, start, end);
+        }
+        return builder.append(sql, copiedOffset, lexer.getStart()).toString();
+    }
+
+    /** Hexadecimal and bit literals stay: they are numbers or strings by context, which a parameter cannot express. */
+    private @Nullable Literal readLiftableLiteral(TokenType type, int start, int end) {
+        if (type == TokenType.HEXADECIMAL || type == TokenType.BIT) {
+            return null;
+        }
+        Literal literal = TokenValues.readLiteral(type, sql, start, end, options);
+        return literal != null && literal.value() instanceof String text && SqlText.hasRawBytes(text) ? null : literal;
+    }
+
+    private static void appendMarker(StringBuilder builder, Literal literal) {
+        builder.append('?').append((char) ('A' + literal.kind().ordinal()));
+        if (literal.value() instanceof BigDecimal decimal) {
+            builder.append(decimal.precision())
+                    .append('.')
+                    .append(decimal.scale())
+                    .append('?');
+        }
+    }
+
+    private void addLiteral(Literal literal, int start) {
+        if (literals.size() == literalOffsets.length) {
+            literalOffsets = Arrays.copyOf(literalOffsets, 2 * literalOffsets.length);
+        }
+        literalOffsets[literals.size()] = start;
+        literals.add(literal);
+    }
+
+    private boolean isLiftedStatement(Lexer lexer) {
+        for (String keyword : LIFTED_STATEMENTS) {
+            if (Keywords.matchesKeyword(sql, lexer.getStart(), lexer.getEnd(), keyword)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isTerminator(TokenType type, Lexer lexer) {
+        return type == TokenType.END || sql.charAt(lexer.getStart()) == ';';
+    }
+
+    private void skipToTerminator(Lexer lexer) {
+        TokenType type;
+        do {
+            type = lexer.scanToken();
+        } while (!isTerminator(type, lexer));
+    }
+
+    private void scanTrailingTerminators(Lexer lexer) {
+        endOffset = lexer.getEnd();
+        try {
+            while (!hasNextStatement && lexer.getEnd() < sql.length()) {
+                hasNextStatement = !isTerminator(lexer.scanToken(), lexer);
+            }
+        } catch (SqlException malformedToken) {
+            // The error belongs to the next statement, and recurs when that is scanned after this one has run.
+            hasNextStatement = true;
+        }
+    }
+}
