@@ -56,6 +56,39 @@ public record Column(
         return StoredValues.decodeValue(type, encodedMissingValue);
     }
 
+    public Column withName(String newName) {
+        return new Column(
+                newName, slot, type, nullable, source, onUpdateExpression, visibility, comment, encodedMissingValue);
+    }
+
+    public Column withType(SqlType newType, boolean isNullable) {
+        return new Column(
+                name, slot, newType, isNullable, source, onUpdateExpression, visibility, comment, encodedMissingValue);
+    }
+
+    public Column withSource(ValueSource newSource) {
+        return new Column(
+                name, slot, type, nullable, newSource, onUpdateExpression, visibility, comment, encodedMissingValue);
+    }
+
+    public Column withVisibility(boolean isVisible) {
+        return new Column(
+                name,
+                slot,
+                type,
+                nullable,
+                source,
+                onUpdateExpression,
+                isVisible ? Visibility.VISIBLE : Visibility.INVISIBLE,
+                comment,
+                encodedMissingValue);
+    }
+
+    public Column withSlot(int newSlot, byte @Nullable [] newMissingValue) {
+        return new Column(
+                name, newSlot, type, nullable, source, onUpdateExpression, visibility, comment, newMissingValue);
+    }
+
     /** Returns the bit of this column in a {@link ColumnMask}. */
     public long getMask() {
         return ColumnMask.ofSlot(slot);

@@ -14,8 +14,7 @@ public final class HiddenRowId {
     /** A user's column cannot have this name, because it ends with a space. */
     public static final String COLUMN_NAME = "row_id ";
 
-    /** A rebuild that drops a primary key uses the old key as the id, hence the variable length. */
-    public static final SqlType TYPE = SqlType.ofVarbinary(SqlType.LOB_BYTES);
+    public static final SqlType TYPE = SqlType.ofVarbinary(2L * Long.BYTES);
 
     private static final long PROCESS_ID = new SecureRandom().nextLong();
     private static final AtomicLong COUNTER = new AtomicLong();

@@ -6,8 +6,14 @@ import java.util.List;
  * An ALTER TABLE in progress. Queries do not see it; writes maintain {@code target} as well as the table.
  *
  * @param target the definition that replaces the table's once every row is copied, indexed and validated
+ * @param newName the name that the table takes at the same time; {@code target} still has the old one
  * @param timeZoneId the time zone of the session that started the change, so that all nodes convert values alike
  * @param validatedForeignKeys the names of the foreign keys of {@code target} that existing rows must be checked against
  */
 public record SchemaChange(
-        int id, TableDefinition target, String timeZoneId, long startEpochMillis, List<String> validatedForeignKeys) {}
+        int id,
+        TableDefinition target,
+        QualifiedName newName,
+        String timeZoneId,
+        long startEpochMillis,
+        List<String> validatedForeignKeys) {}

@@ -1,5 +1,7 @@
 package io.blipdb.sql.catalog;
 
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,21 @@ public record ValueSource(Kind kind, @Nullable String expression, byte @Nullable
         GENERATED_STORED,
         /** {@link HiddenRowId#generate()}. */
         ROW_ID
+    }
+
+    /** Returns the canonical text of a CURRENT_TIMESTAMP default or ON UPDATE clause of a column of {@code type}. */
+    public static String formatCurrentTimestamp(SqlType type) {
+        return "CURRENT_TIMESTAMP" + (type.scale() == 0 ? "" : "(" + type.scale() + ")");
+    }
+
+    public boolean isCurrentTimestamp(SqlType type) {
+        return type.hasDate()
+                && type.kind() != TypeKind.DATE
+                && formatCurrentTimestamp(type).equals(expression);
+    }
+
+    public static ValueSource ofConstant(SqlType type, Object storedValue) {
+        return new ValueSource(Kind.CONSTANT, null, StoredValues.encodeValue(type, storedValue));
     }
 
     public static ValueSource ofExpression(Kind kind, String expression) {

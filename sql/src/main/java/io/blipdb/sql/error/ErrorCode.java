@@ -184,13 +184,16 @@ public enum ErrorCode {
     STACK_OVERRUN_NEED_MORE(1436, "HY000", "Statement nesting exceeds the limit of %s levels"),
     TOO_BIG_DISPLAYWIDTH(1439, "42000", "Display width out of range for column '%s' (max = %s)"),
     DATETIME_FUNCTION_OVERFLOW(1441, "22008", "Datetime function: %s field overflow"),
+    FORBID_SCHEMA_CHANGE(1450, "HY000", "Changing schema from '%s' to '%s' is not allowed."),
     ROW_IS_REFERENCED_2(1451, "23000", "Cannot delete or update a parent row: a foreign key constraint fails (%s)"),
     NO_REFERENCED_ROW_2(1452, "23000", "Cannot add or update a child row: a foreign key constraint fails (%s)"),
     MAX_PREPARED_STMT_COUNT_REACHED(
             1461, "42000", "Can't create more than max_prepared_stmt_count statements (current value: %s)"),
     VIEW_RECURSIVE(1462, "HY000", "`%s`.`%s` contains view recursion"),
     AUTOINC_READ_FAILED(1467, "HY000", "Failed to read auto-increment value from storage engine"),
+    WRONG_STRING_LENGTH(1470, "HY000", "String '%s' is too long for %s (should be no longer than %s)"),
     NON_INSERTABLE_TABLE(1471, "HY000", "The target table %s of the %s is not insertable-into"),
+    PLUGIN_IS_NOT_LOADED(1524, "HY000", "Plugin '%s' is not loaded"),
     WRONG_VALUE(1525, "HY000", "Incorrect %s value: '%s'"),
     DROP_INDEX_FK(1553, "HY000", "Cannot drop index '%s': needed in a foreign key constraint"),
     CANT_CHANGE_TX_CHARACTERISTICS(
@@ -208,6 +211,7 @@ public enum ErrorCode {
             "Failed to add the foreign key constraint. Missing index for constraint '%s' in the referenced table '%s'"),
     FK_CANNOT_OPEN_PARENT(1824, "HY000", "Failed to open the referenced table '%s'"),
     FK_DUP_NAME(1826, "HY000", "Duplicate foreign key constraint name '%s'"),
+    PASSWORD_FORMAT(1827, "HY000", "The password hash doesn't have the expected format."),
     FK_COLUMN_CANNOT_DROP(1828, "HY000", "Cannot drop column '%s': needed in a foreign key constraint '%s'"),
     FK_COLUMN_CANNOT_DROP_CHILD(
             1829, "HY000", "Cannot drop column '%s': needed in a foreign key constraint '%s' of table '%s'"),
@@ -246,6 +250,8 @@ public enum ErrorCode {
             "Expression #%s of ORDER BY clause is not in SELECT list, references column '%s' which is not in SELECT list; this is incompatible with %s"),
     GENERATED_COLUMN_FUNCTION_IS_NOT_ALLOWED(
             3102, "HY000", "Expression of generated column '%s' contains a disallowed function."),
+    WRONG_FK_OPTION_FOR_GENERATED_COLUMN(
+            3104, "HY000", "Cannot define foreign key with %s clause on a generated column."),
     NON_DEFAULT_VALUE_FOR_GENERATED_COLUMN(
             3105, "HY000", "The value specified for generated column '%s' in table '%s' is not allowed."),
     UNSUPPORTED_ACTION_ON_GENERATED_COLUMN(3106, "HY000", "'%s' is not supported for generated columns."),
@@ -274,6 +280,8 @@ public enum ErrorCode {
     INVALID_JSON_VALUE_FOR_CAST(3156, "22018", "Invalid JSON value for CAST to %s%s from column %s at row %s"),
     JSON_DOCUMENT_TOO_DEEP(3157, "22032", "The JSON document exceeds the maximum depth."),
     JSON_DOCUMENT_NULL_KEY(3158, "22032", "JSON documents may not contain NULL member names."),
+    USER_DOES_NOT_EXIST(3162, "HY000", "Authorization ID %s does not exist."),
+    USER_ALREADY_EXISTS(3163, "HY000", "Authorization ID %s already exists."),
     INVALID_JSON_PATH_ARRAY_CELL(3165, "42000", "A path expression is not a path to a cell in an array."),
     CAPACITY_EXCEEDED(3170, "HY000", "Memory capacity of %s bytes for '%s' exceeded. %s"),
     TOO_BIG_ENUM(3504, "HY000", "Too many enumeration values for column %s."),
@@ -283,6 +291,7 @@ public enum ErrorCode {
             3514,
             "HY000",
             "Aggregate bitwise functions cannot accept arguments longer than 511 bytes; consider using the SUBSTRING() function"),
+    PK_INDEX_CANT_BE_INVISIBLE(3522, "HY000", "A primary key index cannot be invisible"),
     UNRESOLVED_TABLE_LOCK(3568, "HY000", "Unresolved table name %s in locking clause."),
     DUPLICATE_TABLE_LOCK(3569, "HY000", "Table %s appears in multiple locking clauses."),
     LOCK_NOWAIT(
@@ -347,7 +356,13 @@ public enum ErrorCode {
     CHECK_CONSTRAINT_REFERS_UNKNOWN_COLUMN(3820, "HY000", "Check constraint '%s' refers to non-existing column '%s'."),
     CHECK_CONSTRAINT_NOT_FOUND(3821, "HY000", "Check constraint '%s' is not found in the table."),
     CHECK_CONSTRAINT_DUP_NAME(3822, "HY000", "Duplicate check constraint name '%s'."),
+    CHECK_CONSTRAINT_CLAUSE_USING_FK_REFER_ACTION_COLUMN(
+            3823,
+            "HY000",
+            "Column '%s' cannot be used in a check constraint '%s': needed in a foreign key constraint '%s' referential action."),
     CANNOT_CONVERT_STRING(3854, "HY000", "Cannot convert string '%s' from %s to %s"),
+    MULTIPLE_CONSTRAINTS_WITH_SAME_NAME(
+            3939, "HY000", "Table has multiple constraints with the name '%s'. Use constraint specific '%s' clause."),
     CONSTRAINT_NOT_FOUND(3940, "HY000", "Constraint '%s' does not exist."),
     CLIENT_LOCAL_FILES_DISABLED(
             3948, "42000", "Loading local data is disabled; this must be enabled on both the client and server sides"),
@@ -355,7 +370,12 @@ public enum ErrorCode {
     MULTIPLE_INTO_CLAUSES(3955, "HY000", "Multiple INTO clauses in one query block."),
     DEPENDENT_BY_CHECK_CONSTRAINT(
             3959, "HY000", "Check constraint '%s' uses column '%s', hence column cannot be dropped or renamed."),
-    CHARACTER_SET_MISMATCH(3995, "HY000", "Character set '%s' cannot be used in conjunction with '%s' in call to %s.");
+    CHARACTER_SET_MISMATCH(3995, "HY000", "Character set '%s' cannot be used in conjunction with '%s' in call to %s."),
+    TABLE_MUST_HAVE_A_VISIBLE_COLUMN(4028, "HY000", "A table must have at least one visible column."),
+    FK_NO_UNIQUE_INDEX_PARENT(
+            6125,
+            "HY000",
+            "Failed to add the foreign key constraint. Missing unique key for constraint '%s' in the referenced table '%s'");
 
     private final int number;
     private final String sqlState;
