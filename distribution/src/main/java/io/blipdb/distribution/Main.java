@@ -2,6 +2,8 @@ package io.blipdb.distribution;
 
 import com.google.common.base.Throwables;
 import io.blipdb.bench.BenchCommand;
+import io.blipdb.server.command.ClusterCommand;
+import io.blipdb.server.command.ConfigCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.util.concurrent.CompletionException;
@@ -16,6 +18,8 @@ import picocli.CommandLine.Command;
         versionProvider = Main.VersionProvider.class,
         description = "A multi-master SQL cluster that speaks the MySQL protocol.",
         subcommands = {
+            ClusterCommand.class,
+            ConfigCommand.class,
             BenchCommand.class,
         })
 public final class Main {

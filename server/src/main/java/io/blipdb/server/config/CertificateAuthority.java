@@ -1,0 +1,151 @@
+package io.blipdb.server.config;
+
+import com.google.common.net.InetAddresses;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.bc.BcX509ExtensionUtils;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** The certificate authority of one cluster. Its key stays where the configuration was generated; no node has it. */
+final class CertificateAuthority {
+    private static final String KEY_FILE_NAME = "ca.key";
+
+    /** Certificates are valid from 2000 and for a century, so that no clock error can partition the cluster. */
+    private static final Instant VALID_FROM = Instant.parse("2000-01-01T00:00:00Z");
+
+    private static final Duration VALIDITY = Duration.ofDays(36_500);
+    private static final int SERIAL_NUMBER_BITS = 127;
+
+    private final X509CertificateHolder certificate;
+    private final PrivateKey key;
+
+    private CertificateAuthority(X509CertificateHolder certificate, PrivateKey key) {
+        this.certificate = certificate;
+        this.key = key;
+    }
+
+    static CertificateAuthority create(Path directory) throws IOException {
+        KeyPair keys = generateKeyPair();
+        X500Name name = new X500Name("CN=BlipDB cluster " + SecretFiles.generateSecret());
+        X509v3CertificateBuilder builder = startCertificate(name, name, keys)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+        X509CertificateHolder certificate = signCertificate(builder, keys.getPrivate());
+        writePem(directory.resolve(KEY_FILE_NAME), new JcaPKCS8Generator(keys.getPrivate(), null));
+        writePem(new CredentialFiles(directory).getAuthorityFile(), certificate);
+        return new CertificateAuthority(certificate, keys.getPrivate());
+    }
+
+    static boolean existsIn(Path directory) {
+        return Files.exists(directory.resolve(KEY_FILE_NAME));
+    }
+
+    static CertificateAuthority load(Path directory) throws IOException {
+        return new CertificateAuthority(
+                readPem(new CredentialFiles(directory).getAuthorityFile(), X509CertificateHolder.class),
+                new JcaPEMKeyConverter()
+                        .getPrivateKey(readPem(directory.resolve(KEY_FILE_NAME), PrivateKeyInfo.class)));
+    }
+
+    /** Writes a new key and a certificate with the member's name, for peers, and its host, for SQL clients. */
+    void issueCredentials(MemberConfig member, CredentialFiles files) throws IOException {
+        KeyPair keys = generateKeyPair();
+        int hostKind = InetAddresses.isInetAddress(member.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
+        X509v3CertificateBuilder builder = startCertificate(
+                        certificate.getSubject(), new X500Name("CN=" + member.name()), keys)
+                .addExtension(
+                        Extension.authorityKeyIdentifier,
+                        false,
+                        new BcX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                .addExtension(
+                        Extension.subjectAlternativeName,
+                        false,
+                        new GeneralNames(new GeneralName(hostKind, member.host())));
+        writePem(files.getKeyFile(), new JcaPKCS8Generator(keys.getPrivate(), null));
+        writePem(files.getCertificateFile(), signCertificate(builder, key));
+        writePem(files.getAuthorityFile(), certificate);
+    }
+
+    private static X509v3CertificateBuilder startCertificate(X500Name issuer, X500Name subject, KeyPair keys)
+            throws IOException {
+        SubjectPublicKeyInfo publicKey =
+                SubjectPublicKeyInfo.getInstance(keys.getPublic().getEncoded());
+        BigInteger serialNumber = new BigInteger(SERIAL_NUMBER_BITS, new SecureRandom());
+        return new X509v3CertificateBuilder(
+                        issuer,
+                        serialNumber,
+                        Date.from(VALID_FROM),
+                        Date.from(Instant.now().plus(VALIDITY)),
+                        subject,
+                        publicKey)
+                .addExtension(
+                        Extension.subjectKeyIdentifier,
+                        false,
+                        new BcX509ExtensionUtils().createSubjectKeyIdentifier(publicKey));
+    }
+
+    private static X509CertificateHolder signCertificate(X509v3CertificateBuilder builder, PrivateKey issuerKey) {
+        try {
+            return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey));
+        } catch (OperatorCreationException e) {
+            throw new IllegalStateException("cannot sign with ECDSA", e);
+        }
+    }
+
+    private static KeyPair generateKeyPair() {
+        try {
+            KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+            generator.initialize(new ECGenParameterSpec("secp256r1"));
+            return generator.generateKeyPair();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("cannot generate a P-256 key", e);
+        }
+    }
+
+    private static void writePem(Path file, Object value) throws IOException {
+        StringWriter text = new StringWriter();
+        try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
+            writer.writeObject(value);
+        }
+        SecretFiles.writeSecret(file, text.toString().strip());
+    }
+
+    private static <T> T readPem(Path file, Class<T> type) throws IOException {
+        try (PEMParser parser = new PEMParser(new StringReader(SecretFiles.readSecret(file)))) {
+            Object value = parser.readObject();
+            if (!type.isInstance(value)) {
+                throw new IOException(file + " does not hold a PEM-encoded " + type.getSimpleName());
+            }
+            return type.cast(value);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package io.blipdb.server.config;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.net.HostAndPort;
+import io.blipdb.group.GroupConfig;
+import io.blipdb.group.Member;
+import io.blipdb.server.config.MemberConfig.Ports;
+import io.blipdb.server.config.NodeConfig.ResourceLimits;
+import io.blipdb.server.config.NodeConfig.SqlSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import tools.jackson.core.JacksonException;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/** Reads and validates {@code blipdb.toml}. */
+public final class ConfigReader {
+    static final List<String> KEYS = List.of(
+            "name",
+            "data_dir",
+            "bind_address",
+            "require_tls",
+            "tls_certificate",
+            "tls_key",
+            "max_connections",
+            "slow_query_threshold",
+            "drain_timeout",
+            "handover_timeout",
+            "eviction_timeout",
+            "cores",
+            "memory",
+            "log_retention",
+            "member");
+
+    private static final List<String> MEMBER_KEYS =
+            List.of("id", "name", "host", "zone", "weight", "sql_port", "peer_port", "admin_port");
+    private static final CharMatcher BYTE_ORDER_MARK = CharMatcher.is((char) 0xFEFF);
+    private static final TomlMapper MAPPER = new TomlMapper();
+
+    private ConfigReader() {}
+
+    /** Throws {@link IllegalArgumentException}, naming the file and key, for an unknown key or an invalid value. */
+    public static NodeConfig readConfig(Path file) throws IOException {
+        checkArgument(Files.isRegularFile(file), "no configuration file at %s", file);
+        String text = BYTE_ORDER_MARK.trimLeadingFrom(Files.readString(file));
+        try {
+            return parseNode(file.toAbsolutePath().normalize(), new TomlTable(MAPPER.readTree(text), KEYS));
+        } catch (JacksonException e) {
+            String line =
+                    e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
+            throw new IllegalArgumentException(file + line + ": " + e.getOriginalMessage(), e);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    static void validateMembers(List<MemberConfig> members) {
+        Member.validateAll(members.stream().map(MemberConfig::toMember).toList());
+        Set<HostAndPort> addresses = new HashSet<>();
+        for (MemberConfig member : members) {
+            for (int port : List.of(
+                    member.ports().sql(), member.ports().peer(), member.ports().admin())) {
+                HostAndPort address = HostAndPort.fromParts(member.host(), port);
+                checkArgument(
+                        addresses.add(address),
+                        "%s is used twice; give member %s its own host, or its own sql_port, peer_port and admin_port",
+                        address,
+                        member.name());
+            }
+        }
+    }
+
+    private static NodeConfig parseNode(Path file, TomlTable table) {
+        List<MemberConfig> members = table.getTables("member", MEMBER_KEYS).stream()
+                .map(ConfigReader::parseMember)
+                .toList();
+        validateMembers(members);
+        String name = table.getString("name");
+        MemberConfig local = members.stream()
+                .filter(member -> member.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("name '" + name + "' matches no [[member]]"));
+        Duration handoverTimeout = table.getDuration("handover_timeout", "80ms", GroupConfig.DEFAULT_HANDOVER_TIMEOUT);
+        // A shorter timeout would break the promise that a blip under 2 s changes no membership.
+        Duration evictionTimeout = table.getDuration("eviction_timeout", "3s", GroupConfig.DEFAULT_EVICTION_TIMEOUT);
+        checkArgument(
+                handoverTimeout.compareTo(evictionTimeout) < 0, "handover_timeout must be below eviction_timeout");
+        return new NodeConfig(
+                file,
+                local,
+                members,
+                file.resolveSibling(table.getString("data_dir", "data")),
+                table.getString("bind_address", local.host()),
+                handoverTimeout,
+                evictionTimeout,
+                parseSqlSettings(file, table),
+                new ResourceLimits(
+                        table.getInteger("cores", 1, 1024),
+                        table.getSizeBytes("memory", "512MiB"),
+                        table.getSizeBytes("log_retention", "1MiB")));
+    }
+
+    private static SqlSettings parseSqlSettings(Path file, TomlTable table) {
+        CredentialFiles credentials = new CredentialFiles(file.resolveSibling(""));
+        return new SqlSettings(
+                table.getBoolean("require_tls"),
+                file.resolveSibling(table.getString(
+                        "tls_certificate", credentials.getCertificateFile().toString())),
+                file.resolveSibling(
+                        table.getString("tls_key", credentials.getKeyFile().toString())),
+                table.getInteger("max_connections", 1, 1_000_000).orElse(20_000),
+                table.getDuration("slow_query_threshold", "1ms", Duration.ofSeconds(1)),
+                table.getDuration("drain_timeout", "0s", Duration.ofSeconds(5)));
+    }
+
+    private static MemberConfig parseMember(TomlTable table) {
+        String name = table.getString("name");
+        return new MemberConfig(
+                table.getInteger("id", 0, Member.ID_LIMIT - 1)
+                        .orElseThrow(() -> new IllegalArgumentException("missing key 'id' for member " + name)),
+                name,
+                table.getString("host"),
+                table.getString("zone", MemberConfig.DEFAULT_ZONE),
+                table.getInteger("weight", 0, Member.MAX_WEIGHT).orElse(1),
+                new Ports(
+                        table.getInteger("sql_port", 1, Ports.MAX_PORT).orElse(Ports.DEFAULT.sql()),
+                        table.getInteger("peer_port", 1, Ports.MAX_PORT).orElse(Ports.DEFAULT.peer()),
+                        table.getInteger("admin_port", 1, Ports.MAX_PORT).orElse(Ports.DEFAULT.admin())));
+    }
+}

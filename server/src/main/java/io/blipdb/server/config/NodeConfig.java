@@ -1,0 +1,57 @@
+package io.blipdb.server.config;
+
+import io.blipdb.group.GroupConfig;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+
+/** The content of one {@code blipdb.toml}. All paths are absolute. */
+public record NodeConfig(
+        Path file,
+        MemberConfig local,
+        List<MemberConfig> members,
+        Path dataDirectory,
+        String bindAddress,
+        Duration handoverTimeout,
+        Duration evictionTimeout,
+        SqlSettings sql,
+        ResourceLimits limits) {
+    public static final String FILE_NAME = "blipdb.toml";
+
+    /** Settings for client connections. */
+    public record SqlSettings(
+            boolean requireTls,
+            Path certificateFile,
+            Path keyFile,
+            int maxConnections,
+            Duration slowQueryThreshold,
+            Duration drainTimeout) {}
+
+    /** Explicit limits. An absent one is derived from the machine. */
+    public record ResourceLimits(OptionalInt coreCount, OptionalLong memoryBytes, OptionalLong logRetentionBytes) {}
+
+    public CredentialFiles getCredentials() {
+        return new CredentialFiles(file.resolveSibling(""));
+    }
+
+    public InetSocketAddress resolveListenAddress(int port) {
+        InetSocketAddress address = new InetSocketAddress(bindAddress, port);
+        if (address.isUnresolved()) {
+            throw new IllegalArgumentException(
+                    "cannot resolve '" + bindAddress + "'; correct the member's host or set bind_address");
+        }
+        return address;
+    }
+
+    public GroupConfig toGroupConfig(boolean forceNewCluster) {
+        return new GroupConfig(
+                local.id(),
+                members.stream().map(MemberConfig::toMember).toList(),
+                handoverTimeout,
+                evictionTimeout,
+                forceNewCluster);
+    }
+}
