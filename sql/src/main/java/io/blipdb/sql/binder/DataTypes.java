@@ -33,10 +33,7 @@ public final class DataTypes {
         if (syntax.zerofill()) {
             throw SqlException.unsupported("ZEROFILL");
         }
-        Collation collation = resolveCollation(syntax.characterSet(), syntax.collation(), defaultCollation);
-        return new DataTypes(syntax, columnName)
-                .resolveType(
-                        syntax.binaryCollation() ? collation.getCharacterSet().getBinaryCollation() : collation);
+        return new DataTypes(syntax, columnName).resolveType(getCollation(syntax, defaultCollation));
     }
 
     /** Returns the collation that optional CHARACTER SET and COLLATE clauses select. */
@@ -55,21 +52,28 @@ public final class DataTypes {
 
     /** Returns the result type of a CAST. A string without a length gets one that holds every {@code source} value. */
     static SqlType resolveCastTarget(DataType syntax, Collation connectionCollation, SqlType source) {
-        long sourceLength = source.getDisplayLength();
-        return switch (syntax.name()) {
-            case CHAR, BINARY -> {
-                Collation collation = syntax.name() == DataType.Name.BINARY
-                        ? Collation.BINARY
-                        : resolveCollation(syntax.characterSet(), syntax.collation(), connectionCollation);
-                int unitsPerCharacter = collation == Collation.BINARY
-                        ? source.collation().getCharacterSet().getMaxBytesPerCharacter()
-                        : 1;
-                yield SqlType.ofString(
-                        Objects.requireNonNullElse(syntax.length(), sourceLength * unitsPerCharacter),
-                        syntax.binaryCollation() ? collation.getCharacterSet().getBinaryCollation() : collation);
-            }
-            default -> resolve(syntax, connectionCollation, "CAST");
-        };
+        if (syntax.name() != DataType.Name.CHAR && syntax.name() != DataType.Name.BINARY) {
+            return resolve(syntax, connectionCollation, "CAST");
+        }
+        Collation collation =
+                syntax.name() == DataType.Name.BINARY ? Collation.BINARY : getCollation(syntax, connectionCollation);
+        if (syntax.length() == null) {
+            return SqlType.ofString(
+                    source.getDisplayLength()
+                            * (collation == Collation.BINARY
+                                    ? source.collation().getCharacterSet().getMaxBytesPerCharacter()
+                                    : 1),
+                    collation);
+        }
+        // A binary result is padded to its length, so the limit bounds an allocation.
+        long maxLength = collation == Collation.BINARY ? SqlType.MEDIUM_LOB_BYTES : Integer.MAX_VALUE;
+        return SqlType.ofVarchar(
+                new DataTypes(syntax, "CAST").getLength(0, maxLength, ErrorCode.TOO_BIG_DISPLAYWIDTH), collation);
+    }
+
+    private static Collation getCollation(DataType syntax, Collation defaultCollation) {
+        Collation declared = resolveCollation(syntax.characterSet(), syntax.collation(), defaultCollation);
+        return syntax.binaryCollation() ? declared.getCharacterSet().getBinaryCollation() : declared;
     }
 
     private SqlType resolveType(Collation collation) {

@@ -32,8 +32,7 @@ public final class Literals {
                 value,
                 switch (literal.kind()) {
                     case BOOLEAN -> SqlType.PREDICATE;
-                    // A length of 1 would mark the literal as a truth value.
-                    case INTEGER -> inferred.withLength(Math.max(2, inferred.length()));
+
                     case UNSIGNED_INTEGER -> SqlType.BIGINT_UNSIGNED;
                     case HEXADECIMAL, BIT -> inferred.withUnsigned(true);
                     case TIME, TIMESTAMP ->
@@ -63,7 +62,7 @@ public final class Literals {
     }
 
     /** An introducer declares the character set of the literal's bytes; it does not convert them. */
-    static Constant toConstant(ExpressionNode.IntroducedLiteral node, Collation connectionCollation) {
+    static Constant toIntroducedConstant(ExpressionNode.IntroducedLiteral node, Collation connectionCollation) {
         CharacterSet characterSet = CharacterSet.forName(node.characterSet());
         Object given = requireNonNull(toValue(node.literal()));
         byte[] bytes = given instanceof String text

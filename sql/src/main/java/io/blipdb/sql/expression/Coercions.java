@@ -1,20 +1,111 @@
 package io.blipdb.sql.expression;
 
+import com.google.common.collect.Comparators;
+import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeFamily;
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.convert.Conversions;
+import java.math.RoundingMode;
+import java.util.List;
 
 /** Inserts implicit conversions into expressions. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Coercions {
     private Coercions() {}
 
     /** Returns {@code operand} converted to {@code target}, without enforcing the target's length or range. */
     public static Expression coerceTo(Expression operand, SqlType target) {
-        throw SqlException.unsupported("conversion");
+        SqlType source = operand.type();
+        if (source.equals(target)) {
+            return operand;
+        }
+        boolean canFail = target.isTemporal() && !source.isTemporal();
+        Expression converted = Derivation.of(target)
+                .withNullable(operand.nullable() || canFail)
+                .apply(
+                        Operand.asValue(operand),
+                        (value, context) -> Conversions.convert(value, source, target, context));
+        return source.isString() && source.family() != target.family()
+                ? CachedValue.cacheIfFixed(converted)
+                : converted;
+    }
+
+    /** Converts {@code operand} only if its values do not have the representation of {@code target} already. */
+    public static Expression coerceFamily(Expression operand, SqlType target) {
+        return operand.type().family() == target.family() ? operand : coerceTo(operand, target);
+    }
+
+    /** Rounds away the digits that a computed DECIMAL carries beyond its type, before it is grouped or buffered. */
+    public static Expression materialize(Expression expression) {
+        SqlType type = expression.type();
+        if (type.kind() != TypeKind.DECIMAL || isLeaf(expression)) {
+            return expression;
+        }
+        return Derivation.of(type)
+                .withInheritedNullability()
+                .apply(Operand.asDecimal(expression), (value, _) -> value.setScale(type.scale(), RoundingMode.HALF_UP));
     }
 
     /** Returns the type to which a comparison converts both operands. */
     public static SqlType getComparisonType(Expression left, Expression right) {
-        throw SqlException.unsupported("comparison");
+        return ComparisonTypes.resolve(left, right);
+    }
+
+    /** Returns the BIGINT, DECIMAL or DOUBLE type that a value of {@code type} has in arithmetic. */
+    public static SqlType getNumericType(SqlType type) {
+        if (type.isBinaryLiteral()) {
+            return SqlType.BIGINT_UNSIGNED;
+        }
+        if (type.family() == TypeFamily.INTEGER || type.isTemporal()) {
+            long digitCount = CommonTypes.countIntegerDigits(type);
+            return type.scale() > 0
+                    ? SqlType.ofDecimalDigits(digitCount, type.scale())
+                    : SqlType.BIGINT.withLength(Math.max(2, digitCount)).withUnsigned(type.unsigned());
+        }
+        if (type.family() == TypeFamily.DOUBLE) {
+            return SqlType.of(TypeKind.DOUBLE, SqlType.DOUBLE.length(), type.scale());
+        }
+        return type.kind() == TypeKind.DECIMAL ? type.withUnsigned(false) : SqlType.DOUBLE;
+    }
+
+    /** Returns the type that holds the value of any of {@code alternatives}. */
+    public static SqlType unifyTypes(List<Expression> alternatives, String operationName) {
+        SqlType type = alternatives.stream().map(Expression::type).reduce(SqlType.NULL, CommonTypes::unify);
+        return type.isString()
+                ? type.withCollation(resolveCollation(alternatives, operationName, type.collation()))
+                : type;
+    }
+
+    /** Returns the collation of the operand with the strongest coercibility, or {@code fallback} if none has one. */
+    public static Collation resolveCollation(List<Expression> operands, String operationName, Collation fallback) {
+        Collation resolved = fallback;
+        Coercibility strongest =
+                operands.stream().map(Expression::coercibility).reduce(Coercibility.IGNORABLE, Comparators::min);
+        boolean isFirst = true;
+        for (Expression operand : operands) {
+            Collation collation = CommonTypes.findCollation(operand.type());
+            if (collation != null && operand.coercibility() == strongest) {
+                Collation common = isFirst ? collation : CommonTypes.findCommonCollation(resolved, collation);
+                if (common == null) {
+                    throw new SqlException(
+                            ErrorCode.CANT_AGGREGATE_2COLLATIONS,
+                            resolved.getName(),
+                            strongest,
+                            collation.getName(),
+                            strongest,
+                            operationName);
+                }
+                resolved = common;
+                isFirst = false;
+            }
+        }
+        return resolved;
+    }
+
+    static boolean isLeaf(Expression expression) {
+        return expression instanceof RowValue || expression instanceof Constant || expression instanceof ParameterValue;
     }
 }

@@ -1,6 +1,7 @@
 package io.blipdb.sql.expression;
 
 import io.blipdb.sql.type.ConversionContext;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one execution of a statement. Expressions are shared between sessions and hold none themselves. */
@@ -10,4 +11,7 @@ public interface EvaluationContext extends ConversionContext {
     Object getParameter(int index);
 
     SessionAccess getSession();
+
+    /** Returns an identity map, empty at the start of each execution, for values that are computed once. */
+    Map<Object, Object> getExecutionCache();
 }

@@ -1,11 +1,18 @@
 package io.blipdb.sql.expression;
 
-import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.Members;
+import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeFamily;
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.convert.NumericConversions;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
 import org.jspecify.annotations.Nullable;
 
 /** Translates the operand of {@code column <operator> operand} into a stored value, from which to build a key. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class IndexProbe {
     /**
      * A stored value such that no other stored value lies between it and the operand.
@@ -14,15 +21,65 @@ public final class IndexProbe {
      */
     public record Bound(Object value, int operandOrder) {}
 
-    private IndexProbe() {}
+    private final SqlType columnType;
+    private final Expression operand;
+
+    private IndexProbe(SqlType columnType, Expression operand) {
+        this.columnType = columnType;
+        this.operand = operand;
+    }
 
     /** Returns null if the comparison does not follow the index order, as for a string column and a number. */
     public static @Nullable IndexProbe create(SqlType columnType, Expression operand, boolean isEquality) {
-        throw SqlException.unsupported("index probe");
+        if (columnType.family() == TypeFamily.INTEGER && operand.type().family() == TypeFamily.INTEGER) {
+            return new IndexProbe(columnType, ComparisonOperands.convertOperand(operand, columnType, SqlType.BIGINT));
+        }
+        SqlType comparisonType = Coercions.getComparisonType(new RowValue(0, columnType, true), operand);
+        boolean followsIndexOrder = switch (columnType.family()) {
+            case NULL, JSON -> false;
+            // Distinct numbers of more than 15 digits can be equal as doubles.
+            case INTEGER, DECIMAL ->
+                comparisonType.isNumeric() && (comparisonType.kind() != TypeKind.DOUBLE || columnType.length() <= 15);
+            case DATE -> comparisonType.kind() == TypeKind.DATE || comparisonType.kind() == TypeKind.DATETIME;
+            case STRING ->
+                comparisonType.collation() == columnType.collation()
+                        && (!columnType.hasMembers() || (isEquality && columnType.kind() == TypeKind.ENUM));
+            default -> comparisonType.family() == columnType.family();
+        };
+        return followsIndexOrder
+                ? new IndexProbe(columnType, ComparisonOperands.convertOperand(operand, columnType, comparisonType))
+                : null;
     }
 
     /** Returns null if the operand is NULL. */
     public @Nullable Bound evaluate(@Nullable Object[] row, EvaluationContext context) {
-        throw SqlException.unsupported("index probe");
+        Object value = operand.evaluate(row, context);
+        if (value == null) {
+            return null;
+        }
+        if (columnType.family() == TypeFamily.INTEGER || columnType.family() == TypeFamily.DECIMAL) {
+            return findNearestNumber(value, context);
+        }
+        if (columnType.kind() == TypeKind.DATE && value instanceof LocalDateTime dateTime) {
+            return new Bound(dateTime.toLocalDate(), dateTime.toLocalTime().compareTo(LocalTime.MIDNIGHT));
+        }
+        if (columnType.kind() == TypeKind.ENUM) {
+            String member = Members.fromNumber(columnType, Members.findIndex(columnType, (String) value) + 1L);
+            return new Bound(member, columnType.collation().compare((String) value, member));
+        }
+        return new Bound(value, 0);
+    }
+
+    private Bound findNearestNumber(Object value, EvaluationContext context) {
+        boolean isInteger = columnType.family() == TypeFamily.INTEGER;
+        if (isInteger
+                && value instanceof Long number
+                && NumericRange.containsInteger(
+                        columnType, number, operand.type().unsigned())) {
+            return new Bound(value, 0);
+        }
+        BigDecimal exact = NumericConversions.toDecimal(value, operand.type(), context);
+        BigDecimal nearest = NumericRange.of(columnType).clamp(exact).setScale(columnType.scale(), RoundingMode.FLOOR);
+        return new Bound(isInteger ? (Object) nearest.longValue() : nearest, exact.compareTo(nearest));
     }
 }

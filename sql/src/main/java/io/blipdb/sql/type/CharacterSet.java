@@ -6,6 +6,8 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.charset.Charset;
 
 /** A character set. Values are Java strings in every set; the set bounds their repertoire and defines their bytes. */
@@ -95,6 +97,16 @@ public enum CharacterSet {
         StringBuilder result = new StringBuilder(text.length());
         text.codePoints().forEach(codePoint -> result.appendCodePoint(contains(codePoint) ? codePoint : '?'));
         return result.toString();
+    }
+
+    /** Returns the end index of the longest prefix of {@code text} whose encoding fits in {@code maxBytes}. */
+    public int findPrefixEnd(String text, long maxBytes) {
+        if (!isUnicode() || text.length() * 3L <= maxBytes) {
+            return (int) Math.min(text.length(), maxBytes);
+        }
+        CharBuffer characters = CharBuffer.wrap(text);
+        UTF_8.newEncoder().encode(characters, ByteBuffer.allocate((int) maxBytes), true);
+        return characters.position();
     }
 
     private boolean contains(int codePoint) {

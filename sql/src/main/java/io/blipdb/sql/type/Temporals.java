@@ -89,4 +89,9 @@ public final class Temporals {
                 ? SqlType.MAX_TEMPORAL_SCALE
                 : Math.min(type.scale(), SqlType.MAX_TEMPORAL_SCALE);
     }
+
+    /** Returns whether the YEAR type holds {@code year}. */
+    public static boolean isValidYearValue(long year) {
+        return year == 0 || (year >= 1901 && year <= 2155);
+    }
 }

@@ -74,8 +74,9 @@ public final class Values {
     public static SqlType inferType(@Nullable Object value, Collation collation) {
         return switch (value) {
             case null -> SqlType.NULL;
+            // A length of 1 would mark the number as a truth value.
             case Long number ->
-                SqlType.BIGINT.withLength(BigDecimal.valueOf(number).precision());
+                SqlType.BIGINT.withLength(Math.max(2, BigDecimal.valueOf(number).precision()));
             case BigDecimal number ->
                 SqlType.ofDecimalDigits(Math.max(1, number.precision() - number.scale()), Math.max(0, number.scale()));
             case Double _ -> SqlType.DOUBLE;

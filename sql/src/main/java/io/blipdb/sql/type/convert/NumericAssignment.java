@@ -14,8 +14,6 @@ import java.math.RoundingMode;
 
 /** Assignment to numeric columns. Outside strict mode, a value out of range becomes the nearest one in range. */
 final class NumericAssignment {
-    private static final int MIN_YEAR = 1901;
-    private static final int MAX_YEAR = 2155;
 
     private NumericAssignment() {}
 
@@ -97,7 +95,7 @@ final class NumericAssignment {
     }
 
     private static long checkYear(AssignedValue assigned, long year) {
-        if (year != 0 && (year < MIN_YEAR || year > MAX_YEAR)) {
+        if (!Temporals.isValidYearValue(year)) {
             assigned.reportCondition(ErrorCode.WARN_DATA_OUT_OF_RANGE);
             return 0;
         }

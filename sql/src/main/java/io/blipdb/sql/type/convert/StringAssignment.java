@@ -1,6 +1,5 @@
 package io.blipdb.sql.type.convert;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
@@ -13,8 +12,6 @@ import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.json.JsonReader;
 import io.blipdb.sql.type.json.JsonValue;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BiFunction;
@@ -26,7 +23,9 @@ final class StringAssignment {
     static String toCharacters(AssignedValue assigned) {
         SqlType target = assigned.target();
         String text = readSupportedText(assigned);
-        int end = target.kind() == TypeKind.TEXT ? findByteLimit(text, target) : findCharacterLimit(text, target);
+        int end = target.kind() == TypeKind.TEXT
+                ? target.collation().getCharacterSet().findPrefixEnd(text, target.length())
+                : findCharacterLimit(text, target);
         if (end < text.length()) {
             if (Values.trimTrailingSpaces(text).length() > end) {
                 reportTooLong(assigned);
@@ -116,15 +115,6 @@ final class StringAssignment {
     private static int findCharacterLimit(String text, SqlType target) {
         boolean fits = text.length() <= target.length() || Values.countCharacters(text) <= target.length();
         return fits ? text.length() : text.offsetByCodePoints(0, (int) target.length());
-    }
-
-    private static int findByteLimit(String text, SqlType target) {
-        if (!target.collation().getCharacterSet().isUnicode() || text.length() * 3L <= target.length()) {
-            return findCharacterLimit(text, target);
-        }
-        CharBuffer characters = CharBuffer.wrap(text);
-        UTF_8.newEncoder().encode(characters, ByteBuffer.allocate((int) target.length()), true);
-        return characters.position();
     }
 
     private static void reportTooLong(AssignedValue assigned) {

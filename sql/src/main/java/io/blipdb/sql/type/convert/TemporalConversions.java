@@ -21,11 +21,15 @@ public final class TemporalConversions {
     private TemporalConversions() {}
 
     public static @Nullable LocalDateTime toDateTime(Object value, SqlType source, ConversionContext context) {
-        if (source.isTemporal()) {
-            return convertTemporal(value, context);
-        }
+        TemporalParser.Result<LocalDateTime> parsed = parseAndReport(value, source, context);
+        return parsed == null ? null : parsed.value();
+    }
+
+    /** Converts like {@link #toDateTime}, and also tells whether the value had a time of day. */
+    public static TemporalParser.@Nullable Result<LocalDateTime> parseAndReport(
+            Object value, SqlType source, ConversionContext context) {
         TemporalParser.Result<LocalDateTime> parsed = parseDateTime(value, source, context);
-        if (parsed == null || isForbiddenZero(parsed.value(), context)) {
+        if (parsed == null || (!source.isTemporal() && isForbiddenZero(parsed.value(), context))) {
             context.reportInvalidData(
                     ErrorCode.INCORRECT_TEMPORAL_VALUE, "datetime", Conversions.toUnquotedText(value, source, context));
             return null;
@@ -36,7 +40,7 @@ public final class TemporalConversions {
                     parsed.hasTime() ? "datetime" : "date",
                     Conversions.toUnquotedText(value, source, context));
         }
-        return parsed.value();
+        return parsed;
     }
 
     public static @Nullable Duration toTime(Object value, SqlType source, ConversionContext context) {

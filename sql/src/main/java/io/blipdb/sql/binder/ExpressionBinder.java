@@ -1,0 +1,212 @@
+package io.blipdb.sql.binder;
+
+import com.google.common.base.Ascii;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.BindingContext;
+import io.blipdb.sql.expression.CachedValue;
+import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.Constant;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.ParameterValue;
+import io.blipdb.sql.expression.operator.Arithmetic;
+import io.blipdb.sql.expression.operator.Casts;
+import io.blipdb.sql.expression.operator.Comparisons;
+import io.blipdb.sql.expression.operator.Conditionals;
+import io.blipdb.sql.expression.operator.InLists;
+import io.blipdb.sql.expression.operator.LikePattern;
+import io.blipdb.sql.expression.operator.Logic;
+import io.blipdb.sql.function.Call;
+import io.blipdb.sql.function.aggregate.Aggregate;
+import io.blipdb.sql.function.aggregate.AggregateFunctions;
+import io.blipdb.sql.function.aggregate.SortKey;
+import io.blipdb.sql.function.temporal.IntervalArithmetic;
+import io.blipdb.sql.function.temporal.TemporalFields;
+import io.blipdb.sql.parser.tree.ComparisonOperator;
+import io.blipdb.sql.parser.tree.DataType;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.LogicalOperator;
+import io.blipdb.sql.parser.tree.UnaryOperator;
+import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Resolves and type-checks the syntax tree of an expression, producing its evaluator. */
+public final class ExpressionBinder {
+    private static final ExpressionNode DEFAULT_ESCAPE = ExpressionNode.Literal.ofString("\\");
+
+    private final BindingContext context;
+    private final Scope scope;
+
+    public ExpressionBinder(BindingContext context, Scope scope) {
+        this.context = context;
+        this.scope = scope;
+    }
+
+    public Expression bind(ExpressionNode node) {
+        Expression special = scope.bindSpecial(node);
+        return special != null ? special : bindNode(node);
+    }
+
+    /** Binds the elements of a row constructor, or any other {@code node} as a row of one element. */
+    public List<Expression> bindRow(ExpressionNode node) {
+        return node instanceof ExpressionNode.RowConstructor row ? bindAll(row.values()) : List.of(bind(node));
+    }
+
+    /** Binds {@code call} with its arguments in this binder's scope. */
+    public Aggregate bindAggregate(ExpressionNode.AggregateCall call) {
+        List<Expression> arguments = bindAll(call.arguments());
+        List<SortKey> sortKeys = call.orderBy().stream()
+                .map(item -> new SortKey(bindSortKey(item.expression(), arguments), item.descending()))
+                .toList();
+        return AggregateFunctions.create(
+                createCall(call.name(), arguments),
+                call.distinct(),
+                sortKeys,
+                Objects.requireNonNullElse(call.separator(), ","));
+    }
+
+    private Expression bindNode(ExpressionNode node) {
+        return switch (node) {
+            case ExpressionNode.Literal literal -> Literals.toConstant(literal, context.getConnectionCollation());
+            case ExpressionNode.IntroducedLiteral literal ->
+                Literals.toIntroducedConstant(literal, context.getConnectionCollation());
+            case ExpressionNode.Parameter(int index) -> new ParameterValue(index, context.getParameterType(index));
+            case ExpressionNode.UserVariable(String name) -> Variables.bindUserVariable(name, context);
+            case ExpressionNode.UserVariableAssignment assignment ->
+                Variables.bindAssignment(assignment.name(), bind(assignment.value()));
+            case ExpressionNode.SystemVariable variable -> Variables.bindSystemVariable(variable, context);
+            case ExpressionNode.Unary unary -> bindUnary(unary.operator(), bind(unary.operand()));
+            case ExpressionNode.Arithmetic arithmetic ->
+                Arithmetic.create(arithmetic.operator(), bind(arithmetic.left()), bind(arithmetic.right()));
+            case ExpressionNode.Comparison comparison ->
+                Comparisons.createRowComparison(
+                        comparison.operator(), bindRow(comparison.left()), bindRow(comparison.right()));
+            case ExpressionNode.Logical logical -> bindLogical(logical.operator(), bindAll(logical.operands()));
+            case ExpressionNode.IsNull test -> Logic.negateIf(test.negated(), Logic.createIsNull(bind(test.operand())));
+            case ExpressionNode.IsBoolean test ->
+                Logic.negateIf(test.negated(), Logic.createIsBoolean(bind(test.operand()), test.expected()));
+            case ExpressionNode.Between between ->
+                Logic.negateIf(
+                        between.negated(),
+                        Comparisons.createBetween(bind(between.operand()), bind(between.low()), bind(between.high())));
+            case ExpressionNode.InList in -> Logic.negateIf(in.negated(), bindInList(in));
+            case ExpressionNode.Like like -> Logic.negateIf(like.negated(), bindLike(like));
+            case ExpressionNode.Case selection -> bindCase(selection);
+            case ExpressionNode.Cast cast -> bindCast(bind(cast.operand()), cast.type());
+            case ExpressionNode.Collate collate ->
+                Casts.createCollate(bind(collate.operand()), Collation.forName(collate.collation()));
+            case ExpressionNode.DateArithmetic sum ->
+                IntervalArithmetic.createAddition(bind(sum.date()), bind(sum.amount()), sum.unit(), sum.subtract());
+            case ExpressionNode.Extract extract ->
+                TemporalFields.createExtract(extract.unit(), bind(extract.operand()));
+            case ExpressionNode.TimestampDifference difference ->
+                IntervalArithmetic.createDifference(
+                        difference.unit(), bind(difference.start()), bind(difference.end()));
+            case ExpressionNode.FunctionCall call ->
+                BuiltInFunctions.REGISTRY.bindCall(createCall(call.name(), bindAll(call.arguments())));
+            default -> throw createMisplacedError(node);
+        };
+    }
+
+    private List<Expression> bindAll(List<ExpressionNode> nodes) {
+        // A loop uses fewer stack frames per nesting level than a stream.
+        List<Expression> expressions = new ArrayList<>(nodes.size());
+        for (ExpressionNode node : nodes) {
+            expressions.add(bind(node));
+        }
+        return expressions;
+    }
+
+    private Call createCall(String name, List<Expression> arguments) {
+        return new Call(Ascii.toLowerCase(name), arguments, context.getConnectionCollation());
+    }
+
+    private static Expression bindUnary(UnaryOperator operator, Expression operand) {
+        return switch (operator) {
+            case NEGATE ->
+                operand instanceof Constant(Long value, SqlType type) && value > 0 && !type.unsigned()
+                        ? new Constant(-value, Coercions.getNumericType(type))
+                        : Arithmetic.createNegation(operand);
+            case NOT -> Logic.createNot(operand);
+            case BITWISE_NOT -> Arithmetic.createBitwiseNot(operand);
+        };
+    }
+
+    private static Expression bindLogical(LogicalOperator operator, List<Expression> operands) {
+        return switch (operator) {
+            case AND -> Logic.createAnd(operands);
+            case OR -> Logic.createOr(operands);
+            case XOR -> Logic.createXor(operands);
+        };
+    }
+
+    private Expression bindInList(ExpressionNode.InList in) {
+        List<Expression> operand = bindRow(in.operand());
+        if (operand.size() == 1) {
+            return InLists.create(operand.getFirst(), bindAll(in.values()));
+        }
+        return Logic.createOr(in.values().stream()
+                .map(value -> Comparisons.createRowComparison(ComparisonOperator.EQUAL, operand, bindRow(value)))
+                .toList());
+    }
+
+    private Expression bindLike(ExpressionNode.Like like) {
+        return LikePattern.createPredicate(
+                bind(like.operand()),
+                bind(like.pattern()),
+                like.escape() == null ? bindNode(DEFAULT_ESCAPE) : bind(like.escape()));
+    }
+
+    private Expression bindCase(ExpressionNode.Case selection) {
+        List<Expression> conditions = new ArrayList<>();
+        List<Expression> results = new ArrayList<>();
+        for (ExpressionNode.When branch : selection.branches()) {
+            conditions.add(bind(branch.condition()));
+            results.add(bind(branch.result()));
+        }
+        results.add(selection.otherwise() == null ? Constant.NULL : bind(selection.otherwise()));
+        if (selection.operand() == null) {
+            return Conditionals.createCase(conditions, results);
+        }
+        return CachedValue.shareOperand(
+                bind(selection.operand()),
+                operand -> Conditionals.createCase(
+                        conditions.stream()
+                                .map(candidate -> Comparisons.create(ComparisonOperator.EQUAL, operand, candidate))
+                                .toList(),
+                        results));
+    }
+
+    private Expression bindCast(Expression operand, DataType target) {
+        return Casts.createCast(
+                operand,
+                DataTypes.resolveCastTarget(target, context.getConnectionCollation(), operand.type()),
+                target.length() != null);
+    }
+
+    private Expression bindSortKey(ExpressionNode key, List<Expression> arguments) {
+        if (key instanceof ExpressionNode.Literal literal && literal.value() instanceof Long position) {
+            if (position < 1 || position > arguments.size()) {
+                throw new SqlException(ErrorCode.BAD_FIELD_ERROR, position, "order clause");
+            }
+            return arguments.get(position.intValue() - 1);
+        }
+        return bind(key);
+    }
+
+    private static SqlException createMisplacedError(ExpressionNode node) {
+        return switch (node) {
+            case ExpressionNode.ColumnReference column ->
+                new SqlException(ErrorCode.BAD_FIELD_ERROR, column.name(), "field list");
+            case ExpressionNode.RowConstructor _ -> new SqlException(ErrorCode.OPERAND_COLUMNS, 1);
+            case ExpressionNode.AggregateCall _ -> new SqlException(ErrorCode.INVALID_GROUP_FUNC_USE);
+            case ExpressionNode.WindowCall _ -> new SqlException(ErrorCode.WINDOW_INVALID_WINDOW_FUNC_USE, "OVER");
+            case ExpressionNode.DefaultValue _ -> SqlException.unsupported("DEFAULT in this position");
+            case ExpressionNode.InsertedValue _ -> SqlException.unsupported("VALUES() outside ON DUPLICATE KEY UPDATE");
+            default -> SqlException.unsupported("a subquery in this position");
+        };
+    }
+}

@@ -1,0 +1,71 @@
+package io.blipdb.sql.binder;
+
+import io.blipdb.sql.expression.BindingContext;
+import io.blipdb.sql.expression.Coercibility;
+import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.SessionAccess;
+import io.blipdb.sql.expression.Variability;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypedValue;
+import io.blipdb.sql.type.convert.Conversions;
+import java.util.List;
+import java.util.function.Function;
+
+/** Binds user and system variables. A variable keeps the type that it had when the statement was planned. */
+final class Variables {
+    private Variables() {}
+
+    static Expression bindUserVariable(String name, BindingContext bindingContext) {
+        return createReader(
+                widenType(bindingContext.getUserVariableType(name)),
+                Coercibility.IMPLICIT,
+                session -> session.getUserVariable(name));
+    }
+
+    static Expression bindSystemVariable(ExpressionNode.SystemVariable variable, BindingContext bindingContext) {
+        return createReader(
+                bindingContext.getSystemVariableType(variable.scope(), variable.name()),
+                Coercibility.SYSTEM_CONSTANT,
+                session -> session.getSystemVariable(variable.scope(), variable.name()));
+    }
+
+    static Expression bindAssignment(String name, Expression source) {
+        SqlType type = widenType(source.type());
+        Expression converted = Coercions.coerceFamily(source, type);
+        return Derivation.of(converted.type())
+                .withVariability(Variability.VOLATILE)
+                .build(List.of(source), (row, context) -> {
+                    Object value = converted.evaluate(row, context);
+                    context.getSession().setUserVariable(name, new TypedValue(type, value));
+                    // Cached values may have been computed from the variable.
+                    context.getExecutionCache().clear();
+                    return value;
+                });
+    }
+
+    private static Expression createReader(
+            SqlType type, Coercibility coercibility, Function<SessionAccess, TypedValue> reader) {
+        return Derivation.of(type)
+                .withVariability(Variability.STATEMENT)
+                .withCoercibility(coercibility)
+                .build(List.of(), (_, context) -> {
+                    TypedValue current = reader.apply(context.getSession());
+                    return Conversions.convert(current.value(), current.type(), type, context);
+                });
+    }
+
+    /** A user variable holds an integer, a decimal, a double or a string. */
+    private static SqlType widenType(SqlType type) {
+        return switch (type.family()) {
+            case INTEGER -> type.unsigned() ? SqlType.BIGINT_UNSIGNED : SqlType.BIGINT;
+            case DECIMAL -> SqlType.ofDecimal(SqlType.MAX_DECIMAL_PRECISION, type.scale());
+            case DOUBLE -> SqlType.DOUBLE;
+            case NULL, BINARY -> SqlType.LONGBLOB;
+            case STRING -> SqlType.LONGTEXT.withCollation(type.collation());
+            default -> SqlType.LONGTEXT;
+        };
+    }
+}

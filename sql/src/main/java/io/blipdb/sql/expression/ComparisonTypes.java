@@ -1,0 +1,76 @@
+package io.blipdb.sql.expression;
+
+import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.CommonTypes;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
+import java.util.List;
+
+/** MySQL's rules for the type in which two operands are compared. */
+final class ComparisonTypes {
+    private ComparisonTypes() {}
+
+    static SqlType resolve(Expression left, Expression right) {
+        SqlType leftType = left.type();
+        SqlType rightType = right.type();
+        if (leftType.kind() == TypeKind.NULL || rightType.kind() == TypeKind.NULL) {
+            return CommonTypes.unify(leftType, rightType);
+        }
+        if (leftType.kind() == TypeKind.JSON || rightType.kind() == TypeKind.JSON) {
+            return SqlType.JSON;
+        }
+        if (leftType.isTemporal() || rightType.isTemporal()) {
+            return leftType.isTemporal() ? resolveTemporal(left, right) : resolveTemporal(right, left);
+        }
+        if (leftType.isString() && rightType.isString()) {
+            return SqlType.LONGTEXT.withCollation(
+                    Coercions.resolveCollation(List.of(left, right), "=", Collation.DEFAULT));
+        }
+        return resolveNumeric(left, right);
+    }
+
+    private static SqlType resolveTemporal(Expression temporal, Expression other) {
+        TypeKind kind = temporal.type().kind();
+        boolean convertsOther = isColumnAndConstant(temporal, other);
+        if (kind == other.type().kind()
+                || (convertsOther
+                        && (kind == TypeKind.TIMESTAMP
+                                || (kind == TypeKind.TIME && !other.type().hasDate())))) {
+            return kind == TypeKind.DATE ? SqlType.DATE : SqlType.of(kind, 0, SqlType.MAX_TEMPORAL_SCALE);
+        }
+        if (other.type().isNumeric() && !convertsOther) {
+            return SqlType.DOUBLE;
+        }
+        if (kind == TypeKind.TIME && other.type().isString()) {
+            return SqlType.LONGTEXT.withCollation(other.type().collation());
+        }
+        return SqlType.ofDateTime(SqlType.MAX_TEMPORAL_SCALE);
+    }
+
+    private static SqlType resolveNumeric(Expression first, Expression second) {
+        SqlType firstType = Coercions.getNumericType(first.type());
+        SqlType secondType = Coercions.getNumericType(second.type());
+        if (firstType.isInteger() && secondType.isInteger()) {
+            if (firstType.unsigned() && secondType.unsigned()) {
+                return SqlType.BIGINT_UNSIGNED;
+            }
+            return exceedsSignedRange(firstType) || exceedsSignedRange(secondType)
+                    ? SqlType.WIDEST_DECIMAL
+                    : SqlType.BIGINT;
+        }
+        boolean isFirstExact = firstType.kind() != TypeKind.DOUBLE;
+        boolean isSecondExact = secondType.kind() != TypeKind.DOUBLE;
+        // A quoted 64-bit id must not lose digits against an exact column.
+        boolean isExact = (isFirstExact && (isSecondExact || isColumnAndConstant(first, second)))
+                || (isSecondExact && isColumnAndConstant(second, first));
+        return isExact ? SqlType.WIDEST_DECIMAL : SqlType.DOUBLE;
+    }
+
+    private static boolean exceedsSignedRange(SqlType integerType) {
+        return integerType.unsigned() && integerType.length() >= SqlType.BIGINT.length();
+    }
+
+    private static boolean isColumnAndConstant(Expression column, Expression constant) {
+        return column instanceof RowValue && constant.variability().isFixedInStatement();
+    }
+}

@@ -1,0 +1,119 @@
+package io.blipdb.sql.expression.operator;
+
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.Constant;
+import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.parser.tree.ArithmeticOperator;
+import io.blipdb.sql.type.CommonTypes;
+import io.blipdb.sql.type.Decimals;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeFamily;
+import io.blipdb.sql.type.TypeKind;
+import java.util.function.LongBinaryOperator;
+
+/** The arithmetic and bitwise operators: their result types, and the choice of integer, decimal or double code. */
+public final class Arithmetic {
+    private Arithmetic() {}
+
+    public static Expression create(ArithmeticOperator operator, Expression left, Expression right) {
+        return switch (operator) {
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, INTEGER_DIVIDE, MODULO ->
+                createNumeric(NumericOperator.valueOf(operator.name()), left, right);
+            case BITWISE_AND -> createBitwise(left, right, (first, second) -> first & second);
+            case BITWISE_OR -> createBitwise(left, right, (first, second) -> first | second);
+            case BITWISE_XOR -> createBitwise(left, right, (first, second) -> first ^ second);
+            case SHIFT_LEFT ->
+                createBitwise(left, right, (bits, count) -> count >= 0 && count < Long.SIZE ? bits << count : 0);
+            case SHIFT_RIGHT ->
+                createBitwise(left, right, (bits, count) -> count >= 0 && count < Long.SIZE ? bits >>> count : 0);
+        };
+    }
+
+    public static Expression createNegation(Expression operand) {
+        SqlType type = Coercions.getNumericType(operand.type());
+        if (type.kind() == TypeKind.DOUBLE) {
+            return Derivation.of(type)
+                    .withInheritedNullability()
+                    .apply(Operand.asDouble(operand), (value, _) -> -value);
+        }
+        if (type.kind() == TypeKind.DECIMAL
+                || (type.length() > SqlType.BIGINT.length()
+                        && operand.variability().isFixedInStatement())) {
+            return Derivation.of(SqlType.ofDecimal((int) type.length(), type.scale()))
+                    .withInheritedNullability()
+                    .apply(Operand.asDecimal(operand), (value, _) -> value.negate());
+        }
+        IntegerOperation subtraction = new IntegerOperation(NumericOperator.SUBTRACT, false, type.unsigned(), false);
+        return Derivation.of(type.withUnsigned(false))
+                .withInheritedNullability()
+                .apply(Operand.asBits(operand), (value, context) -> subtraction.apply(0L, value, context));
+    }
+
+    public static Expression createBitwiseNot(Expression operand) {
+        return createBitwise(operand, new Constant(-1L, SqlType.BIGINT), (bits, mask) -> bits ^ mask);
+    }
+
+    /** Converts an operand of a bitwise operator or aggregate. */
+    public static Operand<Long> asBitwiseOperand(Expression operand) {
+        if (operand.type().family() == TypeFamily.BINARY && !operand.type().isBinaryLiteral()) {
+            throw SqlException.unsupported("bitwise operations on binary strings");
+        }
+        return Operand.asBits(operand);
+    }
+
+    private static Expression createBitwise(Expression left, Expression right, LongBinaryOperator operation) {
+        return Derivation.of(SqlType.BIGINT_UNSIGNED)
+                .withInheritedNullability()
+                .apply(
+                        asBitwiseOperand(left),
+                        asBitwiseOperand(right),
+                        (first, second, _) -> operation.applyAsLong(first, second));
+    }
+
+    private static Expression createNumeric(NumericOperator operator, Expression left, Expression right) {
+        SqlType leftType = Coercions.getNumericType(left.type());
+        SqlType rightType = Coercions.getNumericType(right.type());
+        SqlType type = getResultType(operator, leftType, rightType);
+        Derivation derivation =
+                Derivation.of(type).withNullable(operator.isDivision() || left.nullable() || right.nullable());
+        if (type.kind() == TypeKind.DOUBLE) {
+            return derivation.apply(Operand.asDouble(left), Operand.asDouble(right), operator::applyToDoubles);
+        }
+        if (type.isInteger() && leftType.isInteger() && rightType.isInteger()) {
+            return derivation.apply(
+                    Operand.asBits(left),
+                    Operand.asBits(right),
+                    new IntegerOperation(operator, leftType.unsigned(), rightType.unsigned(), type.unsigned()));
+        }
+        return derivation.apply(
+                Operand.asDecimal(left),
+                Operand.asDecimal(right),
+                (first, second, context) -> operator.applyExactly(first, second, type, context));
+    }
+
+    private static SqlType getResultType(NumericOperator operator, SqlType left, SqlType right) {
+        boolean isUnsigned = left.unsigned() || (right.unsigned() && operator != NumericOperator.MODULO);
+        if (operator == NumericOperator.INTEGER_DIVIDE
+                || (left.isInteger() && right.isInteger() && operator != NumericOperator.DIVIDE)) {
+            return isUnsigned ? SqlType.BIGINT_UNSIGNED : SqlType.BIGINT;
+        }
+        int scale = Math.max(left.scale(), right.scale());
+        if (left.kind() == TypeKind.DOUBLE || right.kind() == TypeKind.DOUBLE) {
+            int increment = operator == NumericOperator.DIVIDE ? Decimals.DIVISION_SCALE_INCREMENT : 0;
+            return SqlType.of(
+                    TypeKind.DOUBLE, SqlType.DOUBLE.length(), Math.min(scale + increment, SqlType.FLOATING_SCALE));
+        }
+        long leftDigits = CommonTypes.countIntegerDigits(left);
+        long rightDigits = CommonTypes.countIntegerDigits(right);
+        return switch (operator) {
+            case MULTIPLY -> SqlType.ofDecimalDigits(leftDigits + rightDigits, left.scale() + right.scale());
+            case DIVIDE ->
+                SqlType.ofDecimalDigits(leftDigits + right.scale(), left.scale() + Decimals.DIVISION_SCALE_INCREMENT);
+            case MODULO -> SqlType.ofDecimalDigits(Math.max(leftDigits, rightDigits), scale);
+            default -> SqlType.ofDecimalDigits(Math.max(leftDigits, rightDigits) + 1, scale);
+        };
+    }
+}

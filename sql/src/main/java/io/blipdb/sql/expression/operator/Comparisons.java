@@ -1,0 +1,120 @@
+package io.blipdb.sql.expression.operator;
+
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.CachedValue;
+import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.ComparisonOperands;
+import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.parser.tree.ComparisonOperator;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeFamily;
+import io.blipdb.sql.type.Values;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Comparison of scalars and of rows, and BETWEEN. */
+public final class Comparisons {
+    private Comparisons() {}
+
+    public static Expression create(ComparisonOperator operator, Expression left, Expression right) {
+        boolean areIntegers =
+                left.type().family() == TypeFamily.INTEGER && right.type().family() == TypeFamily.INTEGER;
+        SqlType type = areIntegers ? SqlType.BIGINT : Coercions.getComparisonType(left, right);
+        Expression first = ComparisonOperands.convertOperand(left, right.type(), type);
+        Expression second = ComparisonOperands.convertOperand(right, left.type(), type);
+        Comparator<Object> order = areIntegers
+                ? getIntegerOrder(left.type().unsigned(), right.type().unsigned())
+                : (leftValue, rightValue) -> Values.compare(type, leftValue, rightValue);
+        if (operator == ComparisonOperator.NULL_SAFE_EQUAL) {
+            return createNullSafeEqual(first, second, order);
+        }
+        Long resultIfLess = Logic.toValue(isSatisfied(operator, -1));
+        Long resultIfEqual = Logic.toValue(isSatisfied(operator, 0));
+        Long resultIfGreater = Logic.toValue(isSatisfied(operator, 1));
+        return Logic.derivePredicate().build(List.of(first, second), (row, context) -> {
+            Object leftValue = first.evaluate(row, context);
+            Object rightValue = leftValue == null ? null : second.evaluate(row, context);
+            if (leftValue == null || rightValue == null) {
+                return null;
+            }
+            int sign = order.compare(leftValue, rightValue);
+            return sign == 0 ? resultIfEqual : sign < 0 ? resultIfLess : resultIfGreater;
+        });
+    }
+
+    /** Compares two rows element by element; the ordering operators compare them lexicographically. */
+    public static Expression createRowComparison(
+            ComparisonOperator operator, List<Expression> left, List<Expression> right) {
+        if (left.size() != right.size()) {
+            throw new SqlException(ErrorCode.OPERAND_COLUMNS, left.size());
+        }
+        List<Expression> results = compareElements(operator, left, right);
+        if (results.size() == 1) {
+            return results.getFirst();
+        }
+        return switch (operator) {
+            case EQUAL, NULL_SAFE_EQUAL -> Logic.createAnd(results);
+            case NOT_EQUAL -> Logic.createOr(results);
+            default -> selectAtFirstDifference(compareElements(ComparisonOperator.EQUAL, left, right), results);
+        };
+    }
+
+    public static Expression createBetween(Expression operand, Expression low, Expression high) {
+        // One numeric limit makes both comparisons of a string numeric.
+        boolean isNumeric = operand.type().isString()
+                && (low.type().isNumeric() || high.type().isNumeric());
+        return CachedValue.shareOperand(
+                isNumeric ? Coercions.coerceTo(operand, SqlType.DOUBLE) : operand,
+                value -> Logic.createAnd(List.of(
+                        create(ComparisonOperator.GREATER_OR_EQUAL, value, low),
+                        create(ComparisonOperator.LESS_OR_EQUAL, value, high))));
+    }
+
+    private static Expression createNullSafeEqual(Expression first, Expression second, Comparator<Object> order) {
+        return Derivation.of(SqlType.PREDICATE).withNullable(false).build(List.of(first, second), (row, context) -> {
+            Object left = first.evaluate(row, context);
+            Object right = second.evaluate(row, context);
+            return Logic.toValue(left == null ? right == null : right != null && order.compare(left, right) == 0);
+        });
+    }
+
+    private static List<Expression> compareElements(
+            ComparisonOperator operator, List<Expression> left, List<Expression> right) {
+        return IntStream.range(0, left.size())
+                .mapToObj(index -> create(operator, left.get(index), right.get(index)))
+                .toList();
+    }
+
+    private static Expression selectAtFirstDifference(List<Expression> equalities, List<Expression> results) {
+        return Logic.derivePredicate().build(results, (row, context) -> {
+            int index = 0;
+            while (index < results.size() - 1 && equalities.get(index).isTrue(row, context)) {
+                index++;
+            }
+            return results.get(index).evaluate(row, context);
+        });
+    }
+
+    private static boolean isSatisfied(ComparisonOperator operator, int sign) {
+        return switch (operator) {
+            case EQUAL, NULL_SAFE_EQUAL -> sign == 0;
+            case NOT_EQUAL -> sign != 0;
+            case LESS -> sign < 0;
+            case LESS_OR_EQUAL -> sign <= 0;
+            case GREATER -> sign > 0;
+            case GREATER_OR_EQUAL -> sign >= 0;
+        };
+    }
+
+    private static Comparator<Object> getIntegerOrder(boolean isLeftUnsigned, boolean isRightUnsigned) {
+        return (left, right) -> {
+            long leftValue = (Long) left;
+            long rightValue = (Long) right;
+            int rangeOrder = Boolean.compare(isLeftUnsigned && leftValue < 0, isRightUnsigned && rightValue < 0);
+            return rangeOrder != 0 ? rangeOrder : Long.compare(leftValue, rightValue);
+        };
+    }
+}

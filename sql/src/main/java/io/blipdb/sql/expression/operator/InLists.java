@@ -1,0 +1,66 @@
+package io.blipdb.sql.expression.operator;
+
+import io.blipdb.sql.expression.CachedValue;
+import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.ComparisonOperands;
+import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.Variability;
+import io.blipdb.sql.parser.tree.ComparisonOperator;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.Values;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** {@code operand IN (values)}. */
+public final class InLists {
+    /** Below this size, comparing with each value costs less than building a hash set for every execution. */
+    private static final int MIN_HASHED_SIZE = 8;
+
+    private InLists() {}
+
+    public static Expression create(Expression operand, List<Expression> values) {
+        if (values.size() >= MIN_HASHED_SIZE
+                && Variability.CONSTANT.combineWith(values).isFixedInStatement()) {
+            List<SqlType> types = values.stream()
+                    .map(value -> Coercions.getComparisonType(operand, value))
+                    .distinct()
+                    .toList();
+            if (types.size() == 1) {
+                return createHashLookup(operand, values, types.getFirst());
+            }
+        }
+        return CachedValue.shareOperand(
+                operand,
+                shared -> Logic.createOr(values.stream()
+                        .map(value -> Comparisons.create(ComparisonOperator.EQUAL, shared, value))
+                        .toList()));
+    }
+
+    private static Expression createHashLookup(Expression operand, List<Expression> values, SqlType type) {
+        Object nullKey = Values.toHashKey(type, null);
+        Operand<Set<Object>> keys = Operand.ofNonNull(values.stream()
+                        .map(value -> toHashKey(value, operand.type(), type))
+                        .toList())
+                .mapCached((presentKeys, _) -> {
+                    Set<Object> set = new HashSet<>(presentKeys);
+                    if (presentKeys.size() < values.size()) {
+                        set.add(nullKey);
+                    }
+                    return set;
+                });
+        return Derivation.of(SqlType.PREDICATE).apply(toHashKey(operand, type, type), keys, (key, set, _) -> {
+            if (set.contains(key)) {
+                return Logic.TRUE;
+            }
+            return set.contains(nullKey) ? null : Logic.FALSE;
+        });
+    }
+
+    private static Operand<Object> toHashKey(Expression operand, SqlType otherType, SqlType comparisonType) {
+        return Operand.asValue(ComparisonOperands.convertOperand(operand, otherType, comparisonType))
+                .map((value, _) -> Values.toHashKey(comparisonType, value));
+    }
+}

@@ -1,0 +1,83 @@
+package io.blipdb.sql.function;
+
+import io.blipdb.sql.expression.CachedValue;
+import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.Constant;
+import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.operator.Comparisons;
+import io.blipdb.sql.expression.operator.Conditionals;
+import io.blipdb.sql.expression.operator.Logic;
+import io.blipdb.sql.parser.tree.ComparisonOperator;
+import io.blipdb.sql.type.CommonTypes;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.Values;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Functions that select one of their arguments. */
+public final class ControlFlowFunctions {
+    private ControlFlowFunctions() {}
+
+    public static void registerAll(FunctionRegistry registry) {
+        registry.define(
+                "if",
+                3,
+                call -> Conditionals.createCase(
+                        call.arguments().subList(0, 1), call.arguments().subList(1, 3)));
+        registry.define("ifnull", 2, call -> Conditionals.createCoalesce(call.arguments()));
+        registry.define(
+                "coalesce", 1, FunctionRegistry.UNLIMITED, call -> Conditionals.createCoalesce(call.arguments()));
+        registry.define("nullif", 2, ControlFlowFunctions::bindNullIf);
+        registry.define("isnull", 1, call -> Logic.createIsNull(call.get(0)));
+        registry.define("any_value", 1, call -> call.get(0));
+        registry.define("greatest", 2, FunctionRegistry.UNLIMITED, call -> bindExtreme(call, 1));
+        registry.define("least", 2, FunctionRegistry.UNLIMITED, call -> bindExtreme(call, -1));
+        registry.define("interval", 2, FunctionRegistry.UNLIMITED, ControlFlowFunctions::bindInterval);
+    }
+
+    private static Expression bindNullIf(Call call) {
+        return CachedValue.shareOperand(
+                call.get(0),
+                value -> Conditionals.createCase(
+                        List.of(Comparisons.create(ComparisonOperator.EQUAL, value, call.get(1))),
+                        List.of(Constant.NULL, value)));
+    }
+
+    private static Expression bindExtreme(Call call, int direction) {
+        SqlType resultType = Coercions.unifyTypes(call.arguments(), call.name());
+        // Strings are compared as dates if any argument is one, although the result is a string.
+        SqlType type = call.arguments().stream()
+                .map(Expression::type)
+                .filter(candidate -> resultType.isString() && candidate.hasDate())
+                .reduce(CommonTypes::unify)
+                .orElse(resultType);
+        Operand<List<Object>> candidates = Operand.ofAll(
+                call.convertFrom(0, index -> Operand.asValue(Coercions.coerceFamily(call.get(index), type))));
+        Comparator<Object> order = (left, right) -> direction * Integer.signum(Values.compare(type, left, right));
+        return Coercions.coerceTo(
+                Derivation.of(type)
+                        .withInheritedNullability()
+                        .apply(candidates, (values, _) -> Collections.max(values, order)),
+                resultType);
+    }
+
+    /** INTERVAL(value, limits...) is the index of the first limit above the value, or -1 for NULL. */
+    private static Expression bindInterval(Call call) {
+        List<Expression> results = IntStream.range(-1, call.size())
+                .<Expression>mapToObj(index -> new Constant((long) index, SqlType.BIGINT))
+                .toList();
+        return CachedValue.shareOperand(
+                Coercions.coerceFamily(call.get(0), SqlType.DOUBLE),
+                value -> Conditionals.createCase(
+                        IntStream.range(0, call.size())
+                                .mapToObj(index -> index == 0
+                                        ? Logic.createIsNull(value)
+                                        : Comparisons.create(ComparisonOperator.LESS, value, call.get(index)))
+                                .toList(),
+                        results));
+    }
+}

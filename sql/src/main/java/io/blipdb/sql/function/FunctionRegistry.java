@@ -1,0 +1,44 @@
+package io.blipdb.sql.function;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.Expression;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Scalar functions by name. */
+public final class FunctionRegistry {
+    /** The maximum argument count of a variadic function. */
+    public static final int UNLIMITED = Integer.MAX_VALUE;
+
+    private record Definition(int minArguments, int maxArguments, Function<Call, Expression> factory) {}
+
+    private final Map<String, Definition> definitions = new HashMap<>();
+
+    /** Defines a function under each of the lower-case, comma-separated {@code names}. */
+    public void define(String names, int minArguments, int maxArguments, Function<Call, Expression> factory) {
+        for (String name : Splitter.on(", ").split(names)) {
+            if (definitions.put(name, new Definition(minArguments, maxArguments, factory)) != null) {
+                throw new IllegalArgumentException("function is defined twice: " + name);
+            }
+        }
+    }
+
+    public void define(String names, int argumentCount, Function<Call, Expression> factory) {
+        define(names, argumentCount, argumentCount, factory);
+    }
+
+    public Expression bindCall(Call call) {
+        Definition definition = definitions.get(call.name());
+        if (definition == null) {
+            throw UnsupportedFunctions.isBuiltIntoMySql(call.name())
+                    ? SqlException.unsupported("function " + Ascii.toUpperCase(call.name()))
+                    : new SqlException(ErrorCode.SP_DOES_NOT_EXIST, "FUNCTION", call.name());
+        }
+        call.checkArgumentCount(call.size() >= definition.minArguments() && call.size() <= definition.maxArguments());
+        return definition.factory().apply(call);
+    }
+}

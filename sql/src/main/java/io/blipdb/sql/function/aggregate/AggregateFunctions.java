@@ -1,0 +1,90 @@
+package io.blipdb.sql.function.aggregate;
+
+import com.google.common.base.Ascii;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.operator.Arithmetic;
+import io.blipdb.sql.function.Call;
+import io.blipdb.sql.type.CommonTypes;
+import io.blipdb.sql.type.Decimals;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.Values;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.BinaryOperator;
+
+/** Chooses the result type and the accumulator of an aggregate call. */
+public final class AggregateFunctions {
+    /** The digits that a sum can gain over its terms. */
+    private static final int SUM_EXTRA_DIGITS = 22;
+
+    private AggregateFunctions() {}
+
+    /** Binds an aggregate; {@code sortKeys} and {@code separator} apply to GROUP_CONCAT only. */
+    public static Aggregate create(Call call, boolean distinct, List<SortKey> sortKeys, String separator) {
+        Aggregate aggregate = switch (call.name()) {
+            case "count" -> new Aggregate(SqlType.BIGINT, false, () -> new CountAccumulator(call.arguments()));
+            case "sum" -> createSum(call, false);
+            case "avg" -> createSum(call, true);
+            case "min" -> createExtreme(call.get(0), -1);
+            case "max" -> createExtreme(call.get(0), 1);
+            case "bit_and" -> createBitwise(call, -1, (left, right) -> left & right);
+            case "bit_or" -> createBitwise(call, 0, (left, right) -> left | right);
+            case "bit_xor" -> createBitwise(call, 0, (left, right) -> left ^ right);
+            case "variance", "var_pop", "var_samp", "std", "stddev", "stddev_pop", "stddev_samp" ->
+                VarianceAccumulator.createAggregate(call);
+            case "group_concat" -> ConcatenationAccumulator.createAggregate(call, sortKeys, separator);
+            case "json_arrayagg", "json_objectagg" -> JsonAccumulator.createAggregate(call);
+            default -> throw SqlException.unsupported("aggregate function " + Ascii.toUpperCase(call.name()));
+        };
+        return distinct
+                ? new Aggregate(
+                        aggregate.type(),
+                        aggregate.nullable(),
+                        () -> new DistinctAccumulator(call.arguments(), aggregate.createAccumulator()))
+                : aggregate;
+    }
+
+    private static Aggregate createSum(Call call, boolean isAverage) {
+        SqlType source = Coercions.getNumericType(call.getType(0));
+        int scale = source.scale() + (isAverage ? Decimals.DIVISION_SCALE_INCREMENT : 0);
+        if (source.kind() == TypeKind.DOUBLE) {
+            SqlType type = SqlType.of(TypeKind.DOUBLE, source.length(), Math.min(scale, SqlType.FLOATING_SCALE));
+            return new Reduction<Double>(call.asDouble(0), Double::sum, null, (sum, count) -> {
+                        if (!Double.isFinite(sum)) {
+                            throw new SqlException(ErrorCode.DATA_OUT_OF_RANGE, "DOUBLE", call.name());
+                        }
+                        return isAverage ? sum / count.doubleValue() : sum;
+                    })
+                    .toAggregate(type);
+        }
+        SqlType type = SqlType.ofDecimalDigits(
+                CommonTypes.countIntegerDigits(source) + (isAverage ? 0 : SUM_EXTRA_DIGITS), scale);
+        return new Reduction<BigDecimal>(
+                        call.asDecimal(0),
+                        BigDecimal::add,
+                        null,
+                        (sum, count) -> isAverage ? Decimals.divide(sum, BigDecimal.valueOf(count)) : sum)
+                .toAggregate(type);
+    }
+
+    private static Aggregate createExtreme(Expression operand, int direction) {
+        // Unification turns ENUM and SET into VARCHAR: MIN and MAX compare their text, unlike ORDER BY.
+        SqlType type = CommonTypes.unify(operand.type(), SqlType.NULL);
+        return new Reduction<Object>(
+                        Operand.asValue(operand),
+                        (best, next) -> Integer.signum(Values.compare(type, next, best)) == direction ? next : best,
+                        null,
+                        (best, _) -> best)
+                .toAggregate(type);
+    }
+
+    private static Aggregate createBitwise(Call call, long identity, BinaryOperator<Long> operation) {
+        return new Reduction<Long>(Arithmetic.asBitwiseOperand(call.get(0)), operation, identity, (bits, _) -> bits)
+                .toAggregate(SqlType.BIGINT_UNSIGNED);
+    }
+}

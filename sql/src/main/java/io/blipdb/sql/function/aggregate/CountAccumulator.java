@@ -1,0 +1,32 @@
+package io.blipdb.sql.function.aggregate;
+
+import io.blipdb.sql.expression.EvaluationContext;
+import io.blipdb.sql.expression.Expression;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the rows in which no argument is NULL. */
+final class CountAccumulator implements Accumulator {
+    private final List<Expression> arguments;
+    private long rowCount;
+
+    CountAccumulator(List<Expression> arguments) {
+        this.arguments = arguments;
+    }
+
+    @Override
+    public long addRow(@Nullable Object[] row, EvaluationContext context) {
+        for (Expression argument : arguments) {
+            if (argument.evaluate(row, context) == null) {
+                return 0;
+            }
+        }
+        rowCount++;
+        return 0;
+    }
+
+    @Override
+    public Object getResult(EvaluationContext context) {
+        return rowCount;
+    }
+}

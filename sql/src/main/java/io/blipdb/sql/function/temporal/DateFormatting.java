@@ -1,0 +1,180 @@
+package io.blipdb.sql.function.temporal;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
+import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.function.Call;
+import io.blipdb.sql.function.FunctionRegistry;
+import io.blipdb.sql.type.Temporals;
+import io.blipdb.sql.type.ZeroDates;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.format.TextStyle;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** DATE_FORMAT, TIME_FORMAT and GET_FORMAT. Names are English, as under the default {@code lc_time_names}. */
+public final class DateFormatting {
+    private static final int MAX_SPECIFIER_EXPANSION = 10;
+    private static final String DATE_SPECIFIERS = "abcDdejMmUuVvWwXxYy";
+    private static final Map<String, Map<String, String>> STANDARD_FORMATS = Map.of(
+            "DATE",
+                    Map.of(
+                            "USA",
+                            "%m.%d.%Y",
+                            "JIS",
+                            "%Y-%m-%d",
+                            "ISO",
+                            "%Y-%m-%d",
+                            "EUR",
+                            "%d.%m.%Y",
+                            "INTERNAL",
+                            "%Y%m%d"),
+            "TIME",
+                    Map.of(
+                            "USA",
+                            "%h:%i:%s %p",
+                            "JIS",
+                            "%H:%i:%s",
+                            "ISO",
+                            "%H:%i:%s",
+                            "EUR",
+                            "%H.%i.%s",
+                            "INTERNAL",
+                            "%H%i%s"),
+            "DATETIME",
+                    Map.of(
+                            "USA",
+                            "%Y-%m-%d %H.%i.%s",
+                            "JIS",
+                            "%Y-%m-%d %H:%i:%s",
+                            "ISO",
+                            "%Y-%m-%d %H:%i:%s",
+                            "EUR",
+                            "%Y-%m-%d %H.%i.%s",
+                            "INTERNAL",
+                            "%Y%m%d%H%i%s"));
+
+    private DateFormatting() {}
+
+    public static void registerAll(FunctionRegistry registry) {
+        registry.define("date_format", 2, call -> createDateFormat(call, call.get(0)));
+        registry.define("dayname", 1, call -> createDateFormat(call.withDefault(1, "%W"), call.get(0)));
+        registry.define("monthname", 1, call -> createDateFormat(call.withDefault(1, "%M"), call.get(0)));
+        registry.define(
+                "time_format",
+                2,
+                call -> deriveResult(call)
+                        .apply(
+                                call.asTime(0),
+                                call.asText(1),
+                                (time, format, _) -> formatFields(format, ZeroDates.DATE, time)));
+        registry.define(
+                "get_format",
+                2,
+                call -> call.deriveText(17)
+                        .apply(
+                                call.asText(0),
+                                call.asText(1),
+                                (kind, standard, _) -> STANDARD_FORMATS
+                                        .getOrDefault(
+                                                Ascii.toUpperCase(kind).replace("TIMESTAMP", "DATETIME"), Map.of())
+                                        .get(Ascii.toUpperCase(standard))));
+    }
+
+    /** Formats {@code date} with the second argument of {@code call}. */
+    static Expression createDateFormat(Call call, Expression date) {
+        return deriveResult(call)
+                .apply(
+                        Operand.asDateTimeOrZero(date),
+                        call.asText(1),
+                        (value, format, _) -> formatFields(format, value.toLocalDate(), Temporals.getTimeOfDay(value)));
+    }
+
+    private static Derivation deriveResult(Call call) {
+        return call.deriveText(call.getDisplayLength(1) * MAX_SPECIFIER_EXPANSION);
+    }
+
+    private static @Nullable String formatFields(String format, LocalDate date, Duration time) {
+        StringBuilder text = new StringBuilder(time.isNegative() ? "-" : "");
+        int index = 0;
+        while (index < format.length()) {
+            char current = format.charAt(index++);
+            if (current != '%' || index == format.length()) {
+                text.append(current);
+                continue;
+            }
+            char specifier = format.charAt(index++);
+            String field = DATE_SPECIFIERS.indexOf(specifier) < 0
+                    ? formatTimeField(specifier, time.abs())
+                    : ZeroDates.isZero(date) ? formatZeroDateField(specifier) : formatDateField(specifier, date);
+            if (field == null) {
+                return null;
+            }
+            text.append(field);
+        }
+        return format.isEmpty() ? null : text.toString();
+    }
+
+    private static String formatDateField(char specifier, LocalDate date) {
+        return switch (specifier) {
+            case 'a' -> date.getDayOfWeek().getDisplayName(TextStyle.SHORT, Locale.US);
+            case 'W' -> date.getDayOfWeek().getDisplayName(TextStyle.FULL, Locale.US);
+            case 'b' -> date.getMonth().getDisplayName(TextStyle.SHORT, Locale.US);
+            case 'M' -> date.getMonth().getDisplayName(TextStyle.FULL, Locale.US);
+            case 'c' -> padNumber(date.getMonthValue(), 1);
+            case 'm' -> padNumber(date.getMonthValue(), 2);
+            case 'D' -> date.getDayOfMonth() + getOrdinalSuffix(date.getDayOfMonth());
+            case 'd' -> padNumber(date.getDayOfMonth(), 2);
+            case 'e' -> padNumber(date.getDayOfMonth(), 1);
+            case 'j' -> padNumber(date.getDayOfYear(), 3);
+            case 'U', 'u', 'V', 'v' -> padNumber(Weeks.getWeek(date, "UuVv".indexOf(specifier)), 2);
+            case 'X', 'x' -> padNumber(Weeks.getYear(date, "Xx".indexOf(specifier)), 4);
+            case 'w' -> padNumber(date.getDayOfWeek().getValue() % 7, 1);
+            case 'y' -> padNumber(date.getYear() % 100, 2);
+            default -> padNumber(date.getYear(), 4);
+        };
+    }
+
+    private static @Nullable String formatZeroDateField(char specifier) {
+        return switch (specifier) {
+            case 'Y' -> "0000";
+            case 'y', 'm', 'd' -> "00";
+            case 'c', 'e' -> "0";
+            default -> null;
+        };
+    }
+
+    private static @Nullable String formatTimeField(char specifier, Duration time) {
+        int clockHour = (time.toHoursPart() + 11) % 12 + 1;
+        return switch (specifier) {
+            case 'H' -> padNumber(time.toHours(), 2);
+            case 'k' -> padNumber(time.toHours(), 1);
+            case 'h', 'I' -> padNumber(clockHour, 2);
+            case 'l' -> padNumber(clockHour, 1);
+            case 'i' -> padNumber(time.toMinutesPart(), 2);
+            case 'S', 's' -> padNumber(time.toSecondsPart(), 2);
+            case 'f' -> padNumber(time.toNanosPart() / Temporals.NANOS_PER_MICRO, 6);
+            case 'p' -> time.toHoursPart() < 12 ? "AM" : "PM";
+            case 'r' -> formatFields("%I:%i:%S %p", ZeroDates.DATE, time);
+            case 'T' -> formatFields("%H:%i:%S", ZeroDates.DATE, time);
+            default -> String.valueOf(specifier);
+        };
+    }
+
+    private static String getOrdinalSuffix(int day) {
+        return switch (day) {
+            case 1, 21, 31 -> "st";
+            case 2, 22 -> "nd";
+            case 3, 23 -> "rd";
+            default -> "th";
+        };
+    }
+
+    private static String padNumber(long number, int minDigits) {
+        return Strings.padStart(Long.toString(number), minDigits, '0');
+    }
+}

@@ -1,0 +1,50 @@
+package io.blipdb.sql.function.temporal;
+
+import io.blipdb.sql.expression.Constant;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.type.NumericRange;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.Temporals;
+import io.blipdb.sql.type.ZeroDates;
+import io.blipdb.sql.type.convert.Conversions;
+import io.blipdb.sql.type.convert.TemporalParser;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Duration;
+
+/** Properties and conversions of the arguments of temporal functions. */
+final class TemporalOperands {
+    private TemporalOperands() {}
+
+    /** Returns the fractional second digits of {@code operand}. Those of a string literal are read from its text. */
+    static int getScale(Expression operand) {
+        if (operand instanceof Constant(String text, SqlType _)) {
+            TemporalParser.Result<Duration> parsed = TemporalParser.parseTime(text);
+            if (parsed != null || TemporalParser.parseDateTime(text) != null) {
+                return parsed == null ? 0 : parsed.scale();
+            }
+        }
+        return Temporals.getFractionScale(operand.type());
+    }
+
+    /** Converts to a {@code LocalDateTime} if the value has a date, and to a {@code Duration} otherwise. */
+    static Operand<Object> asDateTimeOrTime(Expression operand) {
+        SqlType source = operand.type();
+        return Operand.asValue(operand).map((value, context) -> {
+            boolean hasDate = source.isTemporal()
+                    ? source.hasDate()
+                    : TemporalParser.isDateTime(Conversions.toUnquotedText(value, source, context));
+            Object converted = Conversions.convert(value, source, hasDate ? SqlType.DATETIME : SqlType.TIME, context);
+            return converted == null || ZeroDates.isZero(converted) ? null : converted;
+        });
+    }
+
+    /** Rounds {@code seconds} to microseconds, saturating at the range of a long. */
+    static long toMicros(BigDecimal seconds) {
+        return NumericRange.BIGINT
+                .clamp(seconds.movePointRight(SqlType.MAX_TEMPORAL_SCALE))
+                .setScale(0, RoundingMode.HALF_UP)
+                .longValue();
+    }
+}

@@ -1,0 +1,2 @@
+/** Date and time functions, and arithmetic with intervals. */
+package io.blipdb.sql.function.temporal;

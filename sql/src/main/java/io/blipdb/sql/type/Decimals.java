@@ -1,0 +1,36 @@
+package io.blipdb.sql.type;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+
+/** The precision of intermediate DECIMAL results, which MySQL holds in up to nine words of nine digits. */
+public final class Decimals {
+    /** The digits that a quotient displays beyond those of the dividend: {@code div_precision_increment}. */
+    public static final int DIVISION_SCALE_INCREMENT = 4;
+
+    public static final int MAX_INTERMEDIATE_DIGITS = 81;
+
+    private static final int DIGITS_PER_WORD = 9;
+
+    private Decimals() {}
+
+    /** Truncates the quotient after whole words. The extra digits are observable: {@code 1/3*3} is 1.0000. */
+    public static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
+        int dividendScale = Math.max(0, dividend.scale());
+        int divisorScale = Math.max(0, divisor.scale());
+        int scale = Math.max(
+                roundUpToWord(dividendScale) + roundUpToWord(divisorScale),
+                roundUpToWord(dividendScale + divisorScale + DIVISION_SCALE_INCREMENT));
+        return dividend.divide(divisor, Math.min(scale, MAX_INTERMEDIATE_DIGITS), RoundingMode.DOWN);
+    }
+
+    public static BigDecimal limitScale(BigDecimal value) {
+        return value.scale() > MAX_INTERMEDIATE_DIGITS
+                ? value.setScale(MAX_INTERMEDIATE_DIGITS, RoundingMode.DOWN)
+                : value;
+    }
+
+    private static int roundUpToWord(int digitCount) {
+        return Math.ceilDiv(digitCount, DIGITS_PER_WORD) * DIGITS_PER_WORD;
+    }
+}
