@@ -36,6 +36,7 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
     private final Consumer<Throwable> onFailure;
     private @Nullable HostedProtocol protocol;
     private volatile boolean isRunning = true;
+    private int port;
 
     private ProtocolLoop(int localId, PeerTls tls, Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
@@ -59,7 +60,12 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
                             + binding.cause().getMessage(),
                     binding.cause());
         }
+        loop.port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
         return loop;
+    }
+
+    public int getPort() {
+        return port;
     }
 
     public RoutingTransport getTransport() {

@@ -1,0 +1,118 @@
+package io.blipdb.group.runtime;
+
+import static io.blipdb.group.transport.TrafficClass.BULK;
+import static io.blipdb.group.transport.TrafficClass.CONTROL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.group.transport.Transport;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class ProtocolLoopTest {
+    private final List<LoopbackMember> members = new ArrayList<>();
+
+    @TempDir
+    Path directory;
+
+    private X509Bundle authority;
+    private LoopbackMember first;
+    private LoopbackMember second;
+
+    @BeforeEach
+    void startMembers() throws Exception {
+        authority = createAuthority();
+        first = startMember(0, "node0", authority);
+        second = startMember(1, "node1", authority);
+        second.setPeer(0, first.loop.getPort());
+    }
+
+    @AfterEach
+    void stopMembers() {
+        members.forEach(LoopbackMember::close);
+    }
+
+    @Test
+    void largestFrameArrivesIntactEvenIfOnlyTheHigherIdKnowsAnAddress() throws Exception {
+        byte[] frame = new byte[Transport.MAX_FRAME_BYTES];
+        new Random(1).nextBytes(frame);
+
+        first.sendUntilReceived(second, BULK, frame);
+
+        assertThat(second.frames).allSatisfy(received -> assertThat(received).isEqualTo(frame));
+    }
+
+    @Test
+    void silentConnectionsAreReplaced() throws Exception {
+        try (StallingProxy proxy = new StallingProxy(second.loop.getPort())) {
+            second.loop.execute(() -> second.loop.getTransport().setPeers(List.of()));
+            first.setPeer(1, proxy.getPort());
+            for (byte round = 0; round < 3; round++) {
+                first.sendUntilReceived(second, BULK, new byte[] {round});
+                second.sendUntilReceived(first, CONTROL, new byte[] {round});
+                proxy.stallExistingConnections();
+            }
+        }
+    }
+
+    @Test
+    void certificateOfAnotherClusterOrAnotherMemberIsRefused() throws Exception {
+        first.close();
+
+        assertIsRefused(startMember(0, "node0", createAuthority()));
+        assertIsRefused(startMember(0, "node2", authority));
+    }
+
+    @Test
+    void secondProcessOfAMemberIsRefusedUntilTheFirstStops() throws Exception {
+        first.setPeer(1, second.loop.getPort());
+        second.sendUntilReceived(first, CONTROL, new byte[] {1});
+        LoopbackMember duplicate = startMember(0, "node0", authority);
+
+        assertIsRefused(duplicate);
+
+        first.close();
+        duplicate.sendUntilReceived(second, CONTROL, new byte[] {2});
+    }
+
+    @Test
+    void exceptionFromTheProtocolIsReportedAsFatal() throws Exception {
+        first.setPeer(1, second.loop.getPort());
+        while (!second.failure.isDone()) {
+            first.sendFrame(1, CONTROL, new byte[0]);
+            first.awaitTicks(10);
+        }
+
+        assertThat(second.failure.get()).hasMessage("empty frame");
+    }
+
+    private void assertIsRefused(LoopbackMember member) throws InterruptedException {
+        member.setPeer(1, second.loop.getPort());
+        for (int attempt = 0; attempt < 10; attempt++) {
+            member.sendFrame(1, CONTROL, new byte[] {1});
+            member.awaitTicks(10);
+        }
+        assertThat(second.frames).isEmpty();
+    }
+
+    private LoopbackMember startMember(int id, String certificateName, X509Bundle issuer) throws Exception {
+        members.add(new LoopbackMember(id, certificateName, issuer, authority, directory));
+        return members.getLast();
+    }
+
+    private static X509Bundle createAuthority() throws Exception {
+        return new CertificateBuilder()
+                .subject("CN=authority")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+    }
+}
