@@ -95,8 +95,8 @@ public final class BenchCommand implements Callable<Integer> {
                 (long) (historyGigabytes * 1e9),
                 output)) {
             LoadGenerator generator = onSale.startLoad();
-            LiveReporter.reportSeconds(generator, warmupSeconds, () -> "warm-up", output);
-            Latencies latencies = LiveReporter.reportSeconds(generator, durationSeconds, () -> "", output);
+            LiveReporter.reportSeconds(generator, warmupSeconds, "warm-up", output);
+            Latencies latencies = LiveReporter.reportSeconds(generator, durationSeconds, "", output);
             OnSaleResult result = onSale.verifyNodes(generator.stop());
             Report report = new Report(
                     LatencySummary.of(latencies.writes(), durationSeconds),

@@ -4,6 +4,9 @@ import com.google.common.base.Throwables;
 import io.blipdb.bench.BenchCommand;
 import io.blipdb.server.command.ClusterCommand;
 import io.blipdb.server.command.ConfigCommand;
+import io.blipdb.testkit.comparison.CompareCommand;
+import io.blipdb.testkit.demo.DemoCommand;
+import io.blipdb.testkit.fault.FaultsCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.util.concurrent.CompletionException;
@@ -20,7 +23,10 @@ import picocli.CommandLine.Command;
         subcommands = {
             ClusterCommand.class,
             ConfigCommand.class,
+            DemoCommand.class,
             BenchCommand.class,
+            FaultsCommand.class,
+            CompareCommand.class,
         })
 public final class Main {
     private Main() {}

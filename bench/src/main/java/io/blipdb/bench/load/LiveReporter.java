@@ -2,15 +2,13 @@ package io.blipdb.bench.load;
 
 import java.io.PrintStream;
 import java.util.Locale;
-import java.util.function.Supplier;
 
 /** Prints one line of throughput and latency per second while a load runs. */
 public final class LiveReporter {
     private LiveReporter() {}
 
     /** Blocks for {@code seconds} and returns the latencies of the requests that finished in that time. */
-    public static Latencies reportSeconds(
-            LoadGenerator generator, long seconds, Supplier<String> annotation, PrintStream output)
+    public static Latencies reportSeconds(LoadGenerator generator, long seconds, String annotation, PrintStream output)
             throws InterruptedException {
         Latencies total = Latencies.createEmpty();
         generator.takeInterval();
@@ -25,7 +23,7 @@ public final class LiveReporter {
                     generator.getElapsedMillis() / 1000,
                     LatencySummary.of(interval.writes(), 1).formatLine(),
                     LatencySummary.of(interval.reads(), 1).formatLine(),
-                    annotation.get());
+                    annotation);
         }
         return total;
     }

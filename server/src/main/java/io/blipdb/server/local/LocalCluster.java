@@ -78,8 +78,13 @@ public final class LocalCluster implements Closeable {
 
     /** Returns the member at {@code index} of {@code nodeCount} that fill three zones in order: 2+2+1 for five. */
     public static MemberConfig createMember(int index, int nodeCount, String host, Ports ports) {
-        char zoneLetter = (char) ('a' + index * ZONE_COUNT / nodeCount);
+        char zoneLetter = (char) ('a' + getZoneIndex(index, nodeCount));
         return new MemberConfig(index, "node" + (index + 1), host, "zone-" + zoneLetter, 1, ports);
+    }
+
+    /** Returns the zone in which {@link #createMember} puts the member at {@code index}. */
+    public static int getZoneIndex(int index, int nodeCount) {
+        return index * ZONE_COUNT / nodeCount;
     }
 
     /** Returns the nodes in the order of their member ids. */

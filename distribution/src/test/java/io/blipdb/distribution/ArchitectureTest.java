@@ -1,0 +1,84 @@
+package io.blipdb.distribution;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("io.blipdb");
+    private static final String[] PROTOCOL_CORE = {"io.blipdb.group.order..", "io.blipdb.group.membership.."};
+
+    @Test
+    void eachModuleIsUsedOnlyByTheModulesAboveIt() {
+        layeredArchitecture()
+                .consideringOnlyDependenciesInLayers()
+                .layer("tools")
+                .definedBy("io.blipdb.testkit..", "io.blipdb.distribution..")
+                .layer("bench")
+                .definedBy("io.blipdb.bench..")
+                .layer("server")
+                .definedBy("io.blipdb.server..")
+                .layer("mysql")
+                .definedBy("io.blipdb.mysql..")
+                .layer("sql")
+                .definedBy("io.blipdb.sql..")
+                .layer("replication")
+                .definedBy("io.blipdb.replication..")
+                .layer("group")
+                .definedBy("io.blipdb.group..")
+                .layer("storage")
+                .definedBy("io.blipdb.storage..")
+                .whereLayer("tools")
+                .mayNotBeAccessedByAnyLayer()
+                .whereLayer("bench")
+                .mayOnlyBeAccessedByLayers("tools")
+                .whereLayer("server")
+                .mayOnlyBeAccessedByLayers("tools")
+                .whereLayer("mysql")
+                .mayOnlyBeAccessedByLayers("tools", "server")
+                .whereLayer("sql")
+                .mayOnlyBeAccessedByLayers("tools", "server", "mysql")
+                .whereLayer("replication")
+                .mayOnlyBeAccessedByLayers("tools", "server", "sql")
+                .whereLayer("group")
+                .mayOnlyBeAccessedByLayers("tools", "server", "replication")
+                .whereLayer("storage")
+                .mayOnlyBeAccessedByLayers("tools", "server", "replication")
+                .check(CLASSES);
+    }
+
+    @Test
+    void onlyStorageUsesRocksDb() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("io.blipdb.storage..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.rocksdb..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void protocolCoreHasNoIoClockOrThreads() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(PROTOCOL_CORE)
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("java.nio.file..", "java.nio.channels..", "java.net..", "io.netty.channel..")
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(Thread.class)
+                .orShould()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .check(CLASSES);
+    }
+}

@@ -1,0 +1,155 @@
+package io.blipdb.testkit.comparison;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.blipdb.bench.load.LoadOptions;
+import io.blipdb.testkit.fault.Blip;
+import io.blipdb.testkit.fault.BlipDbLauncher;
+import io.blipdb.testkit.fault.ClusterUnderTest;
+import io.blipdb.testkit.fault.FaultRun;
+import io.blipdb.testkit.fault.FaultRunResult;
+import io.blipdb.testkit.fault.FaultType;
+import io.blipdb.testkit.fault.host.TestHosts;
+import io.blipdb.testkit.fault.report.MatrixTable;
+import io.blipdb.testkit.fault.report.TimelinePlot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The {@code compare} command. */
+@Command(
+        name = "compare",
+        sortOptions = false,
+        description =
+                "Runs the same workloads on five-node clusters of each system in turn, on equal cores. Needs root and the packages mariadb-server, galera-4 and sysbench.")
+public final class CompareCommand implements Callable<Integer> {
+    private static final int NODE_COUNT = 5;
+    private static final String BLIP_WORKLOAD = "blip";
+
+    enum DatabaseSystem {
+        BLIPDB,
+        GALERA,
+        GROUP_REPLICATION
+    }
+
+    @Option(
+            names = "--systems",
+            split = ",",
+            paramLabel = "SYSTEM",
+            description = "Any of ${COMPLETION-CANDIDATES} (default: all).")
+    private DatabaseSystem[] systems = DatabaseSystem.values();
+
+    @Option(names = "--workloads", split = ",", paramLabel = "NAME", description = "Default: ${DEFAULT-VALUE}.")
+    private List<String> workloads = listAllWorkloads();
+
+    @Option(
+            names = "--connections",
+            split = ",",
+            paramLabel = "COUNT",
+            description = "Connections per node; each count is a run (default: 32).")
+    private int[] connectionCounts = {32};
+
+    @Option(names = "--rounds", description = "Alternating runs of each system (default: ${DEFAULT-VALUE}).")
+    private int roundCount = 3;
+
+    @Option(
+            names = "--duration",
+            paramLabel = "SECONDS",
+            description = "Measured time of a run, after an equal warm-up (default: ${DEFAULT-VALUE}).")
+    private int durationSeconds = 15;
+
+    @Option(
+            names = "--output-dir",
+            paramLabel = "DIR",
+            description = "Receives comparison.md and blip.svg (default: ${DEFAULT-VALUE}).")
+    private Path outputDirectory = Path.of("build", "compare");
+
+    private final ComparisonTable table = new ComparisonTable();
+    private final List<FaultRunResult> blipRuns = new ArrayList<>();
+
+    @Override
+    public Integer call() throws IOException, SQLException, InterruptedException {
+        checkArgument(
+                listAllWorkloads().containsAll(workloads),
+                "--workloads %s must be among %s",
+                workloads,
+                listAllWorkloads());
+        checkArgument(durationSeconds > 0, "--duration must be positive, but is %s", durationSeconds);
+        List<String> timedWorkloads =
+                workloads.stream().filter(WorkloadRunner.WORKLOADS::contains).toList();
+        for (int round = 0; round < roundCount; round++) {
+            for (DatabaseSystem system : systems) {
+                if (!timedWorkloads.isEmpty()) {
+                    measureThroughput(system, timedWorkloads);
+                }
+                if (workloads.contains(BLIP_WORKLOAD)) {
+                    measureBlip(system);
+                }
+            }
+        }
+        System.out.print(table.formatTable());
+        return 0;
+    }
+
+    private void measureThroughput(DatabaseSystem system, List<String> timedWorkloads)
+            throws IOException, SQLException, InterruptedException {
+        Duration duration = Duration.ofSeconds(durationSeconds);
+        try (TestHosts hosts = new TestHosts(NODE_COUNT, outputDirectory)) {
+            ClusterUnderTest cluster = createLauncher(system).startCluster(hosts, false);
+            hosts.pinLoadGenerator();
+            WorkloadRunner runner = new WorkloadRunner(cluster, duration);
+            for (String workload : timedWorkloads) {
+                for (int connectionsPerNode : connectionCounts) {
+                    Throughput throughput = runner.runWorkload(workload, connectionsPerNode);
+                    System.out.printf(
+                            Locale.ROOT,
+                            "%s, %s, %d connections per node: %,.0f/s%n",
+                            system,
+                            workload,
+                            connectionsPerNode,
+                            throughput.perSecond());
+                    table.addRun(workload, system.name(), connectionsPerNode, throughput);
+                    Files.writeString(outputDirectory.resolve("comparison.md"), table.formatTable());
+                }
+            }
+        }
+    }
+
+    private void measureBlip(DatabaseSystem system) throws IOException, SQLException, InterruptedException {
+        FaultRun run = new FaultRun(
+                createLauncher(system),
+                NODE_COUNT,
+                LoadOptions.forRate(WorkloadRunner.FIXED_WRITE_RATE, 1),
+                0,
+                Duration.ofSeconds(durationSeconds),
+                FaultRun.STANDARD_OBSERVATION,
+                outputDirectory);
+        blipRuns.add(run.runBlips(
+                system.name(), List.of(new Blip(FaultType.NODE_ISOLATION, Blip.Victim.SEQUENCER, 3000)), System.out));
+        System.out.println(system + "\n" + MatrixTable.formatTable(List.of(blipRuns.getLast())));
+        Files.writeString(outputDirectory.resolve("blip.svg"), TimelinePlot.renderSvg(blipRuns));
+    }
+
+    private ClusterUnderTest.Launcher createLauncher(DatabaseSystem system) {
+        return switch (system) {
+            case BLIPDB -> new BlipDbLauncher(outputDirectory.resolve("logs"));
+            case GALERA -> new GaleraLauncher();
+            case GROUP_REPLICATION -> new GroupReplicationLauncher();
+        };
+    }
+
+    private static List<String> listAllWorkloads() {
+        return Stream.concat(WorkloadRunner.WORKLOADS.stream(), Stream.of(BLIP_WORKLOAD))
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
+}

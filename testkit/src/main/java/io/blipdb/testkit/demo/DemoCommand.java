@@ -1,0 +1,53 @@
+package io.blipdb.testkit.demo;
+
+import com.google.common.io.Closer;
+import com.google.common.io.MoreFiles;
+import io.blipdb.bench.load.LoadOptions;
+import io.blipdb.server.local.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The {@code demo} command. Its faults are signals, so it needs no privilege. */
+@Command(
+        name = "demo",
+        description = "Starts five nodes, runs an on-sale through blips, verifies every seat, and stops.")
+public final class DemoCommand implements Callable<Integer> {
+    private static final int NODE_COUNT = 5;
+
+    @Option(names = "--rate", description = "Write transactions per second (default: 50 per core, at most 2,000).")
+    private int writeRate = Math.min(2000, 50 * Runtime.getRuntime().availableProcessors());
+
+    private final Closer teardown = Closer.create();
+
+    @Override
+    public Integer call() throws IOException, SQLException, InterruptedException {
+        LoadOptions load =
+                LoadOptions.forRate(writeRate, ThreadLocalRandom.current().nextLong());
+        Runtime.getRuntime().addShutdownHook(new Thread(this::removeCluster));
+        try {
+            Path directory = Files.createTempDirectory("blipdb-demo");
+            teardown.register(() -> MoreFiles.deleteRecursively(directory));
+            LocalCluster cluster = teardown.register(LocalCluster.create(directory, NODE_COUNT));
+            System.out.println("Starting " + NODE_COUNT + " nodes in 3 zones under " + directory);
+            cluster.start();
+            return new DemoScenario(cluster, System.out).runOnSale(load) ? 0 : 1;
+        } finally {
+            removeCluster();
+        }
+    }
+
+    private synchronized void removeCluster() {
+        try {
+            teardown.close();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+}

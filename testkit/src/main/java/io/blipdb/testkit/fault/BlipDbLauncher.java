@@ -1,0 +1,79 @@
+package io.blipdb.testkit.fault;
+
+import com.google.common.net.HostAndPort;
+import com.sun.management.OperatingSystemMXBean;
+import io.blipdb.bench.client.Target;
+import io.blipdb.server.config.MemberConfig;
+import io.blipdb.server.config.SecretFiles;
+import io.blipdb.server.local.LocalCluster;
+import io.blipdb.server.local.LocalNode;
+import io.blipdb.testkit.fault.host.TestHosts;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Starts BlipDB with default settings, apart from each node's share of this machine.
+ *
+ * @param logDirectory receives the nodes' output when the hosts are closed
+ */
+public record BlipDbLauncher(Path logDirectory) implements ClusterUnderTest.Launcher {
+    /** The default is a tenth of a volume, which all nodes share here. This covers a minute at peak load. */
+    private static final String LOG_RETENTION = "\"2GiB\"";
+
+    @Override
+    public ClusterUnderTest startCluster(TestHosts hosts, boolean separateVolumes) throws IOException {
+        int nodeCount = hosts.getNodeCount();
+        List<MemberConfig> members = IntStream.range(0, nodeCount)
+                .mapToObj(index -> LocalCluster.createMember(
+                        index, nodeCount, hosts.getNetwork().getAddress(index), MemberConfig.Ports.DEFAULT))
+                .toList();
+        Map<String, String> settings =
+                Map.of("log_retention", LOG_RETENTION, "memory", "\"" + computeMemoryGibibytes(nodeCount) + "GiB\"");
+        LocalCluster cluster = LocalCluster.create(
+                hosts.getDirectory().resolve("cluster"), members, SecretFiles.generateSecret(), settings);
+        for (int index = 0; index < nodeCount; index++) {
+            LocalNode node = cluster.getNodes().get(index);
+            node.setCommandPrefix(hosts.getCommandPrefix(index));
+            if (separateVolumes) {
+                hosts.mountVolume(index, node.getConfig().dataDirectory());
+            }
+        }
+        hosts.registerTeardown(() -> {
+            cluster.kill();
+            for (LocalNode node : cluster.getNodes()) {
+                Files.copy(
+                        node.getLogFile(),
+                        Files.createDirectories(logDirectory).resolve(node.getName() + ".log"),
+                        StandardCopyOption.REPLACE_EXISTING);
+            }
+        });
+        cluster.start();
+        return describeCluster(cluster);
+    }
+
+    /** Returns the endpoints, root account and processes of a running local cluster. */
+    public static ClusterUnderTest describeCluster(LocalCluster cluster) throws IOException {
+        List<Long> processIds = new ArrayList<>();
+        for (LocalNode node : cluster.getNodes()) {
+            processIds.add(node.getPid());
+        }
+        List<HostAndPort> endpoints = cluster.getNodes().stream()
+                .map(node -> node.getMember().getSqlAddress())
+                .toList();
+        return new ClusterUnderTest(
+                new Target(endpoints, "root", cluster.readRootPassword(), "onsale", null), processIds);
+    }
+
+    private static int computeMemoryGibibytes(int nodeCount) {
+        long totalBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return Math.clamp((totalBytes >> 30) / (nodeCount + 2), 1, 8);
+    }
+}

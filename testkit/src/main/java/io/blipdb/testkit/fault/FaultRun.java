@@ -1,0 +1,91 @@
+package io.blipdb.testkit.fault;
+
+import io.blipdb.bench.load.LoadGenerator;
+import io.blipdb.bench.load.LoadOptions;
+import io.blipdb.bench.onsale.OnSale;
+import io.blipdb.bench.onsale.OnSaleResult;
+import io.blipdb.testkit.fault.host.TestHosts;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * One on-sale on a new cluster, through a sequence of blips.
+ *
+ * @param warmup load before the first blip
+ * @param observation time after each blip whose arrivals count toward it
+ */
+public record FaultRun(
+        ClusterUnderTest.Launcher launcher,
+        int nodeCount,
+        LoadOptions load,
+        long historyBytes,
+        Duration warmup,
+        Duration observation,
+        Path workDirectory) {
+    /** The observation with which blip p99 is defined. */
+    public static final Duration STANDARD_OBSERVATION = Duration.ofSeconds(10);
+
+    /** Seats are loaded for this much more time per blip, in case recovery outlasts the observation. */
+    private static final Duration RECOVERY_ALLOWANCE = Duration.ofSeconds(3);
+
+    public FaultRunResult runBlips(String title, List<Blip> blips, PrintStream output)
+            throws IOException, SQLException, InterruptedException {
+        Duration duration = blips.stream()
+                .map(blip -> observation.plus(RECOVERY_ALLOWANCE).plusMillis(blip.durationMillis()))
+                .reduce(warmup, Duration::plus);
+        try (TestHosts hosts = new TestHosts(nodeCount, workDirectory)) {
+            ClusterUnderTest cluster =
+                    launcher.startCluster(hosts, blips.stream().anyMatch(blip -> blip.fault() == FaultType.DISK_STALL));
+            hosts.pinLoadGenerator();
+            OnSale onSale = OnSale.loadData(cluster.target(), load, duration, historyBytes, output);
+            hosts.registerTeardown(onSale::close);
+            LoadGenerator generator = onSale.startLoad();
+            Thread.sleep(warmup);
+            BlipInjector injector = new BlipInjector(
+                    cluster.target(),
+                    (fault, victim) -> startFault(hosts, cluster, fault, victim),
+                    generator,
+                    new SplittableRandom(load.seed()));
+            List<InjectedBlip> injected = new ArrayList<>();
+            for (Blip blip : blips) {
+                output.println("Injecting " + blip.formatLabel());
+                injected.add(injector.injectBlip(blip, observation.toMillis()));
+            }
+            long endMillis = generator.getElapsedMillis();
+            OnSaleResult result = onSale.verifyNodes(generator.stop());
+            result.printSummary(output);
+            List<BlipMeasurement> measurements = injected.stream()
+                    .map(blip -> BlipMeasurement.compute(
+                            blip, observation.toMillis(), result.load().streamWrites()))
+                    .toList();
+            return new FaultRunResult(
+                    title,
+                    measurements,
+                    result.getFailedRequestCount(),
+                    result.getViolationCount(),
+                    result.findingExamples(),
+                    LatencyTimeline.compute(injected, endMillis, result.load().streamWrites()));
+        }
+    }
+
+    private static Closeable startFault(TestHosts hosts, ClusterUnderTest cluster, FaultType fault, int victim)
+            throws IOException {
+        return switch (fault) {
+            case PAUSE -> TestHosts.pauseProcess(cluster.processIds().get(victim));
+            case CPU_STARVATION ->
+                hosts.starveProcess(victim, cluster.processIds().get(victim));
+            case DISK_STALL -> hosts.stallDisk(victim);
+            default -> {
+                hosts.getNetwork().dropPackets(fault.selectLinks(hosts.getNodeCount(), victim), fault.getLossPercent());
+                yield hosts.getNetwork()::healLinks;
+            }
+        };
+    }
+}

@@ -1,0 +1,84 @@
+package io.blipdb.testkit.fault;
+
+import io.blipdb.server.local.LocalCluster;
+import io.blipdb.testkit.fault.host.Link;
+import java.util.List;
+
+/** The faults of the matrix. Each is aimed at one node, the victim. */
+public enum FaultType {
+    PAUSE,
+    CPU_STARVATION,
+    DISK_STALL,
+    NODE_ISOLATION,
+    ZONE_ISOLATION,
+    /** Nothing that the victim sends arrives. */
+    OUTBOUND_CUT,
+    /** Nothing reaches the victim. */
+    INBOUND_CUT,
+    /** What the victim sends arrives at one peer only. */
+    ONE_WAY_CUT,
+    /** Only the victim's links work. */
+    STAR,
+    /** The nodes form a line with the victim at one end. */
+    CHAIN,
+    /** The other nodes form two halves that only the victim connects. */
+    BRIDGE,
+    /** The links of {@link #ONE_WAY_CUT} lose 30% of their packets. */
+    LOSSY_LINKS,
+    /** The links of {@link #OUTBOUND_CUT} lose 30% of their packets, so the victim has no clean route. */
+    LOSSY_NODE,
+    /** The victim's links to all peers but one go down and up at random intervals. */
+    FLAPPING_LINKS,
+    /** All links of the victim go down and up at random intervals. */
+    FLAPPING_NODE,
+    ALL_LINKS_CUT;
+
+    /** Returns whether a node stops running, or loses its disk or every clean route to a quorum. */
+    boolean isNodeAffected(int nodeIndex, int victim, int nodeCount) {
+        return switch (this) {
+            case PAUSE,
+                    CPU_STARVATION,
+                    DISK_STALL,
+                    NODE_ISOLATION,
+                    OUTBOUND_CUT,
+                    INBOUND_CUT,
+                    LOSSY_NODE,
+                    FLAPPING_NODE -> nodeIndex == victim;
+            case ZONE_ISOLATION ->
+                LocalCluster.getZoneIndex(nodeIndex, nodeCount) == LocalCluster.getZoneIndex(victim, nodeCount);
+            case ONE_WAY_CUT, STAR, CHAIN, BRIDGE, LOSSY_LINKS, FLAPPING_LINKS -> false;
+            case ALL_LINKS_CUT -> true;
+        };
+    }
+
+    /** Returns the links that drop packets. */
+    List<Link> selectLinks(int nodeCount, int victim) {
+        return Link.selectLinks(nodeCount, link -> {
+            // Positions count from the victim, which is at 0.
+            int source = Math.floorMod(link.source() - victim, nodeCount);
+            int destination = Math.floorMod(link.destination() - victim, nodeCount);
+            return switch (this) {
+                case PAUSE, CPU_STARVATION, DISK_STALL -> false;
+                case NODE_ISOLATION, ZONE_ISOLATION, FLAPPING_NODE ->
+                    isNodeAffected(link.source(), victim, nodeCount)
+                            != isNodeAffected(link.destination(), victim, nodeCount);
+                case OUTBOUND_CUT, LOSSY_NODE -> source == 0;
+                case INBOUND_CUT -> destination == 0;
+                case ONE_WAY_CUT, LOSSY_LINKS -> source == 0 && destination != 1;
+                case FLAPPING_LINKS -> link.hasEndpoint(victim) && source + destination != 1;
+                case STAR -> !link.hasEndpoint(victim);
+                case CHAIN -> Math.abs(source - destination) != 1;
+                case BRIDGE -> !link.hasEndpoint(victim) && (source <= nodeCount / 2) != (destination <= nodeCount / 2);
+                case ALL_LINKS_CUT -> true;
+            };
+        });
+    }
+
+    int getLossPercent() {
+        return this == LOSSY_LINKS || this == LOSSY_NODE ? 30 : 100;
+    }
+
+    boolean isFlapping() {
+        return this == FLAPPING_LINKS || this == FLAPPING_NODE;
+    }
+}

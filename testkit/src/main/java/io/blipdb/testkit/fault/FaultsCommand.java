@@ -1,0 +1,119 @@
+package io.blipdb.testkit.fault;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.blipdb.bench.load.LoadOptions;
+import io.blipdb.testkit.fault.report.MatrixTable;
+import io.blipdb.testkit.fault.report.TimelinePlot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The {@code faults} command. Each fault type and seed gets a new cluster, which bounds the disk space. */
+@Command(
+        name = "faults",
+        sortOptions = false,
+        description =
+                "Runs the fault matrix under the on-sale on local clusters, and writes a table and a latency timeline. Needs root, iproute2 and nftables.")
+public final class FaultsCommand implements Callable<Integer> {
+    @Option(names = "--nodes", description = "Cluster size (default: ${DEFAULT-VALUE}).")
+    private int nodeCount = 5;
+
+    @Option(
+            names = "--rate",
+            description = "Write transactions per second, with 20 reads per 3 (default: ${DEFAULT-VALUE}).")
+    private int writeRate = 3000;
+
+    @Option(
+            names = "--faults",
+            split = ",",
+            paramLabel = "FAULT",
+            description = "Any of ${COMPLETION-CANDIDATES} (default: all).")
+    private FaultType[] faults = FaultType.values();
+
+    @Option(
+            names = "--durations",
+            split = ",",
+            paramLabel = "SECONDS",
+            description = "Blip lengths (default: 1,1.9,3,8).")
+    private double[] durationsSeconds = {1, 1.9, 3, 8};
+
+    @Option(
+            names = "--victims",
+            split = ",",
+            paramLabel = "VICTIM",
+            description = "SEQUENCER, MEMBER or both (default: both).")
+    private Blip.Victim[] victims = Blip.Victim.values();
+
+    @Option(
+            names = "--seeds",
+            split = ",",
+            paramLabel = "SEED",
+            description = "One pass over the matrix for each (default: 1).")
+    private long[] seeds = {1};
+
+    @Option(
+            names = "--warmup",
+            paramLabel = "SECONDS",
+            description = "Load before the first blip (default: ${DEFAULT-VALUE}).")
+    private int warmupSeconds = 20;
+
+    @Option(names = "--history-gb", description = "Past bookings to load (default: ${DEFAULT-VALUE}).")
+    private double historyGigabytes = 0.02;
+
+    @Option(
+            names = "--output-dir",
+            paramLabel = "DIR",
+            description =
+                    "Receives matrix.md, timeline.svg and runs.json; the nodes' data is here while they run (default: ${DEFAULT-VALUE}).")
+    private Path outputDirectory = Path.of("build", "faults");
+
+    @Override
+    public Integer call() throws IOException, SQLException, InterruptedException {
+        checkArgument(nodeCount >= 3 && nodeCount <= 9, "--nodes must be from 3 to 9, but is %s", nodeCount);
+        checkArgument(Arrays.stream(durationsSeconds).allMatch(seconds -> seconds > 0), "--durations must be positive");
+        List<FaultRunResult> results = new ArrayList<>();
+        for (long seed : seeds) {
+            for (FaultType fault : faults) {
+                String title = fault.name().toLowerCase(Locale.ROOT) + "-seed" + seed;
+                FaultRun run = new FaultRun(
+                        new BlipDbLauncher(outputDirectory.resolve("logs").resolve(title)),
+                        nodeCount,
+                        LoadOptions.forRate(writeRate, seed),
+                        (long) (historyGigabytes * 1e9),
+                        Duration.ofSeconds(warmupSeconds),
+                        FaultRun.STANDARD_OBSERVATION,
+                        outputDirectory);
+                results.add(run.runBlips(title, listBlips(fault), System.out));
+                System.out.println(MatrixTable.formatTable(List.of(results.getLast())));
+                writeReports(results);
+            }
+        }
+        System.out.println("Wrote matrix.md, timeline.svg and runs.json to " + outputDirectory);
+        return results.stream().allMatch(result -> result.failedRequestCount() + result.violationCount() == 0) ? 0 : 1;
+    }
+
+    private List<Blip> listBlips(FaultType fault) {
+        return Arrays.stream(durationsSeconds)
+                .boxed()
+                .flatMap(seconds ->
+                        Arrays.stream(victims).map(victim -> new Blip(fault, victim, Math.round(seconds * 1000))))
+                .toList();
+    }
+
+    private void writeReports(List<FaultRunResult> results) throws IOException {
+        Files.writeString(outputDirectory.resolve("matrix.md"), MatrixTable.formatTable(results));
+        Files.writeString(outputDirectory.resolve("timeline.svg"), TimelinePlot.renderSvg(results));
+        JsonMapper.shared().writeValue(outputDirectory.resolve("runs.json"), results);
+    }
+}

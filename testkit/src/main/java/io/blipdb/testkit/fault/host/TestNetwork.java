@@ -1,0 +1,124 @@
+package io.blipdb.testkit.fault.host;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.Closer;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * One network namespace per node, joined by a router namespace whose nftables rules drop peer traffic. A rule change
+ * is atomic for all links, and senders get no error, as in a real outage. Clients reach each node over a separate
+ * link that faults never touch. No namespace has a default route. Needs root.
+ */
+public final class TestNetwork implements Closeable {
+    private static final int SUBNET_COUNT = 250;
+
+    private final Closer teardown = Closer.create();
+    private final int subnetIndex;
+
+    public TestNetwork(int nodeCount) throws IOException {
+        subnetIndex = IntStream.range(0, SUBNET_COUNT)
+                .map(offset -> (int) ((ProcessHandle.current().pid() + offset) % SUBNET_COUNT))
+                .filter(index -> !Files.exists(Path.of("/run/netns", getRouterNamespace(index))))
+                .findFirst()
+                .orElseThrow();
+        try {
+            addNamespace(getRouterNamespace(subnetIndex));
+            runInRouter("sysctl", "net.ipv4.ip_forward=1");
+            for (int nodeIndex = 0; nodeIndex < nodeCount; nodeIndex++) {
+                addNode(nodeIndex);
+            }
+        } catch (IOException failure) {
+            teardown.close();
+            throw failure;
+        }
+    }
+
+    public String getAddress(int nodeIndex) {
+        return formatAddress(nodeIndex + 1);
+    }
+
+    /** Returns the prefix that runs a command in a node's namespace. */
+    public List<String> getCommandPrefix(int nodeIndex) {
+        // Unlike "ip netns exec", nsenter keeps /sys, where the JVM reads its memory and CPU limits.
+        return List.of("nsenter", "--net=/run/netns/" + getNodeNamespace(nodeIndex));
+    }
+
+    /** Replaces the current rules: each of {@code links} loses {@code lossPercent} of its packets. */
+    public void dropPackets(List<Link> links, int lossPercent) throws IOException {
+        String pairs = links.stream()
+                .map(link -> getAddress(link.source()) + " . " + getAddress(link.destination()))
+                .collect(Collectors.joining(", "));
+        String condition = lossPercent < 100 ? " numgen random mod 100 < " + lossPercent : "";
+        runInRouter(
+                "nft",
+                "flush ruleset; table ip faults { chain forward { type filter hook forward priority 0; ip saddr . ip daddr { "
+                        + pairs + " }" + condition + " drop; }; }");
+    }
+
+    public void healLinks() throws IOException {
+        runInRouter("nft", "flush ruleset");
+    }
+
+    @Override
+    public void close() throws IOException {
+        teardown.close();
+    }
+
+    private void addNode(int nodeIndex) throws IOException {
+        String node = getNodeNamespace(nodeIndex);
+        String router = getRouterNamespace(subnetIndex);
+        String address = getAddress(nodeIndex);
+        String clientAddress = formatAddress(253);
+        String routerAddress = formatAddress(254);
+        addNamespace(node);
+        runIp("link add " + node + " type veth peer name clients netns " + node);
+        teardown.register(() -> runIp("link delete " + node));
+        runIp("-n " + router + " link add " + node + " type veth peer name peers netns " + node);
+        configureDevice("", node, clientAddress, address);
+        configureDevice("-n " + node, "clients", address, clientAddress);
+        configureDevice("-n " + router, node, routerAddress, address);
+        configureDevice("-n " + node, "peers", address, routerAddress);
+        runIp("-n " + node + " route add " + formatAddress(0) + "/24 via " + routerAddress);
+    }
+
+    private void addNamespace(String name) throws IOException {
+        runIp("netns add " + name);
+        teardown.register(() -> runIp("netns delete " + name));
+        runIp("-n " + name + " link set lo up");
+    }
+
+    private static void configureDevice(String namespaceOption, String device, String address, String peerAddress)
+            throws IOException {
+        runIp(namespaceOption + " address add " + address + " peer " + peerAddress + " dev " + device);
+        runIp(namespaceOption + " link set " + device + " up");
+    }
+
+    private static void runIp(String arguments) throws IOException {
+        SystemCommands.runCommand(Splitter.on(' ')
+                .omitEmptyStrings()
+                .splitToList("ip " + arguments)
+                .toArray());
+    }
+
+    private void runInRouter(String program, String argument) throws IOException {
+        SystemCommands.runCommand("nsenter", "--net=/run/netns/" + getRouterNamespace(subnetIndex), program, argument);
+    }
+
+    private String formatAddress(int hostNumber) {
+        return "10.213." + subnetIndex + "." + hostNumber;
+    }
+
+    private String getNodeNamespace(int nodeIndex) {
+        return "blipdb" + subnetIndex + "n" + nodeIndex;
+    }
+
+    private static String getRouterNamespace(int subnetIndex) {
+        return "blipdb" + subnetIndex + "router";
+    }
+}

@@ -1,0 +1,98 @@
+package io.blipdb.testkit.onsale;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.bench.client.Target;
+import io.blipdb.bench.load.LoadGenerator;
+import io.blipdb.bench.load.LoadOptions;
+import io.blipdb.bench.load.LoadResult;
+import io.blipdb.bench.onsale.Findings;
+import io.blipdb.bench.onsale.OnSale;
+import io.blipdb.server.local.LocalCluster;
+import io.blipdb.testkit.fault.BlipDbLauncher;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Shows that the on-sale's checks fail when the stored rows contradict what the clients were told. */
+class OnSaleVerificationTest {
+    private static LocalCluster cluster;
+    private static final AtomicInteger databaseCount = new AtomicInteger();
+
+    private Target target;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws IOException {
+        cluster = LocalCluster.create(directory, 1);
+        cluster.start();
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void selectNewDatabase() throws IOException {
+        Target root = BlipDbLauncher.describeCluster(cluster).target();
+        target = new Target(
+                root.endpoints(), root.user(), root.password(), "onsale" + databaseCount.incrementAndGet(), null);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            LOST_WRITE           | DELETE FROM bookings WHERE status = 'purchased' LIMIT 1
+            FAILED_WRITE_VISIBLE | UPDATE bookings SET status = 'refunded' WHERE status = 'purchased' LIMIT 1
+            DOUBLE_SALE          | UPDATE bookings SET status = 'purchased'
+            INCONSISTENT_ROWS    | DELETE FROM tickets LIMIT 1
+            INCONSISTENT_ROWS    | UPDATE seats SET status = 'free' WHERE status = 'sold' LIMIT 1
+            """)
+    void tamperedRowsAreReported(Findings.Kind expected, String sql) throws Exception {
+        try (OnSale onSale = loadOnSale()) {
+            LoadGenerator generator = onSale.startLoad();
+            for (int round = 0; round < 4; round++) {
+                NodeCrashTest.waitForCommits(generator);
+            }
+            LoadResult load = generator.stop();
+            assertThat(onSale.verifyNodes(load).findingExamples()).isEmpty();
+
+            executeUpdate(sql);
+
+            assertThat(onSale.verifyNodes(load).findingCounts()).containsKey(expected);
+        }
+    }
+
+    @Test
+    void readThatMissesAnAcknowledgedRowIsReportedAsStale() throws Exception {
+        try (OnSale onSale = loadOnSale()) {
+            executeUpdate("DELETE FROM bookings");
+            LoadGenerator generator = onSale.startLoad();
+            NodeCrashTest.waitForCommits(generator);
+
+            assertThat(onSale.verifyNodes(generator.stop()).findingCounts()).containsOnlyKeys(Findings.Kind.STALE_READ);
+        }
+    }
+
+    private OnSale loadOnSale() throws Exception {
+        return OnSale.loadData(
+                target, new LoadOptions(2000, 1, true, 4, 1, 1), Duration.ofSeconds(10), 100_000, System.out);
+    }
+
+    private void executeUpdate(String sql) throws SQLException {
+        try (Connection connection = target.openConnection(0);
+                Statement statement = connection.createStatement()) {
+            assertThat(statement.executeUpdate(sql)).isPositive();
+        }
+    }
+}
