@@ -1,0 +1,115 @@
+package io.blipdb.group.format;
+
+import io.blipdb.group.Member;
+import io.blipdb.group.View;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * The configuration and the view, as one log entry. Voters take effect when it is appended, the view when it is
+ * delivered.
+ *
+ * @param configurationVersion increases whenever {@code members} is replaced
+ * @param removedMembers members that are no longer configured but still hold a vote
+ * @param voterSets one set, or the old and the new one during a change, when a quorum needs both
+ */
+public record Membership(
+        long clusterId,
+        long configurationVersion,
+        List<Member> members,
+        List<Member> removedMembers,
+        List<VoterSet> voterSets,
+        long viewId,
+        List<Session> sessions) {
+    /** The cluster id before the cluster has formed. */
+    public static final long NO_CLUSTER = 0;
+
+    /** Returns a membership in which nobody votes, so that only a unanimous election can follow it. */
+    public static Membership createUnformed(long clusterId, List<Member> members, long viewId) {
+        List<Voter> voters = members.stream()
+                .map(member -> new Voter(member.id(), Voter.UNASSIGNED_INCARNATION, member.weight()))
+                .toList();
+        return new Membership(clusterId, 0, members, List.of(), List.of(new VoterSet(voters)), viewId, List.of());
+    }
+
+    public boolean isJoint() {
+        return voterSets.size() > 1;
+    }
+
+    public boolean isQuorum(Predicate<Voter> condition) {
+        return voterSets.getFirst().isQuorum(condition)
+                && (!isJoint() || voterSets.getLast().isQuorum(condition));
+    }
+
+    public boolean isUnanimous(Predicate<Voter> condition) {
+        return voterSets.stream().allMatch(set -> set.voters().stream().allMatch(condition));
+    }
+
+    public long findQuorumValue(ToLongFunction<Voter> valueFunction) {
+        long value = voterSets.getFirst().findQuorumValue(valueFunction);
+        return isJoint() ? Math.min(value, voterSets.getLast().findQuorumValue(valueFunction)) : value;
+    }
+
+    public boolean isVoter(int memberId, long incarnation) {
+        for (VoterSet set : voterSets) {
+            Voter voter = set.findVoter(memberId);
+            if (voter != null && voter.incarnation() == incarnation) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public boolean isConfigured(int memberId) {
+        for (Member member : members) {
+            if (member.id() == memberId) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the member's session, whose ids are {@link Session#NONE} if it is outside the view. */
+    public Session getSession(int memberId) {
+        for (Session session : sessions) {
+            if (session.memberId() == memberId) {
+                return session;
+            }
+        }
+        return new Session(memberId, Session.NONE, Session.NONE);
+    }
+
+    public View getView() {
+        return new View(viewId, sessions.stream().map(Session::memberId).toList());
+    }
+
+    public List<Member> listAllMembers() {
+        return Stream.concat(members.stream(), removedMembers.stream()).toList();
+    }
+
+    public Membership withClusterId(long newClusterId) {
+        return new Membership(newClusterId, configurationVersion, members, removedMembers, voterSets, viewId, sessions);
+    }
+
+    public Membership withMembers(List<Member> newMembers) {
+        List<Member> removed = listAllMembers().stream()
+                .filter(member -> newMembers.stream().noneMatch(other -> other.id() == member.id()))
+                .toList();
+        return new Membership(clusterId, configurationVersion + 1, newMembers, removed, voterSets, viewId, sessions)
+                .withVoterSets(voterSets);
+    }
+
+    public Membership withVoterSets(List<VoterSet> newSets) {
+        List<Member> stillVoting = removedMembers.stream()
+                .filter(member -> newSets.stream().anyMatch(set -> set.findVoter(member.id()) != null))
+                .toList();
+        return new Membership(clusterId, configurationVersion, members, stillVoting, newSets, viewId, sessions);
+    }
+
+    public Membership withNextView(List<Session> newSessions) {
+        return new Membership(
+                clusterId, configurationVersion, members, removedMembers, voterSets, viewId + 1, newSessions);
+    }
+}

@@ -1,0 +1,98 @@
+package io.blipdb.group.format;
+
+import io.blipdb.group.Member;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** Encodes a {@link Membership} as the payload of a log entry. */
+public final class MembershipCodec {
+    private static final int VOTER_BYTES = 1 + Long.BYTES + Integer.BYTES;
+    private static final int SESSION_BYTES = 1 + 2 * Long.BYTES;
+
+    private MembershipCodec() {}
+
+    public static byte[] encode(Membership membership) {
+        ByteBuffer target = ByteBuffer.allocate(getSizeBytes(membership));
+        target.put(Payloads.MEMBERSHIP).putLong(membership.clusterId()).putLong(membership.configurationVersion());
+        writeMembers(target, membership.members());
+        writeMembers(target, membership.removedMembers());
+        Buffers.writeList(target, membership.voterSets(), set -> writeVoterSet(target, set));
+        target.putLong(membership.viewId());
+        Buffers.writeList(
+                target,
+                membership.sessions(),
+                session -> target.put((byte) session.memberId())
+                        .putLong(session.sessionId())
+                        .putLong(session.joinViewId()));
+        return target.array();
+    }
+
+    public static Membership decode(byte[] payload) {
+        ByteBuffer source = ByteBuffer.wrap(payload, 1, payload.length - 1);
+        return new Membership(
+                source.getLong(),
+                source.getLong(),
+                readMembers(source),
+                readMembers(source),
+                Buffers.readList(source, () -> readVoterSet(source)),
+                source.getLong(),
+                Buffers.readList(source, () -> new Session(source.get(), source.getLong(), source.getLong())));
+    }
+
+    static void writeMembers(ByteBuffer target, List<Member> members) {
+        Buffers.writeList(target, members, member -> {
+            target.put((byte) member.id());
+            Buffers.writeString(target, member.name());
+            Buffers.writeString(target, member.host());
+            target.putInt(member.port());
+            Buffers.writeString(target, member.zone());
+            target.putInt(member.weight());
+        });
+    }
+
+    static List<Member> readMembers(ByteBuffer source) {
+        return Buffers.readList(
+                source,
+                () -> new Member(
+                        source.get(),
+                        Buffers.readString(source),
+                        Buffers.readString(source),
+                        source.getInt(),
+                        Buffers.readString(source),
+                        source.getInt()));
+    }
+
+    static int getMembersSizeBytes(List<Member> members) {
+        int sizeBytes = Integer.BYTES;
+        for (Member member : members) {
+            sizeBytes += 1
+                    + 2 * Integer.BYTES
+                    + Buffers.getSizeBytes(member.name())
+                    + Buffers.getSizeBytes(member.host())
+                    + Buffers.getSizeBytes(member.zone());
+        }
+        return sizeBytes;
+    }
+
+    private static void writeVoterSet(ByteBuffer target, VoterSet set) {
+        Buffers.writeList(
+                target,
+                set.voters(),
+                voter -> target.put((byte) voter.memberId())
+                        .putLong(voter.incarnation())
+                        .putInt(voter.weight()));
+    }
+
+    private static VoterSet readVoterSet(ByteBuffer source) {
+        return new VoterSet(Buffers.readList(source, () -> new Voter(source.get(), source.getLong(), source.getInt())));
+    }
+
+    private static int getSizeBytes(Membership membership) {
+        int sizeBytes =
+                1 + 3 * Long.BYTES + 2 * Integer.BYTES + membership.sessions().size() * SESSION_BYTES;
+        for (VoterSet set : membership.voterSets()) {
+            sizeBytes += Integer.BYTES + set.voters().size() * VOTER_BYTES;
+        }
+        return sizeBytes + getMembersSizeBytes(membership.members()) + getMembersSizeBytes(membership.removedMembers());
+    }
+}

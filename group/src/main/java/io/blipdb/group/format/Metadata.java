@@ -1,0 +1,27 @@
+package io.blipdb.group.format;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.nio.ByteBuffer;
+
+/** What a member keeps on disk besides its entries. */
+public record Metadata(long clusterId, int memberId, long incarnation, long promisedEpoch) {
+    private static final byte VERSION = 1;
+
+    public byte[] encode() {
+        ByteBuffer target = ByteBuffer.allocate(2 + 3 * Long.BYTES);
+        target.put(VERSION)
+                .putLong(clusterId)
+                .put((byte) memberId)
+                .putLong(incarnation)
+                .putLong(promisedEpoch);
+        return target.array();
+    }
+
+    public static Metadata decode(byte[] encoded) {
+        ByteBuffer source = ByteBuffer.wrap(encoded);
+        int version = source.get();
+        checkArgument(version == VERSION, "log metadata has format version %s, expected %s", version, VERSION);
+        return new Metadata(source.getLong(), source.get(), source.getLong(), source.getLong());
+    }
+}

@@ -1,0 +1,64 @@
+package io.blipdb.group.membership;
+
+import io.blipdb.group.GroupEvent;
+import io.blipdb.group.format.Frame;
+import io.blipdb.group.format.Membership;
+import io.blipdb.group.format.Message;
+import io.blipdb.group.state.NodeContext;
+import io.blipdb.group.state.Replica;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Keeps members of different clusters apart, and lets a member with an empty disk learn which cluster it is in. */
+public final class ClusterIdGuard {
+    private final NodeContext context;
+    private final Replica replica;
+    /** The cluster id that each peer has reported while the local one is unknown. */
+    private final Map<Integer, Long> reportedIds = new HashMap<>();
+
+    public ClusterIdGuard(NodeContext context) {
+        this.context = context;
+        this.replica = context.replica();
+    }
+
+    /** Returns whether {@code frame} may be processed. */
+    public boolean admitFrame(int senderId, Frame frame) {
+        if (replica.getClusterId() == Membership.NO_CLUSTER) {
+            reportedIds.put(senderId, frame.clusterId());
+            if (frame.clusterId() != Membership.NO_CLUSTER && provesCluster(frame)) {
+                replica.assignClusterId(frame.clusterId());
+            }
+        }
+        long localId = replica.getClusterId();
+        if (frame.clusterId() == localId || frame.clusterId() == Membership.NO_CLUSTER) {
+            return true;
+        }
+        if (localId != Membership.NO_CLUSTER && frame.message() instanceof Message.Heartbeat) {
+            context.events()
+                    .emit(
+                            GroupEvent.Kind.WARNING,
+                            "ignoring %s: its data directory belongs to cluster %x, and the local one to cluster %x"
+                                    .formatted(context.peers().getName(senderId), frame.clusterId(), localId));
+        }
+        return false;
+    }
+
+    /** One peer with another cluster's data directory must not be able to recruit this member. */
+    private boolean provesCluster(Frame frame) {
+        return frame.message() instanceof Message.Heartbeat heartbeat
+                && (heartbeat.status().role().claimsEpoch()
+                        || isKnownVoter(heartbeat.echo())
+                        || isUndisputed(frame.clusterId()));
+    }
+
+    private boolean isKnownVoter(Message.Echo echo) {
+        return echo.voting() && echo.incarnation() == replica.getIncarnation();
+    }
+
+    private boolean isUndisputed(long clusterId) {
+        return context.peers().getRemotes().stream()
+                .map(peer -> reportedIds.get(peer.getId()))
+                .allMatch(reportedId ->
+                        reportedId != null && (reportedId == clusterId || reportedId == Membership.NO_CLUSTER));
+    }
+}

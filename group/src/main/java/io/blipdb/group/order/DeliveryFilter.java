@@ -1,0 +1,141 @@
+package io.blipdb.group.order;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.blipdb.group.Delivery;
+import io.blipdb.group.DeliveryPosition;
+import io.blipdb.group.Member;
+import io.blipdb.group.format.LogPosition;
+import io.blipdb.group.format.Membership;
+import io.blipdb.group.format.MembershipCodec;
+import io.blipdb.group.format.Payloads;
+import io.blipdb.group.format.ResumePoint;
+import io.blipdb.group.format.Session;
+import io.blipdb.group.log.LogEntry;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns committed entries into deliveries, as a pure function of the log. A fragment counts only if its session is in
+ * the view and its counter is the next one, which gives exactly-once, FIFO and same-view delivery.
+ */
+final class DeliveryFilter {
+    /** A message of which some fragments are delivered, and the point from which a replay would see all of them. */
+    private record PartialMessage(ResumePoint start, List<byte[]> fragments) {}
+
+    private final long[] joinViewIds = new long[Member.ID_LIMIT];
+    private final long[] counters = new long[Member.ID_LIMIT];
+    /** By origin id, oldest first. */
+    private final LinkedHashMap<Integer, PartialMessage> partialMessages = new LinkedHashMap<>();
+
+    private final int localId;
+    private final Outbox outbox;
+    private long seqno;
+    private long epoch;
+    private byte[] encodedMembership;
+    private Membership membership;
+
+    DeliveryFilter(ResumePoint point, int localId, Outbox outbox) {
+        this.localId = localId;
+        this.outbox = outbox;
+        this.seqno = point.position().seqno();
+        this.epoch = point.position().epoch();
+        this.encodedMembership = point.encodedMembership();
+        this.membership = point.decodeMembership();
+        for (int index = 0; index < membership.sessions().size(); index++) {
+            Session session = membership.sessions().get(index);
+            joinViewIds[session.memberId()] = session.joinViewId();
+            counters[session.memberId()] = point.counters().get(index);
+        }
+    }
+
+    /** Returns the seqno of the last processed entry. */
+    long getSeqno() {
+        return seqno;
+    }
+
+    Membership getMembership() {
+        return membership;
+    }
+
+    DeliveryPosition createPosition() {
+        ResumePoint point = partialMessages.isEmpty()
+                ? createResumePoint()
+                : partialMessages.firstEntry().getValue().start();
+        return new DeliveryPosition(seqno, point.encode());
+    }
+
+    @Nullable
+    Delivery processEntry(LogEntry entry) {
+        checkState(entry.seqno() == seqno + 1, "entry %s follows entry %s in delivery", entry.seqno(), seqno);
+        Delivery delivery = null;
+        if (Payloads.isFragment(entry.payload())) {
+            delivery = processFragment(entry);
+        } else if (Payloads.isMembership(entry.payload())) {
+            delivery = processMembership(entry);
+        }
+        seqno = entry.seqno();
+        epoch = entry.epoch();
+        return delivery;
+    }
+
+    private @Nullable Delivery processFragment(LogEntry entry) {
+        byte[] fragment = entry.payload();
+        int originId = Payloads.getOriginId(fragment);
+        if (Payloads.getJoinViewId(fragment) != joinViewIds[originId]
+                || Payloads.getCounter(fragment) != counters[originId] + 1) {
+            return null;
+        }
+        List<byte[]> fragments = collectFragment(originId, fragment);
+        counters[originId]++;
+        Object context = originId == localId ? outbox.onDelivered(fragment) : null;
+        return fragments == null
+                ? null
+                : new Delivery.Message(entry.seqno(), originId, Payloads.assembleMessage(fragments), context);
+    }
+
+    /** Returns all fragments of the message if {@code fragment} completes it. */
+    private @Nullable List<byte[]> collectFragment(int originId, byte[] fragment) {
+        boolean last = Payloads.isLastFragment(fragment);
+        if (Payloads.isFirstFragment(fragment)) {
+            if (last) {
+                return List.of(fragment);
+            }
+            partialMessages.put(originId, new PartialMessage(createResumePoint(), new ArrayList<>()));
+        }
+        PartialMessage partial = last ? partialMessages.remove(originId) : partialMessages.get(originId);
+        if (partial == null) {
+            // The message began before the resume point, so it ends before the consumer's position.
+            return null;
+        }
+        partial.fragments().add(fragment);
+        return last ? partial.fragments() : null;
+    }
+
+    private @Nullable Delivery processMembership(LogEntry entry) {
+        long previousViewId = membership.viewId();
+        encodedMembership = entry.payload();
+        membership = MembershipCodec.decode(encodedMembership);
+        for (int memberId = 0; memberId < Member.ID_LIMIT; memberId++) {
+            long joinViewId = membership.getSession(memberId).joinViewId();
+            if (joinViewId != joinViewIds[memberId]) {
+                joinViewIds[memberId] = joinViewId;
+                counters[memberId] = 0;
+                partialMessages.remove(memberId);
+            }
+        }
+        return membership.viewId() == previousViewId
+                ? null
+                : new Delivery.ViewChange(entry.seqno(), membership.getView());
+    }
+
+    private ResumePoint createResumePoint() {
+        List<Long> sessionCounters = new ArrayList<>(membership.sessions().size());
+        for (Session session : membership.sessions()) {
+            sessionCounters.add(counters[session.memberId()]);
+        }
+        return new ResumePoint(new LogPosition(epoch, seqno), encodedMembership, sessionCounters);
+    }
+}

@@ -1,0 +1,180 @@
+package io.blipdb.group.order;
+
+import io.blipdb.group.Member;
+import io.blipdb.group.format.Epochs;
+import io.blipdb.group.format.LogPosition;
+import io.blipdb.group.format.Membership;
+import io.blipdb.group.format.MembershipCodec;
+import io.blipdb.group.format.Message;
+import io.blipdb.group.format.Payloads;
+import io.blipdb.group.format.Role;
+import io.blipdb.group.format.Status;
+import io.blipdb.group.state.ConditionTimer;
+import io.blipdb.group.state.NodeContext;
+import io.blipdb.group.state.Peer;
+import io.blipdb.group.state.Peers;
+import io.blipdb.group.state.Replica;
+
+/**
+ * Hands the sequencer role over: a quorum suspects, the best-ranked member runs a pre-vote, announces its epoch, copies
+ * the best log among those who promise, and starts the epoch. Announcements and promises are just statuses.
+ */
+public final class Election {
+    private final NodeContext context;
+    private final Replica replica;
+    private final Peers peers;
+    private final SequencerMonitor monitor;
+    private final Sequencer sequencer;
+    private final PreVoteRound preVote;
+    private final ConditionTimer electionTimer;
+    private final ConditionTimer lostQuorumTimer;
+    private boolean suspecting;
+    private boolean coldStart = true;
+    private LogPosition candidateLast = LogPosition.ZERO;
+    private long candidateProgressNanos;
+
+    public Election(NodeContext context, SequencerMonitor monitor, Sequencer sequencer) {
+        this.context = context;
+        this.replica = context.replica();
+        this.peers = context.peers();
+        this.monitor = monitor;
+        this.sequencer = sequencer;
+        this.preVote = new PreVoteRound(context);
+        this.electionTimer = new ConditionTimer(context.clock());
+        this.lostQuorumTimer = new ConditionTimer(context.clock());
+    }
+
+    public boolean isSuspecting() {
+        return suspecting;
+    }
+
+    public void onStatus(Peer sender) {
+        if (replica.getRole() != Role.STARTING && sender.getStatus().role().claimsEpoch()) {
+            replica.promiseEpoch(sender.getStatus().promisedEpoch());
+        }
+    }
+
+    public void onPreVote(Peer sender, Message.PreVote request) {
+        long epoch = replica.getPromisedEpoch();
+        if (monitor.evaluateSuspicion() || sender.getId() == Epochs.getOwnerId(epoch)) {
+            context.messenger().sendMessage(sender.getId(), new Message.PreVoteGrant(request.nonce(), epoch));
+        }
+    }
+
+    public void onPreVoteGrant(Peer sender, Message.PreVoteGrant grant) {
+        preVote.onGrant(sender, grant);
+    }
+
+    public void advanceState() {
+        suspecting = monitor.evaluateSuspicion();
+        coldStart = coldStart && context.findSequencer() == null;
+        switch (replica.getRole()) {
+            case STARTING -> {}
+            case FOLLOWER -> advanceFollower();
+            case CANDIDATE -> advanceCandidate();
+            case SEQUENCER -> advanceSequencer();
+        }
+    }
+
+    private void advanceFollower() {
+        boolean requested = suspecting && peers.canElect(Election::wantsNewEpoch);
+        campaignAfter(
+                requested, requested ? computeRank() * 2L * context.timeouts().heartbeatNanos() : 0);
+    }
+
+    private void advanceSequencer() {
+        // A member that promised a failed candidate cannot acknowledge in this epoch, so the sequencer moves above it.
+        boolean higherPromiseExists = false;
+        for (Peer peer : peers.getRemotes()) {
+            higherPromiseExists |= peer.getStatus().promisedEpoch() > replica.getPromisedEpoch();
+        }
+        campaignAfter(higherPromiseExists && !suspecting, monitor.getTimeoutNanos());
+        boolean needsUnanimousElection = !peers.isQuorum(Peer::isInContact) && peers.isUnanimous(Peer::isInContact);
+        if (lostQuorumTimer.hasHeld(needsUnanimousElection, monitor.getTimeoutNanos())) {
+            lostQuorumTimer.reset();
+            replica.changeRole(Role.FOLLOWER);
+        }
+    }
+
+    private void campaignAfter(boolean condition, long delayNanos) {
+        if (!electionTimer.hasHeld(condition, delayNanos)) {
+            preVote.cancel();
+        } else if (preVote.collectGrants()) {
+            replica.promiseEpoch(preVote.createEpoch());
+            replica.changeRole(Role.CANDIDATE);
+            electionTimer.reset();
+            suspecting = false;
+            candidateProgressNanos = context.clock().getNowNanos();
+        }
+    }
+
+    private void advanceCandidate() {
+        LogPosition last = replica.getLast();
+        if (!last.equals(candidateLast)) {
+            candidateLast = last;
+            candidateProgressNanos = context.clock().getNowNanos();
+        }
+        boolean ready = replica.getDurability().getPromisedEpoch() == replica.getPromisedEpoch() && !awaitsBetterLog();
+        if (ready && peers.isQuorum(this::supportsCandidate)) {
+            startEpoch(Payloads.createEpochStart());
+        } else if (ready && peers.isUnanimous(this::supportsCandidate)) {
+            startEpoch(MembershipCodec.encode(adoptPresentIncarnations()));
+        } else if (context.clock().hasElapsed(candidateProgressNanos, 2 * monitor.getTimeoutNanos())) {
+            replica.changeRole(Role.FOLLOWER);
+        }
+    }
+
+    /** After a cold start nobody remembers what a rolled-back disk had acknowledged, so every present log counts. */
+    private boolean awaitsBetterLog() {
+        return coldStart
+                && peers.getRemotes().stream()
+                        .anyMatch(peer ->
+                                peer.isHeard() && peer.getStatus().last().isAfter(candidateLast));
+    }
+
+    private boolean supportsCandidate(Peer peer) {
+        Status status = peer.getStatus();
+        return peer.isLocal()
+                || (status.durablePromisedEpoch() == replica.getPromisedEpoch()
+                        && !status.last().isAfter(candidateLast));
+    }
+
+    /** Forms a new cluster, or repairs one in which the intact disks are no quorum. No better log exists anywhere. */
+    private Membership adoptPresentIncarnations() {
+        Membership membership = replica.getMembership();
+        if (membership.clusterId() == Membership.NO_CLUSTER) {
+            long knownId = replica.getClusterId();
+            membership = membership.withClusterId(knownId == Membership.NO_CLUSTER ? context.generateId() : knownId);
+        }
+        return membership.withVoterSets(membership.voterSets().stream()
+                .map(set -> set.mapVoters(voter ->
+                        voter.withIncarnation(peers.getPeer(voter.memberId()).getIncarnation())))
+                .toList());
+    }
+
+    private void startEpoch(byte[] firstPayload) {
+        replica.changeRole(Role.SEQUENCER);
+        sequencer.startEpoch(firstPayload);
+    }
+
+    private int computeRank() {
+        int localPriority = getPriority(peers.getLocal());
+        int rank = 0;
+        for (Peer peer : peers.getRemotes()) {
+            if (wantsNewEpoch(peer) && getPriority(peer) > localPriority) {
+                rank++;
+            }
+        }
+        return rank;
+    }
+
+    /** The owner of the failed epoch goes last. Ties go to the higher id, which also wins between concurrent epochs. */
+    private int getPriority(Peer peer) {
+        boolean failedOwner = peer.getId() == Epochs.getOwnerId(replica.getPromisedEpoch());
+        return failedOwner ? -1 : peer.getStatus().fitness() * Member.ID_LIMIT + peer.getId();
+    }
+
+    private static boolean wantsNewEpoch(Peer peer) {
+        return peer.isLocal() || (peer.isHeard() && peer.getStatus().suspecting());
+    }
+}

@@ -1,0 +1,88 @@
+package io.blipdb.group.order;
+
+import io.blipdb.group.format.Message;
+import io.blipdb.group.format.Role;
+import io.blipdb.group.log.LogEntry;
+import io.blipdb.group.state.NodeContext;
+import io.blipdb.group.state.Peer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Pushes the sequencer's new entries, encoded once, to every member that keeps up. It never retransmits and tracks no
+ * follower's position: a member that misses a frame pulls it through {@link CatchUp}, so it slows nobody.
+ */
+public final class EntryStreamer {
+    private static final int MAX_QUEUED_BYTES = 32 << 20;
+
+    private final NodeContext context;
+    private final List<LogEntry> newEntries = new ArrayList<>();
+    private final Map<Integer, FrameQueue> queuesByMemberId = new HashMap<>();
+
+    public EntryStreamer(NodeContext context) {
+        this.context = context;
+    }
+
+    void enqueueEntry(LogEntry entry) {
+        newEntries.add(entry);
+    }
+
+    public void flushOutput() {
+        if (context.replica().getRole() != Role.SEQUENCER) {
+            newEntries.clear();
+            queuesByMemberId.clear();
+            return;
+        }
+        List<byte[]> frames = encodeNewEntries();
+        for (Peer peer : context.peers().getRemotes()) {
+            queuesByMemberId
+                    .computeIfAbsent(peer.getId(), _ -> new FrameQueue())
+                    .sendFrames(peer, frames);
+        }
+    }
+
+    private List<byte[]> encodeNewEntries() {
+        List<byte[]> frames = new ArrayList<>();
+        int startIndex = 0;
+        int sizeBytes = 0;
+        for (int endIndex = 1; endIndex <= newEntries.size(); endIndex++) {
+            sizeBytes += newEntries.get(endIndex - 1).payload().length;
+            if (sizeBytes >= Message.Entries.TARGET_SIZE_BYTES || endIndex == newEntries.size()) {
+                List<LogEntry> entries = newEntries.subList(startIndex, endIndex);
+                frames.add(context.messenger()
+                        .encodeMessage(LogMatcher.describeEntries(context.replica(), entries, true)));
+                startIndex = endIndex;
+                sizeBytes = 0;
+            }
+        }
+        newEntries.clear();
+        return frames;
+    }
+
+    /** Absorbs a burst that exceeds what the transport buffers for one member. */
+    private final class FrameQueue {
+        private final Deque<byte[]> frames = new ArrayDeque<>();
+        private long sizeBytes;
+
+        void sendFrames(Peer peer, List<byte[]> newFrames) {
+            if (peer.getStatus().acceptingStream()) {
+                for (byte[] frame : newFrames) {
+                    frames.add(frame);
+                    sizeBytes += frame.length;
+                }
+            }
+            while (!frames.isEmpty() && context.messenger().isWritable(peer.getId())) {
+                sizeBytes -= frames.getFirst().length;
+                context.messenger().sendBulkFrame(peer.getId(), frames.removeFirst());
+            }
+            if (sizeBytes > MAX_QUEUED_BYTES || !peer.isHeard()) {
+                frames.clear();
+                sizeBytes = 0;
+            }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.blipdb.group.order;
+
+import io.blipdb.group.format.Message;
+import io.blipdb.group.log.Log;
+import io.blipdb.group.log.LogEntry;
+import io.blipdb.group.state.NodeContext;
+import io.blipdb.group.state.Peer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/** Answers peers' fetches from the local log, as fast as the transport and the disk allow. */
+public final class FetchServer {
+    private static final int MAX_QUEUED_REQUEST_COUNT = 256;
+    private static final int MAX_DISK_READ_COUNT = 8;
+
+    private record Request(int memberId, Message.Fetch range, long receivedNanos) {}
+
+    private final NodeContext context;
+    private final Log log;
+    private final List<Request> requests = new ArrayList<>();
+    private int diskReadCount;
+
+    public FetchServer(NodeContext context) {
+        this.context = context;
+        this.log = context.replica().getLog();
+    }
+
+    public void onFetch(Peer sender, Message.Fetch range) {
+        requests.removeIf(request ->
+                request.memberId() == sender.getId() && request.range().fromSeqno() == range.fromSeqno());
+        if (requests.size() < MAX_QUEUED_REQUEST_COUNT) {
+            requests.add(new Request(sender.getId(), range, context.clock().getNowNanos()));
+        }
+    }
+
+    public void flushOutput() {
+        for (Iterator<Request> iterator = requests.iterator(); iterator.hasNext(); ) {
+            Request request = iterator.next();
+            if (isObsolete(request) || (context.messenger().isWritable(request.memberId()) && tryServe(request))) {
+                iterator.remove();
+            }
+        }
+    }
+
+    private boolean isObsolete(Request request) {
+        long fromSeqno = request.range().fromSeqno();
+        return fromSeqno < log.getFirstSeqno()
+                || fromSeqno > Math.min(log.getLastSeqno(), request.range().toSeqno())
+                || context.clock()
+                        .hasElapsed(request.receivedNanos(), context.timeouts().contactNanos());
+    }
+
+    private boolean tryServe(Request request) {
+        long fromSeqno = request.range().fromSeqno();
+        long toSeqno = Math.min(request.range().toSeqno(), log.getLastSeqno());
+        List<LogEntry> cached = CachedEntries.readRange(log, fromSeqno, toSeqno, Message.Entries.TARGET_SIZE_BYTES);
+        if (!cached.isEmpty()) {
+            sendEntries(request.memberId(), cached);
+            return true;
+        }
+        if (diskReadCount == MAX_DISK_READ_COUNT) {
+            return false;
+        }
+        diskReadCount++;
+        log.read(fromSeqno, Message.Entries.TARGET_SIZE_BYTES, entries -> {
+            diskReadCount--;
+            if (!entries.isEmpty()) {
+                sendEntries(request.memberId(), CachedEntries.trimAfter(entries, toSeqno));
+            }
+        });
+        return true;
+    }
+
+    private void sendEntries(int memberId, List<LogEntry> entries) {
+        context.messenger().sendMessage(memberId, LogMatcher.describeEntries(context.replica(), entries, false));
+    }
+}

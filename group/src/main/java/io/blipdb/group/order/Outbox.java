@@ -1,0 +1,180 @@
+package io.blipdb.group.order;
+
+import io.blipdb.group.BroadcastFailure;
+import io.blipdb.group.GroupListener;
+import io.blipdb.group.format.Epochs;
+import io.blipdb.group.format.Message;
+import io.blipdb.group.format.Payloads;
+import io.blipdb.group.format.Session;
+import io.blipdb.group.log.LogEntry;
+import io.blipdb.group.state.ConditionTimer;
+import io.blipdb.group.state.NodeContext;
+import io.blipdb.group.state.Peer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** Splits local broadcasts into fragments and submits each to the current sequencer until it is delivered. */
+public final class Outbox {
+    /** A message is accepted while less than this is waiting, so the bound is this plus one message. */
+    private static final long MAX_WAITING_BYTES = 512 << 20;
+
+    private record Broadcast(byte[] payload, Object context) {}
+
+    private final NodeContext context;
+    private final GroupListener listener;
+    private final Deque<Broadcast> waiting = new ArrayDeque<>();
+    private final ConditionTimer resendTimer;
+    private SendWindow window = new SendWindow();
+    private long joinViewId = Session.NONE;
+    private long waitingBytes;
+    private int firstWaitingOffset;
+    private int windowLimitBytes = AdmissionControl.MAX_WINDOW_BYTES;
+    private long epoch;
+    private long epochStartNanos;
+    private long reportedGapCounter = -1;
+
+    public Outbox(NodeContext context, GroupListener listener) {
+        this.context = context;
+        this.listener = listener;
+        this.resendTimer = new ConditionTimer(context.clock());
+    }
+
+    public long getPendingBytes() {
+        return waitingBytes + window.getSizeBytes();
+    }
+
+    public boolean isThrottled() {
+        return joinViewId != Session.NONE && windowLimitBytes < AdmissionControl.MAX_WINDOW_BYTES;
+    }
+
+    /** Starts accepting broadcasts. A {@code newJoinViewId} is used at most once, so counters start again at 1. */
+    public void openSession(long newJoinViewId) {
+        joinViewId = newJoinViewId;
+    }
+
+    /** Fails all pending broadcasts. */
+    public void closeSession() {
+        for (SendWindow.Fragment fragment : window.listFragments()) {
+            if (fragment.context() != null) {
+                listener.onBroadcastFailed(
+                        fragment.context(),
+                        window.wasEverSent(fragment) ? BroadcastFailure.OUTCOME_UNKNOWN : BroadcastFailure.NON_PRIMARY);
+            }
+        }
+        waiting.forEach(broadcast -> listener.onBroadcastFailed(broadcast.context(), BroadcastFailure.NON_PRIMARY));
+        waiting.clear();
+        waitingBytes = 0;
+        firstWaitingOffset = 0;
+        window = new SendWindow();
+        joinViewId = Session.NONE;
+    }
+
+    public void addBroadcast(byte[] payload, Object broadcastContext) {
+        if (joinViewId == Session.NONE) {
+            listener.onBroadcastFailed(broadcastContext, BroadcastFailure.NON_PRIMARY);
+        } else if (waitingBytes >= MAX_WAITING_BYTES) {
+            listener.onBroadcastFailed(broadcastContext, BroadcastFailure.QUEUE_FULL);
+        } else {
+            waiting.add(new Broadcast(payload, broadcastContext));
+            waitingBytes += payload.length;
+        }
+    }
+
+    public void onSubmissionReply(Message.SubmissionReply reply) {
+        if (reply.epoch() != epoch || reply.joinViewId() != joinViewId) {
+            return;
+        }
+        markOrdered(reply.orderedCounter());
+        // Every submission that was in flight behind a lost one reports the same gap.
+        if (reply.gap() && reply.orderedCounter() != reportedGapCounter) {
+            reportedGapCounter = reply.orderedCounter();
+            window.rewindSent();
+        }
+    }
+
+    public void onPathChanged(int memberId) {
+        if (memberId == Epochs.getOwnerId(epoch)) {
+            window.rewindSent();
+        }
+    }
+
+    public void onTick() {
+        windowLimitBytes = AdmissionControl.computeWindowBytes(context);
+        if (resendTimer.hasHeld(window.hasSent(), context.timeouts().handoverNanos())) {
+            resendTimer.reset();
+            window.rewindSent();
+        }
+    }
+
+    public void flushOutput() {
+        fillWindow();
+        Peer sequencer = context.findSequencer();
+        if (sequencer == null) {
+            return;
+        }
+        if (epoch != context.replica().getPromisedEpoch()) {
+            epoch = context.replica().getPromisedEpoch();
+            epochStartNanos = context.clock().getNowNanos();
+            resendTimer.reset();
+            window.rewindAll();
+        }
+        observeLog();
+        while (window.hasUnsent() && context.messenger().isWritable(sequencer.getId())) {
+            context.messenger()
+                    .sendMessage(
+                            sequencer.getId(),
+                            new Message.Submission(epoch, window.getBaseCounter(), window.takeUnsent()));
+        }
+    }
+
+    /** Returns how long the current sequencer has left a fragment unordered. */
+    long getUnorderedAgeNanos() {
+        SendWindow.Fragment oldest = window.getOldestUnordered();
+        if (oldest == null || epoch != context.replica().getPromisedEpoch()) {
+            return 0;
+        }
+        return context.clock().getNowNanos() - Math.max(oldest.createdNanos(), epochStartNanos);
+    }
+
+    /** Releases a delivered local {@code fragment}, and returns its message's context if it is the last one. */
+    @Nullable
+    Object onDelivered(byte[] fragment) {
+        if (Payloads.getJoinViewId(fragment) != joinViewId) {
+            return null;
+        }
+        resendTimer.reset();
+        return window.removeDelivered(Payloads.getCounter(fragment)).context();
+    }
+
+    private void fillWindow() {
+        while (!waiting.isEmpty() && window.getSizeBytes() < windowLimitBytes) {
+            byte[] fragment = Payloads.createFragment(
+                    context.config().localId(),
+                    joinViewId,
+                    window.getNextCounter(),
+                    waiting.getFirst().payload(),
+                    firstWaitingOffset);
+            boolean last = Payloads.isLastFragment(fragment);
+            waitingBytes -= Payloads.getDataSizeBytes(fragment);
+            firstWaitingOffset = last ? 0 : firstWaitingOffset + Payloads.getDataSizeBytes(fragment);
+            window.addFragment(
+                    fragment,
+                    last ? waiting.removeFirst().context() : null,
+                    context.clock().getNowNanos());
+        }
+    }
+
+    private void observeLog() {
+        LogEntry entry = context.replica().getLastLocalFragment();
+        if (entry != null && entry.epoch() == epoch && Payloads.getJoinViewId(entry.payload()) == joinViewId) {
+            markOrdered(Payloads.getCounter(entry.payload()));
+        }
+    }
+
+    private void markOrdered(long counter) {
+        if (window.markOrdered(counter)) {
+            resendTimer.reset();
+        }
+    }
+}

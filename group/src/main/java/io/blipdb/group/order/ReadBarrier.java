@@ -1,0 +1,130 @@
+package io.blipdb.group.order;
+
+import io.blipdb.group.BarrierCallback;
+import io.blipdb.group.format.LogPosition;
+import io.blipdb.group.format.Membership;
+import io.blipdb.group.format.Message;
+import io.blipdb.group.state.IntervalTimer;
+import io.blipdb.group.state.NodeContext;
+import io.blipdb.group.state.Peer;
+import io.blipdb.group.state.Peers;
+import io.blipdb.group.state.Replica;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Finds a seqno that covers every commit so far, without a clock and without the sequencer. Any quorum includes a member
+ * that holds the latest commit, so it suffices to wait for the highest durable position in the first quorum of replies.
+ */
+public final class ReadBarrier {
+    /** While this many rounds await replies, new requests accumulate for the next one. */
+    private static final int MAX_UNANSWERED_ROUND_COUNT = 2;
+
+    private record Round(long id, Membership membership, List<BarrierCallback> callbacks) {}
+
+    private record AnsweredRound(Round round, LogPosition target) {}
+
+    private final NodeContext context;
+    private final Replica replica;
+    private final Peers peers;
+    private final Deque<Round> unansweredRounds = new ArrayDeque<>();
+    private final Deque<AnsweredRound> answeredRounds = new ArrayDeque<>();
+    private final IntervalTimer resendTimer;
+    private List<BarrierCallback> waiting = new ArrayList<>();
+    /** Starts at a random value, so that a reply to an earlier process matches no round. */
+    private long lastRoundId;
+
+    public ReadBarrier(NodeContext context) {
+        this.context = context;
+        this.replica = context.replica();
+        this.peers = context.peers();
+        this.resendTimer = new IntervalTimer(context.clock(), context.timeouts().heartbeatNanos());
+        this.lastRoundId = context.generateId();
+    }
+
+    public void addRequest(BarrierCallback callback) {
+        waiting.add(callback);
+    }
+
+    public void failAll() {
+        answeredRounds.forEach(answered -> waiting.addAll(answered.round().callbacks()));
+        unansweredRounds.forEach(round -> waiting.addAll(round.callbacks()));
+        answeredRounds.clear();
+        unansweredRounds.clear();
+        takeWaiting().forEach(BarrierCallback::onNonPrimary);
+    }
+
+    public void onRequest(Peer sender, Message.BarrierRequest request) {
+        context.messenger().sendMessage(sender.getId(), createReply(request.roundId()));
+    }
+
+    public void onReply(Peer sender, Message.BarrierReply reply) {
+        if (reply.roundId() <= lastRoundId) {
+            sender.recordBarrierReply(reply);
+        }
+    }
+
+    public void advanceState() {
+        completeRounds();
+        while (!waiting.isEmpty() && unansweredRounds.size() < MAX_UNANSWERED_ROUND_COUNT) {
+            unansweredRounds.add(new Round(++lastRoundId, replica.getMembership(), takeWaiting()));
+            peers.getLocal().recordBarrierReply(createReply(lastRoundId));
+            resendTimer.expire();
+            completeRounds();
+        }
+        if (!unansweredRounds.isEmpty() && resendTimer.tryAcquire()) {
+            context.messenger().sendToHeardRemotes(new Message.BarrierRequest(lastRoundId));
+        }
+    }
+
+    private void completeRounds() {
+        while (!unansweredRounds.isEmpty() && isAnswered(unansweredRounds.getFirst())) {
+            Round round = unansweredRounds.removeFirst();
+            answeredRounds.add(new AnsweredRound(round, findTarget(round)));
+        }
+        LogPosition committed = replica.getCommitted();
+        while (!answeredRounds.isEmpty() && !answeredRounds.getFirst().target().isAfter(committed)) {
+            AnsweredRound answered = answeredRounds.removeFirst();
+            List<BarrierCallback> callbacks = answered.round().callbacks();
+            if (hasMembershipChanged(answered.round())) {
+                waiting.addAll(callbacks);
+            } else {
+                // A target from an earlier epoch may have been truncated; the commit position then covers its prefix.
+                long seqno = Math.min(answered.target().seqno(), committed.seqno());
+                callbacks.forEach(callback -> callback.onBarrier(seqno));
+            }
+        }
+    }
+
+    /** The replies of an outdated quorum prove only that the voters have changed, so the round must be repeated. */
+    @SuppressWarnings("ReferenceEquality") // Each membership entry is decoded to its own instance.
+    private boolean hasMembershipChanged(Round round) {
+        return round.membership() != replica.getMembership();
+    }
+
+    private boolean isAnswered(Round round) {
+        return peers.isQuorum(peer -> peer.getBarrierReply().roundId() >= round.id());
+    }
+
+    private LogPosition findTarget(Round round) {
+        LogPosition target = peers.getLocal().getBarrierReply().durable();
+        for (Peer peer : peers.getRemotes()) {
+            if (peer.getBarrierReply().roundId() >= round.id()) {
+                target = LogPosition.max(target, peer.getBarrierReply().durable());
+            }
+        }
+        return target;
+    }
+
+    private Message.BarrierReply createReply(long roundId) {
+        return new Message.BarrierReply(roundId, replica.getDurability().getHighestDurable());
+    }
+
+    private List<BarrierCallback> takeWaiting() {
+        List<BarrierCallback> taken = waiting;
+        waiting = new ArrayList<>();
+        return taken;
+    }
+}

@@ -1,0 +1,113 @@
+package io.blipdb.group.order;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.blipdb.group.format.Message;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The fragments of one session that are not yet delivered, in counter order: ordered, then sent, then unsent. */
+final class SendWindow {
+    /** {@code context} is set on the last fragment of a message. */
+    record Fragment(long counter, byte[] payload, @Nullable Object context, long createdNanos) {}
+
+    private final Deque<Fragment> ordered = new ArrayDeque<>();
+    private final Deque<Fragment> sent = new ArrayDeque<>();
+    private final Deque<Fragment> unsent = new ArrayDeque<>();
+    private long baseCounter = 1;
+    private long nextCounter = 1;
+    private long highestSentCounter;
+    private long sizeBytes;
+
+    long getBaseCounter() {
+        return baseCounter;
+    }
+
+    long getNextCounter() {
+        return nextCounter;
+    }
+
+    long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    boolean hasSent() {
+        return !sent.isEmpty();
+    }
+
+    boolean hasUnsent() {
+        return !unsent.isEmpty();
+    }
+
+    boolean wasEverSent(Fragment fragment) {
+        return fragment.counter() <= highestSentCounter;
+    }
+
+    @Nullable
+    Fragment getOldestUnordered() {
+        return sent.isEmpty() ? unsent.peekFirst() : sent.getFirst();
+    }
+
+    List<Fragment> listFragments() {
+        return Stream.of(ordered, sent, unsent).flatMap(Deque::stream).toList();
+    }
+
+    void addFragment(byte[] payload, @Nullable Object context, long nowNanos) {
+        unsent.add(new Fragment(nextCounter++, payload, context, nowNanos));
+        sizeBytes += payload.length;
+    }
+
+    /** Marks the next unsent fragments, about one frame's worth, as sent and returns their payloads. */
+    List<byte[]> takeUnsent() {
+        List<byte[]> payloads = new ArrayList<>();
+        for (int takenBytes = 0; !unsent.isEmpty() && takenBytes < Message.Entries.TARGET_SIZE_BYTES; ) {
+            Fragment fragment = unsent.removeFirst();
+            sent.add(fragment);
+            payloads.add(fragment.payload());
+            takenBytes += fragment.payload().length;
+            highestSentCounter = Math.max(highestSentCounter, fragment.counter());
+        }
+        return payloads;
+    }
+
+    /** Marks the fragments through {@code counter} as ordered, and returns whether that is news. */
+    boolean markOrdered(long counter) {
+        int previousCount = ordered.size();
+        for (Fragment next = getOldestUnordered();
+                next != null && next.counter() <= counter;
+                next = getOldestUnordered()) {
+            ordered.add(sent.isEmpty() ? unsent.removeFirst() : sent.removeFirst());
+        }
+        return ordered.size() > previousCount;
+    }
+
+    Fragment removeDelivered(long counter) {
+        checkState(counter == baseCounter, "local fragment %s was delivered, expected %s", counter, baseCounter);
+        markOrdered(counter);
+        Fragment fragment = ordered.removeFirst();
+        baseCounter++;
+        sizeBytes -= fragment.payload().length;
+        return fragment;
+    }
+
+    /** Prepares to resend what the sequencer may not have received. */
+    void rewindSent() {
+        moveToUnsent(sent);
+    }
+
+    /** Prepares to resend everything, since a new sequencer may lack what its predecessor ordered. */
+    void rewindAll() {
+        moveToUnsent(sent);
+        moveToUnsent(ordered);
+    }
+
+    private void moveToUnsent(Deque<Fragment> fragments) {
+        while (!fragments.isEmpty()) {
+            unsent.addFirst(fragments.removeLast());
+        }
+    }
+}

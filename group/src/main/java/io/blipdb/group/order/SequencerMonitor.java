@@ -1,0 +1,106 @@
+package io.blipdb.group.order;
+
+import io.blipdb.group.format.Epochs;
+import io.blipdb.group.format.Status;
+import io.blipdb.group.state.ConditionTimer;
+import io.blipdb.group.state.IntervalTimer;
+import io.blipdb.group.state.NodeContext;
+import io.blipdb.group.state.Peer;
+import io.blipdb.group.state.Peers;
+import io.blipdb.group.state.ProtocolClock;
+import io.blipdb.group.state.Replica;
+
+/** Decides whether this member wants a new epoch. Its threshold backs off when epochs change often. */
+public final class SequencerMonitor {
+    private static final int MAX_BACKOFF_SHIFT = 4;
+    /** One recent epoch change is forgotten per this many handover timeouts. */
+    private static final int BACKOFF_DECAY_TIMEOUTS = 30;
+
+    private final NodeContext context;
+    private final Replica replica;
+    private final Peers peers;
+    private final ProtocolClock clock;
+    private final Outbox outbox;
+    private final IntervalTimer backoffDecay;
+    private final ConditionTimer unfitTimer;
+    private long observedEpoch;
+    private long confirmedNanos;
+    private int recentEpochCount;
+
+    public SequencerMonitor(NodeContext context, Outbox outbox) {
+        this.context = context;
+        this.replica = context.replica();
+        this.peers = context.peers();
+        this.clock = context.clock();
+        this.outbox = outbox;
+        this.backoffDecay = new IntervalTimer(
+                clock, BACKOFF_DECAY_TIMEOUTS * context.timeouts().handoverNanos());
+        this.unfitTimer = new ConditionTimer(clock);
+        this.observedEpoch = replica.getPromisedEpoch();
+    }
+
+    long getTimeoutNanos() {
+        return context.timeouts().handoverNanos() << Math.max(0, recentEpochCount - 1);
+    }
+
+    boolean evaluateSuspicion() {
+        trackEpoch();
+        return switch (replica.getRole()) {
+            case STARTING, CANDIDATE -> false;
+            case FOLLOWER -> suspectsEpochOwner();
+            case SEQUENCER -> shouldResign();
+        };
+    }
+
+    private void trackEpoch() {
+        long epoch = replica.getPromisedEpoch();
+        if (epoch == observedEpoch) {
+            if (recentEpochCount > 0 && backoffDecay.tryAcquire()) {
+                recentEpochCount--;
+            }
+            return;
+        }
+        if (Epochs.getNumber(epoch) != Epochs.getNumber(observedEpoch)) {
+            recentEpochCount = Math.min(recentEpochCount + 1, MAX_BACKOFF_SHIFT + 1);
+            backoffDecay.restart();
+        }
+        observedEpoch = epoch;
+        confirmedNanos = clock.getNowNanos();
+        unfitTimer.reset();
+    }
+
+    private boolean suspectsEpochOwner() {
+        Peer owner = peers.getPeer(Epochs.getOwnerId(observedEpoch));
+        if (observedEpoch == 0 || owner.isLocal()) {
+            return true;
+        }
+        Status status = owner.getStatus();
+        if (status.promisedEpoch() == observedEpoch) {
+            if (!status.role().claimsEpoch() || status.suspecting()) {
+                return true;
+            }
+            // An echo, not just a heartbeat: a sequencer that sends but cannot receive is useless too.
+            confirmedNanos = Math.max(confirmedNanos, owner.getEchoNanos());
+        }
+        return clock.hasElapsed(confirmedNanos, getTimeoutNanos())
+                || outbox.getUnorderedAgeNanos() >= 2 * getTimeoutNanos();
+    }
+
+    private boolean shouldResign() {
+        int fitness = peers.getLocal().getStatus().fitness();
+        boolean successorExists = false;
+        for (Peer peer : peers.getRemotes()) {
+            successorExists |= peer.isHeard()
+                    && Fitness.justifiesResignation(fitness, peer.getStatus().fitness());
+        }
+        return unfitTimer.hasHeld(successorExists, getResignationDelayNanos(fitness));
+    }
+
+    private long getResignationDelayNanos(int fitness) {
+        if (Fitness.isLeaving(fitness)) {
+            return 0;
+        }
+        // A starved process accumulates little running time, so it waits only for current peer statuses.
+        return clock.isStarved() ? getTimeoutNanos() / 2 : 3 * getTimeoutNanos();
+    }
+}

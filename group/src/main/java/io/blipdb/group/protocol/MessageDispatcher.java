@@ -1,0 +1,79 @@
+package io.blipdb.group.protocol;
+
+import io.blipdb.group.GroupEvent;
+import io.blipdb.group.format.Frame;
+import io.blipdb.group.format.FrameDecoder;
+import io.blipdb.group.format.Message;
+import io.blipdb.group.format.Role;
+import io.blipdb.group.state.NodeContext;
+import io.blipdb.group.state.Peer;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes and checks incoming frames, and routes each message to the component that handles it. */
+final class MessageDispatcher {
+    private final Components components;
+    private final NodeContext context;
+
+    MessageDispatcher(Components components) {
+        this.components = components;
+        this.context = components.context;
+    }
+
+    void onFrame(int senderId, ByteBuffer encoded) {
+        Frame frame = decodeFrame(senderId, encoded);
+        if (frame == null
+                || senderId == context.config().localId()
+                || !components.isIncarnationDurable()
+                || !components.clusterIdGuard.admitFrame(senderId, frame)) {
+            return;
+        }
+        if (context.replica().getRole() != Role.STARTING || frame.message() instanceof Message.Heartbeat) {
+            dispatchMessage(context.peers().resolvePeer(senderId, frame.incarnation()), frame.message());
+        }
+    }
+
+    void dispatchLocalMessages() {
+        for (Message message; (message = context.messenger().pollLocalMessage()) != null; ) {
+            dispatchMessage(context.peers().getLocal(), message);
+        }
+    }
+
+    private @Nullable Frame decodeFrame(int senderId, ByteBuffer encoded) {
+        try {
+            return FrameDecoder.decode(encoded);
+        } catch (IllegalArgumentException exception) {
+            context.events()
+                    .emit(
+                            GroupEvent.Kind.WARNING,
+                            "dropped a malformed frame from %s: %s"
+                                    .formatted(context.peers().getName(senderId), exception.getMessage()));
+            return null;
+        }
+    }
+
+    private void dispatchMessage(Peer sender, Message message) {
+        switch (message) {
+            case Message.Acknowledgement acknowledgement -> sender.recordAcknowledgement(acknowledgement.position());
+            case Message.BarrierRequest request -> components.barrier.onRequest(sender, request);
+            case Message.BarrierReply reply -> components.barrier.onReply(sender, reply);
+            case Message.Entries entries -> components.catchUp.onEntries(sender, entries);
+            case Message.Submission submission -> components.sequencer.onSubmission(sender, submission);
+            case Message.Direct direct ->
+                components.listener.onDirectMessage(sender.getId(), direct.channel(), direct.payload());
+            case Message.Heartbeat heartbeat -> onHeartbeat(sender, heartbeat);
+            case Message.SubmissionReply reply -> components.outbox.onSubmissionReply(reply);
+            case Message.Fetch fetch -> components.fetchServer.onFetch(sender, fetch);
+            case Message.PreVote preVote -> components.election.onPreVote(sender, preVote);
+            case Message.PreVoteGrant grant -> components.election.onPreVoteGrant(sender, grant);
+            case Message.Reconfiguration request -> components.planner.onReconfiguration(request);
+        }
+    }
+
+    private void onHeartbeat(Peer sender, Message.Heartbeat heartbeat) {
+        sender.recordHeartbeat(heartbeat);
+        components.rollbackGuard.onEcho(sender, heartbeat.echo());
+        components.election.onStatus(sender);
+        components.commitTracker.onStatus(sender);
+    }
+}

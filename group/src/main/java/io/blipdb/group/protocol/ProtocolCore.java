@@ -1,0 +1,97 @@
+package io.blipdb.group.protocol;
+
+import io.blipdb.group.GroupEvent;
+import io.blipdb.group.GroupStatus;
+import io.blipdb.group.format.Role;
+import io.blipdb.group.runtime.HostedProtocol;
+import io.blipdb.group.state.IntervalTimer;
+import io.blipdb.group.state.NodeContext;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Drives the components in a fixed order. Work that benefits from batching is done in {@link #flushOutput}. */
+final class ProtocolCore implements HostedProtocol {
+    private final Components components;
+    private final NodeContext context;
+    private final MessageDispatcher dispatcher;
+    private final HeartbeatSender heartbeats;
+    private final StatusPublisher statusPublisher;
+    private final IntervalTimer housekeepingTimer;
+
+    ProtocolCore(Components components, Consumer<GroupStatus> statusConsumer) {
+        this.components = components;
+        this.context = components.context;
+        this.dispatcher = new MessageDispatcher(components);
+        this.heartbeats = new HeartbeatSender(components);
+        this.statusPublisher = new StatusPublisher(components, statusConsumer);
+        this.housekeepingTimer =
+                new IntervalTimer(context.clock(), context.timeouts().heartbeatNanos());
+    }
+
+    Components getComponents() {
+        return components;
+    }
+
+    @Override
+    public void onFrame(int senderId, ByteBuffer frame) {
+        dispatcher.onFrame(senderId, frame);
+    }
+
+    @Override
+    public void onPathChanged(int memberId) {
+        heartbeats.requestHeartbeat();
+        components.outbox.onPathChanged(memberId);
+        components.catchUp.onPathChanged(memberId);
+    }
+
+    @Override
+    public void onTick(long nowNanos) {
+        long pauseNanos = context.clock().advanceTo(nowNanos);
+        if (pauseNanos >= context.timeouts().settleNanos()) {
+            context.events()
+                    .emit(
+                            GroupEvent.Kind.BLIP,
+                            "this member was paused for %d ms".formatted(TimeUnit.NANOSECONDS.toMillis(pauseNanos)));
+        }
+        if (!housekeepingTimer.tryAcquire()) {
+            return;
+        }
+        components.rollbackGuard.onTick();
+        components.failureDetector.onTick();
+        components.outbox.onTick();
+        // The session must close in the same step that suspends delivery, because a snapshot skips local messages.
+        components.snapshots.onTick();
+        components.primaryTracker.onTick();
+        statusPublisher.publishChanges();
+        components.planner.onTick();
+        components.reconfigurer.onTick();
+        components.departure.onTick();
+    }
+
+    @Override
+    public void flushOutput() {
+        context.peers().refreshMembers();
+        if (components.isIncarnationDurable()) {
+            advanceProtocol();
+        }
+        context.replica().syncMutations();
+    }
+
+    /** Each step can use what the earlier ones produced, so nothing waits for another iteration of the event loop. */
+    private void advanceProtocol() {
+        if (context.replica().getRole() != Role.STARTING) {
+            components.catchUp.advanceState();
+            components.election.advanceState();
+        }
+        components.commitTracker.advanceState();
+        components.barrier.advanceState();
+        components.deliverer.deliverCommitted();
+        heartbeats.flushOutput();
+        components.outbox.flushOutput();
+        dispatcher.dispatchLocalMessages();
+        components.streamer.flushOutput();
+        components.fetchServer.flushOutput();
+        statusPublisher.publishChanges();
+    }
+}

@@ -1,0 +1,183 @@
+package io.blipdb.group.protocol;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.group.BarrierCallback;
+import io.blipdb.group.Channel;
+import io.blipdb.group.DeliveryPosition;
+import io.blipdb.group.Group;
+import io.blipdb.group.GroupConfig;
+import io.blipdb.group.GroupEvent;
+import io.blipdb.group.GroupListener;
+import io.blipdb.group.GroupStatus;
+import io.blipdb.group.LogPin;
+import io.blipdb.group.Member;
+import io.blipdb.group.View;
+import io.blipdb.group.format.Membership;
+import io.blipdb.group.format.Message;
+import io.blipdb.group.log.Log;
+import io.blipdb.group.runtime.HostedProtocol;
+import io.blipdb.group.state.NodeContext;
+import io.blipdb.group.transport.Transport;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link Group} of one member. It moves the consumer's calls onto the thread that hosts the protocol, where the host
+ * calls the {@link HostedProtocol} methods. An exception on that thread is fatal to the member.
+ */
+public final class ProtocolGroup implements Group, HostedProtocol {
+    private final GroupConfig config;
+    private final Executor coreThread;
+    private final Function<DeliveryPosition, NodeContext> contextLoader;
+    private @Nullable ProtocolCore core;
+    private volatile GroupStatus status;
+
+    /** {@code random} must yield different values in each process, since incarnations and sessions come from it. */
+    public ProtocolGroup(
+            GroupConfig config,
+            Log log,
+            Transport transport,
+            Executor coreThread,
+            RandomGenerator random,
+            Consumer<GroupEvent> events) {
+        this.config = config;
+        this.coreThread = coreThread;
+        this.contextLoader = position -> NodeContext.load(config, log, transport, random, events, position);
+        List<GroupStatus.MemberStatus> members = config.members().stream()
+                .map(member -> new GroupStatus.MemberStatus(member, false, false, 0, 0))
+                .toList();
+        this.status = new GroupStatus(
+                Membership.NO_CLUSTER, false, "starting", new View(0, List.of()), 0, -1, 0, 0, 0, false, members);
+    }
+
+    @Override
+    public int getLocalMemberId() {
+        return config.localId();
+    }
+
+    @Override
+    public void start(DeliveryPosition position, GroupListener listener) {
+        coreThread.execute(() -> {
+            checkState(core == null, "the group is already started");
+            core = new ProtocolCore(
+                    new Components(contextLoader.apply(position), listener, position), published -> status = published);
+        });
+    }
+
+    @Override
+    public void broadcast(byte[] payload, Object context) {
+        checkPayloadSize(payload, MAX_MESSAGE_BYTES);
+        coreThread.execute(() -> getComponents().outbox.addBroadcast(payload, context));
+    }
+
+    @Override
+    public void requestBarrier(BarrierCallback callback) {
+        coreThread.execute(() -> {
+            if (core != null && getComponents().primaryTracker.isPrimary()) {
+                getComponents().barrier.addRequest(callback);
+            } else {
+                callback.onNonPrimary();
+            }
+        });
+    }
+
+    @Override
+    public void acknowledge(long seqno) {
+        coreThread.execute(() -> getComponents().deliverer.acknowledge(seqno));
+    }
+
+    @Override
+    public void reportDurable(DeliveryPosition position) {
+        coreThread.execute(() -> getComponents().retention.reportDurable(position));
+    }
+
+    @Override
+    public LogPin pinLog() {
+        Object pin = new Object();
+        coreThread.execute(() -> getComponents().retention.addPin(pin));
+        return () -> coreThread.execute(() -> getComponents().retention.removePin(pin));
+    }
+
+    @Override
+    public void installSnapshot(DeliveryPosition position) {
+        coreThread.execute(() -> getComponents().snapshots.installSnapshot(position));
+    }
+
+    @Override
+    public void send(int memberId, Channel channel, byte[] payload) {
+        Objects.checkIndex(memberId, Member.ID_LIMIT);
+        checkPayloadSize(payload, MAX_DIRECT_MESSAGE_BYTES);
+        coreThread.execute(() -> {
+            if (getComponents().isIncarnationDurable()) {
+                getComponents().context.messenger().sendMessage(memberId, new Message.Direct(channel, payload));
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> reconfigure(List<Member> members) {
+        List<Member> validated = Member.validateAll(members);
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        coreThread.execute(() -> getComponents().reconfigurer.addRequest(validated, result));
+        return result;
+    }
+
+    @Override
+    public CompletableFuture<Void> leave() {
+        CompletableFuture<Void> completed = CompletableFuture.completedFuture(null);
+        return completed.thenComposeAsync(
+                _ -> core == null ? completed : getComponents().departure.startLeaving(), coreThread);
+    }
+
+    @Override
+    public GroupStatus getStatus() {
+        return status;
+    }
+
+    @Override
+    public void onFrame(int senderId, ByteBuffer frame) {
+        if (core != null) {
+            core.onFrame(senderId, frame);
+        }
+    }
+
+    @Override
+    public void onPathChanged(int memberId) {
+        if (core != null) {
+            core.onPathChanged(memberId);
+        }
+    }
+
+    @Override
+    public void onTick(long nowNanos) {
+        if (core != null) {
+            core.onTick(nowNanos);
+        }
+    }
+
+    @Override
+    public void flushOutput() {
+        if (core != null) {
+            core.flushOutput();
+        }
+    }
+
+    private Components getComponents() {
+        return requireNonNull(core, "the group is not started").getComponents();
+    }
+
+    private static void checkPayloadSize(byte[] payload, int limitBytes) {
+        checkArgument(
+                payload.length <= limitBytes, "payload has %s bytes, the limit is %s", payload.length, limitBytes);
+    }
+}

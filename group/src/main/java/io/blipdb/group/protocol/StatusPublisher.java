@@ -1,0 +1,137 @@
+package io.blipdb.group.protocol;
+
+import io.blipdb.group.GroupEvent;
+import io.blipdb.group.GroupStatus;
+import io.blipdb.group.Member;
+import io.blipdb.group.View;
+import io.blipdb.group.format.Epochs;
+import io.blipdb.group.state.ConditionTimer;
+import io.blipdb.group.state.IntervalTimer;
+import io.blipdb.group.state.NodeContext;
+import io.blipdb.group.state.Peer;
+import io.blipdb.group.state.Replica;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Publishes {@link GroupStatus} for other threads, and reports its changes to the consumer and as events. */
+final class StatusPublisher {
+    private final Components components;
+    private final NodeContext context;
+    private final Consumer<GroupStatus> statusConsumer;
+    private final WaitingReasons waitingReasons;
+    private final IntervalTimer refreshTimer;
+    private final ConditionTimer waitingTimer;
+    private boolean primary;
+    private long viewId;
+    private long announcedEpoch;
+    private String reportedReason = "";
+
+    StatusPublisher(Components components, Consumer<GroupStatus> statusConsumer) {
+        this.components = components;
+        this.context = components.context;
+        this.statusConsumer = statusConsumer;
+        this.waitingReasons = new WaitingReasons(components);
+        this.refreshTimer =
+                new IntervalTimer(context.clock(), context.timeouts().handoverNanos() / 2);
+        this.waitingTimer = new ConditionTimer(context.clock());
+        this.viewId = components.deliverer.getMembership().viewId();
+    }
+
+    void publishChanges() {
+        Peer sequencer = context.findSequencer();
+        boolean sequencerChanged =
+                sequencer != null && announcedEpoch != context.replica().getPromisedEpoch();
+        boolean primaryChanged = primary != components.primaryTracker.isPrimary();
+        boolean viewChanged = viewId != components.deliverer.getMembership().viewId();
+        if (!refreshTimer.tryAcquire() && !sequencerChanged && !primaryChanged && !viewChanged) {
+            return;
+        }
+        GroupStatus status = createStatus(sequencer);
+        statusConsumer.accept(status);
+        if (sequencerChanged) {
+            announceSequencer(status);
+        }
+        if (viewChanged) {
+            announceView(status.view());
+        }
+        if (primaryChanged) {
+            announcePrimary(status);
+        }
+        reportWaitingReason(status.waitingReason());
+    }
+
+    private void announceSequencer(GroupStatus status) {
+        announcedEpoch = context.replica().getPromisedEpoch();
+        context.events()
+                .emit(
+                        GroupEvent.Kind.HANDOVER,
+                        "%s is the sequencer of epoch %d"
+                                .formatted(context.peers().getName(status.sequencerId()), status.epoch()));
+        components.listener.onSequencerChanged(status.sequencerId(), status.epoch());
+    }
+
+    private void announceView(View view) {
+        viewId = view.id();
+        context.events()
+                .emit(
+                        GroupEvent.Kind.VIEW,
+                        "view %d has members %s"
+                                .formatted(
+                                        viewId,
+                                        view.memberIds().stream()
+                                                .map(context.peers()::getName)
+                                                .toList()));
+    }
+
+    private void announcePrimary(GroupStatus status) {
+        primary = status.primary();
+        reportedReason = status.waitingReason();
+        context.events()
+                .emit(
+                        GroupEvent.Kind.STATE,
+                        primary
+                                ? "joined the primary component at seqno " + status.appliedSeqno()
+                                : "left the primary component: " + reportedReason);
+        components.listener.onPrimaryChanged(primary);
+    }
+
+    /** A reason is reported only once waiting has lasted, since every normal start passes through several. */
+    private void reportWaitingReason(String reason) {
+        if (reason.isEmpty()) {
+            reportedReason = reason;
+        }
+        if (waitingTimer.hasHeld(
+                !reason.equals(reportedReason), context.timeouts().contactNanos())) {
+            reportedReason = reason;
+            context.events().emit(GroupEvent.Kind.STATE, reason);
+        }
+    }
+
+    private GroupStatus createStatus(@Nullable Peer sequencer) {
+        Replica replica = context.replica();
+        return new GroupStatus(
+                replica.getClusterId(),
+                components.primaryTracker.isPrimary(),
+                waitingReasons.describeObstacle(),
+                components.deliverer.getMembership().getView(),
+                Epochs.getNumber(replica.getPromisedEpoch()),
+                sequencer == null ? -1 : sequencer.getId(),
+                context.peers().findHighestCommittedSeqno(),
+                components.deliverer.getAppliedSeqno(),
+                components.outbox.getPendingBytes(),
+                components.outbox.isThrottled(),
+                replica.getMembership().members().stream()
+                        .map(this::createMemberStatus)
+                        .toList());
+    }
+
+    private GroupStatus.MemberStatus createMemberStatus(Member member) {
+        Peer peer = context.peers().getPeer(member.id());
+        return new GroupStatus.MemberStatus(
+                member,
+                context.peers().isVoter(peer),
+                peer.isHeard(),
+                peer.getAcknowledged().seqno(),
+                peer.getStatus().appliedSeqno());
+    }
+}

@@ -1,0 +1,83 @@
+package io.blipdb.group.state;
+
+import io.blipdb.group.format.LogPosition;
+import io.blipdb.group.format.Metadata;
+import io.blipdb.group.log.Log;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * What is known to be on disk. This is the one rule for what may leave a member: incarnations, promises,
+ * acknowledgements and barrier replies are read from here, never from {@link Replica}.
+ */
+public final class Durability {
+    /** A member with a stalled disk keeps delivering from memory until this much is waiting to be written. */
+    private static final long MAX_UNSYNCED_BYTES = 64 << 20;
+
+    private record PendingSync(Metadata metadata, LogPosition last, long startNanos) {}
+
+    private final Log log;
+    private final ProtocolClock clock;
+    private final Deque<PendingSync> pendingSyncs = new ArrayDeque<>();
+    private final Runnable syncCallback = this::onSynced;
+    private boolean dirty = true;
+    private long incarnation;
+    private long promisedEpoch;
+    private LogPosition highestDurable = LogPosition.ZERO;
+    private LogPosition acknowledged = LogPosition.ZERO;
+
+    Durability(Log log, ProtocolClock clock) {
+        this.log = log;
+        this.clock = clock;
+    }
+
+    public long getIncarnation() {
+        return incarnation;
+    }
+
+    public long getPromisedEpoch() {
+        return promisedEpoch;
+    }
+
+    public LogPosition getHighestDurable() {
+        return highestDurable;
+    }
+
+    public LogPosition getAcknowledged() {
+        return acknowledged;
+    }
+
+    public boolean hasCapacity() {
+        return log.getUnsyncedBytes() < MAX_UNSYNCED_BYTES;
+    }
+
+    public boolean isStalled(long timeoutNanos) {
+        return !pendingSyncs.isEmpty()
+                && clock.hasElapsed(pendingSyncs.getFirst().startNanos(), timeoutNanos);
+    }
+
+    void markDirty() {
+        dirty = true;
+    }
+
+    boolean isDirty() {
+        return dirty;
+    }
+
+    void startSync(Metadata metadata, LogPosition last) {
+        dirty = false;
+        pendingSyncs.add(new PendingSync(metadata, last, clock.getNowNanos()));
+        log.sync(syncCallback);
+    }
+
+    private void onSynced() {
+        PendingSync sync = pendingSyncs.removeFirst();
+        incarnation = sync.metadata().incarnation();
+        promisedEpoch = sync.metadata().promisedEpoch();
+        highestDurable = LogPosition.max(highestDurable, sync.last());
+        // An entry copied after a higher promise must not count: that epoch's sequencer may never have seen it.
+        if (sync.last().epoch() == promisedEpoch) {
+            acknowledged = sync.last();
+        }
+    }
+}

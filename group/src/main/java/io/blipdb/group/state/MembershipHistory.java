@@ -1,0 +1,50 @@
+package io.blipdb.group.state;
+
+import io.blipdb.group.format.Membership;
+import io.blipdb.group.format.MembershipCodec;
+import io.blipdb.group.format.Payloads;
+import io.blipdb.group.log.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The last committed membership and those after it, so that truncating the log restores the previous one. */
+final class MembershipHistory {
+    private record Item(long seqno, Membership membership) {}
+
+    private final List<Item> items = new ArrayList<>();
+
+    void resetTo(long seqno, Membership membership) {
+        items.clear();
+        items.add(new Item(seqno, membership));
+    }
+
+    /** Replaces what is known up to {@code seqno}, and keeps later entries. */
+    void replacePrefix(long seqno, Membership membership) {
+        items.removeIf(item -> item.seqno() <= seqno);
+        items.addFirst(new Item(seqno, membership));
+    }
+
+    void onAppended(LogEntry entry) {
+        if (Payloads.isMembership(entry.payload())) {
+            items.add(new Item(entry.seqno(), MembershipCodec.decode(entry.payload())));
+        }
+    }
+
+    void truncateAfter(long seqno) {
+        items.removeIf(item -> item.seqno() > seqno);
+    }
+
+    void onCommitted(long seqno) {
+        while (items.size() > 1 && items.get(1).seqno() <= seqno) {
+            items.removeFirst();
+        }
+    }
+
+    Membership getLatest() {
+        return items.getLast().membership();
+    }
+
+    long getLatestSeqno() {
+        return items.getLast().seqno();
+    }
+}

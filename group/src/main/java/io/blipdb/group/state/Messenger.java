@@ -1,0 +1,79 @@
+package io.blipdb.group.state;
+
+import io.blipdb.group.Channel;
+import io.blipdb.group.format.Frame;
+import io.blipdb.group.format.FrameEncoder;
+import io.blipdb.group.format.Message;
+import io.blipdb.group.transport.TrafficClass;
+import io.blipdb.group.transport.Transport;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes and sends messages. Those for the local member wait in a queue that the core drains. */
+public final class Messenger {
+    private final Transport transport;
+    private final Replica replica;
+    private final Peers peers;
+    private final Deque<Message> localMessages = new ArrayDeque<>();
+
+    Messenger(Transport transport, Replica replica, Peers peers) {
+        this.transport = transport;
+        this.replica = replica;
+        this.peers = peers;
+    }
+
+    public void sendMessage(int memberId, Message message) {
+        if (peers.getPeer(memberId).isLocal()) {
+            localMessages.add(message);
+        } else {
+            transport.send(memberId, classifyMessage(message), encodeMessage(message));
+        }
+    }
+
+    public void sendToRemotes(Message message) {
+        byte[] frame = encodeMessage(message);
+        TrafficClass trafficClass = classifyMessage(message);
+        for (Peer peer : peers.getRemotes()) {
+            transport.send(peer.getId(), trafficClass, frame);
+        }
+    }
+
+    /** Sends a frequent message, but not to silent peers, whose connections would fill with obsolete frames. */
+    public void sendToHeardRemotes(Message message) {
+        byte[] frame = encodeMessage(message);
+        for (Peer peer : peers.getRemotes()) {
+            if (peer.isHeard()) {
+                transport.send(peer.getId(), TrafficClass.CONTROL, frame);
+            }
+        }
+    }
+
+    public byte[] encodeMessage(Message message) {
+        return FrameEncoder.encode(
+                new Frame(replica.getClusterId(), replica.getDurability().getIncarnation(), message));
+    }
+
+    public void sendBulkFrame(int memberId, byte[] frame) {
+        transport.send(memberId, TrafficClass.BULK, frame);
+    }
+
+    public boolean isWritable(int memberId) {
+        return peers.getPeer(memberId).isLocal() || transport.isWritable(memberId);
+    }
+
+    public int countDirectLinks() {
+        return transport.countDirectLinks(peers.getLocal().getId());
+    }
+
+    public @Nullable Message pollLocalMessage() {
+        return localMessages.poll();
+    }
+
+    private static TrafficClass classifyMessage(Message message) {
+        boolean bulk = message instanceof Message.Submission
+                || message instanceof Message.Entries
+                || (message instanceof Message.Direct direct && direct.channel() == Channel.STATE_TRANSFER);
+        return bulk ? TrafficClass.BULK : TrafficClass.CONTROL;
+    }
+}

@@ -1,0 +1,63 @@
+package io.blipdb.group.state;
+
+import io.blipdb.group.DeliveryPosition;
+import io.blipdb.group.GroupConfig;
+import io.blipdb.group.GroupEvent;
+import io.blipdb.group.format.Epochs;
+import io.blipdb.group.format.ResumePoint;
+import io.blipdb.group.format.Role;
+import io.blipdb.group.log.Log;
+import io.blipdb.group.transport.Transport;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The collaborators that every part of one member's protocol core uses.
+ *
+ * @param idGenerator yields positive random ids, with room above them for counting
+ */
+public record NodeContext(
+        GroupConfig config,
+        Timeouts timeouts,
+        ProtocolClock clock,
+        Replica replica,
+        Peers peers,
+        Messenger messenger,
+        LongSupplier idGenerator,
+        EventSink events) {
+    public static NodeContext load(
+            GroupConfig config,
+            Log log,
+            Transport transport,
+            RandomGenerator random,
+            Consumer<GroupEvent> eventConsumer,
+            DeliveryPosition storePosition) {
+        LongSupplier idGenerator = () -> random.nextLong(1L << 32, 1L << 62);
+        EventSink events = new EventSink(eventConsumer);
+        Timeouts timeouts = Timeouts.deriveFrom(config);
+        ProtocolClock clock = new ProtocolClock(timeouts, idGenerator.getAsLong());
+        Replica replica = new ReplicaLoader(config, log, idGenerator, events)
+                .loadReplica(ResumePoint.decode(storePosition, config.members()), clock);
+        Peers peers = new Peers(config, replica, transport, clock, timeouts);
+        peers.refreshMembers();
+        return new NodeContext(
+                config, timeouts, clock, replica, peers, new Messenger(transport, replica, peers), idGenerator, events);
+    }
+
+    public long generateId() {
+        return idGenerator.getAsLong();
+    }
+
+    /** Returns the owner of the promised epoch if it is known to have won that epoch. */
+    public @Nullable Peer findSequencer() {
+        long epoch = replica.getPromisedEpoch();
+        Peer owner = peers.getPeer(Epochs.getOwnerId(epoch));
+        boolean elected = owner.isLocal()
+                ? replica.getRole() == Role.SEQUENCER
+                : owner.getStatus().role() == Role.SEQUENCER
+                        && owner.getStatus().promisedEpoch() == epoch;
+        return elected ? owner : null;
+    }
+}

@@ -1,0 +1,153 @@
+package io.blipdb.group.state;
+
+import io.blipdb.group.GroupConfig;
+import io.blipdb.group.Member;
+import io.blipdb.group.format.Membership;
+import io.blipdb.group.format.Voter;
+import io.blipdb.group.transport.PeerAddress;
+import io.blipdb.group.transport.Transport;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The known members, and quorum arithmetic over them in which only a voter's recorded incarnation counts. */
+public final class Peers {
+    private final GroupConfig config;
+    private final Replica replica;
+    private final Transport transport;
+    private final ProtocolClock clock;
+    private final Timeouts timeouts;
+    private final Peer[] peersById = new Peer[Member.ID_LIMIT];
+    private Map<Integer, Member> membersById = Map.of();
+    private List<Peer> remotes = List.of();
+    private @Nullable Membership connectedMembership;
+    private boolean logCurrent;
+
+    Peers(GroupConfig config, Replica replica, Transport transport, ProtocolClock clock, Timeouts timeouts) {
+        this.config = config;
+        this.replica = replica;
+        this.transport = transport;
+        this.clock = clock;
+        this.timeouts = timeouts;
+        Arrays.setAll(peersById, id -> new Peer(id, 0, id == config.localId(), clock, timeouts));
+    }
+
+    public Peer getPeer(int memberId) {
+        return peersById[memberId];
+    }
+
+    public Peer getLocal() {
+        return peersById[config.localId()];
+    }
+
+    /** Returns the other members, in id order. */
+    public List<Peer> getRemotes() {
+        return remotes;
+    }
+
+    public String getName(int memberId) {
+        Member member = membersById.get(memberId);
+        return member == null ? "member " + memberId : member.name();
+    }
+
+    /** Returns the state of the given incarnation, and forgets that of any other one. */
+    public Peer resolvePeer(int memberId, long incarnation) {
+        if (peersById[memberId].getIncarnation() != incarnation) {
+            peersById[memberId] = new Peer(memberId, incarnation, memberId == config.localId(), clock, timeouts);
+            rebuildRemotes();
+        }
+        return peersById[memberId];
+    }
+
+    public boolean isVoter(Peer peer) {
+        return replica.getMembership().isVoter(peer.getId(), peer.getIncarnation());
+    }
+
+    public boolean isQuorum(Predicate<Peer> condition) {
+        return replica.isMembershipKnown()
+                && replica.getMembership()
+                        .isQuorum(voter -> isCurrent(voter) && condition.test(peersById[voter.memberId()]));
+    }
+
+    /** Returns the highest value that a quorum has reached, or {@link ProtocolClock#NEVER} if there is no quorum. */
+    public long findQuorumValue(ToLongFunction<Peer> valueFunction) {
+        if (!replica.isMembershipKnown()) {
+            return ProtocolClock.NEVER;
+        }
+        return replica.getMembership()
+                .findQuorumValue(voter -> isCurrent(voter)
+                        ? valueFunction.applyAsLong(peersById[voter.memberId()])
+                        : ProtocolClock.NEVER);
+    }
+
+    /** Returns whether {@code condition} holds for every member that has a vote, in whichever incarnation. */
+    public boolean isUnanimous(Predicate<Peer> condition) {
+        return replica.isMembershipKnown()
+                && replica.getMembership().isUnanimous(voter -> condition.test(peersById[voter.memberId()]));
+    }
+
+    /** Returns whether the members that satisfy {@code condition} can elect a sequencer. */
+    public boolean canElect(Predicate<Peer> condition) {
+        return isQuorum(condition) || isUnanimous(condition);
+    }
+
+    public long findHighestCommittedSeqno() {
+        long seqno = replica.getCommitted().seqno();
+        for (Peer peer : remotes) {
+            seqno = Math.max(seqno, peer.getStatus().committed().seqno());
+        }
+        return seqno;
+    }
+
+    /** Stops dialing members that only the configuration file lists, now that the log is known to be current. */
+    public void markLogCurrent() {
+        logCurrent = true;
+        connectedMembership = null;
+    }
+
+    /** Tells the transport about a change of members. */
+    @SuppressWarnings("ReferenceEquality") // Runs in every loop iteration, and a false mismatch is harmless.
+    public void refreshMembers() {
+        resolvePeer(config.localId(), replica.getIncarnation());
+        Membership membership = replica.getMembership();
+        if (membership == connectedMembership) {
+            return;
+        }
+        connectedMembership = membership;
+        Map<Integer, Member> merged = mergeMembers(membership);
+        if (!merged.equals(membersById)) {
+            membersById = merged;
+            rebuildRemotes();
+            transport.setPeers(merged.values().stream()
+                    .map(member -> new PeerAddress(member.id(), member.name(), member.host(), member.port()))
+                    .toList());
+        }
+    }
+
+    private Map<Integer, Member> mergeMembers(Membership membership) {
+        Map<Integer, Member> merged = new TreeMap<>();
+        membership.listAllMembers().forEach(member -> merged.put(member.id(), member));
+        for (Member configured : config.members()) {
+            Member logged = merged.get(configured.id());
+            if (!logCurrent || (logged != null && logged.name().equals(configured.name()))) {
+                merged.put(configured.id(), configured);
+            }
+        }
+        return merged;
+    }
+
+    private void rebuildRemotes() {
+        remotes = membersById.keySet().stream()
+                .map(this::getPeer)
+                .filter(peer -> !peer.isLocal())
+                .toList();
+    }
+
+    private boolean isCurrent(Voter voter) {
+        return peersById[voter.memberId()].getIncarnation() == voter.incarnation();
+    }
+}

@@ -1,0 +1,212 @@
+package io.blipdb.group.state;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.blipdb.group.format.LogPosition;
+import io.blipdb.group.format.Membership;
+import io.blipdb.group.format.Metadata;
+import io.blipdb.group.format.Payloads;
+import io.blipdb.group.format.ResumePoint;
+import io.blipdb.group.format.Role;
+import io.blipdb.group.log.Log;
+import io.blipdb.group.log.LogEntry;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The local log with its promise, commit position and membership. Every mutation goes through this class, and takes
+ * effect at once; {@link Durability} says which ones may be reported to peers.
+ */
+public final class Replica {
+    private final Log log;
+    private final Durability durability;
+    private final MembershipHistory history = new MembershipHistory();
+    private Metadata metadata;
+    private Role role = Role.STARTING;
+    private LogPosition committed = LogPosition.ZERO;
+    private long lastEpoch;
+    /** Membership entries up to this seqno may be missing from the history, until a snapshot covers it. */
+    private long unscannedSeqno;
+
+    private @Nullable LogEntry lastLocalFragment;
+
+    Replica(Log log, Metadata metadata, Durability durability) {
+        this.log = log;
+        this.metadata = metadata;
+        this.durability = durability;
+        this.lastEpoch = log.getEpoch(log.getLastSeqno());
+    }
+
+    /** Returns the log, for reading only. */
+    public Log getLog() {
+        return log;
+    }
+
+    public Durability getDurability() {
+        return durability;
+    }
+
+    public long getClusterId() {
+        return metadata.clusterId();
+    }
+
+    public long getIncarnation() {
+        return metadata.incarnation();
+    }
+
+    public long getPromisedEpoch() {
+        return metadata.promisedEpoch();
+    }
+
+    public Role getRole() {
+        return role;
+    }
+
+    public LogPosition getLast() {
+        return new LogPosition(lastEpoch, log.getLastSeqno());
+    }
+
+    public LogPosition getCommitted() {
+        return committed;
+    }
+
+    /** Returns the newest membership in the log, committed or not. */
+    public Membership getMembership() {
+        return history.getLatest();
+    }
+
+    public boolean isMembershipCommitted() {
+        return history.getLatestSeqno() <= committed.seqno();
+    }
+
+    /** Returns false if entries between the store and the log are lost, so that no quorum can be evaluated. */
+    public boolean isMembershipKnown() {
+        return history.getLatestSeqno() >= unscannedSeqno;
+    }
+
+    /** Returns the most recently appended entry that this member originated. */
+    public @Nullable LogEntry getLastLocalFragment() {
+        return lastLocalFragment;
+    }
+
+    public boolean containsPosition(LogPosition position) {
+        long seqno = position.seqno();
+        return seqno >= log.getFirstSeqno() - 1
+                && seqno <= log.getLastSeqno()
+                && log.getEpoch(seqno) == position.epoch();
+    }
+
+    public void changeRole(Role next) {
+        checkState(role.canBecome(next), "illegal role transition from %s to %s", role, next);
+        role = next;
+    }
+
+    /** Promises to acknowledge nothing more in epochs below {@code epoch}, which ends any role in them. */
+    public void promiseEpoch(long epoch) {
+        if (epoch > metadata.promisedEpoch()) {
+            writeMetadata(metadata.clusterId(), metadata.incarnation(), epoch);
+            abandonClaim();
+        }
+    }
+
+    public void assignClusterId(long clusterId) {
+        writeMetadata(clusterId, metadata.incarnation(), metadata.promisedEpoch());
+    }
+
+    /** Gives up the vote of the current incarnation. */
+    public void assignIncarnation(long incarnation) {
+        writeMetadata(metadata.clusterId(), incarnation, metadata.promisedEpoch());
+        abandonClaim();
+    }
+
+    public void appendEntry(LogEntry entry) {
+        checkState(
+                entry.epoch() >= lastEpoch && entry.epoch() <= metadata.promisedEpoch(),
+                "entry %s has epoch %s, outside the last and the promised epoch",
+                entry.seqno(),
+                entry.epoch());
+        log.append(entry);
+        lastEpoch = entry.epoch();
+        durability.markDirty();
+        if (!Payloads.isFragment(entry.payload())) {
+            history.onAppended(entry);
+        } else if (Payloads.getOriginId(entry.payload()) == metadata.memberId()) {
+            lastLocalFragment = entry;
+        }
+    }
+
+    public void truncateAfter(long seqno) {
+        checkState(
+                seqno >= committed.seqno(),
+                "refusing to truncate the log after seqno %s: seqno %s is committed",
+                seqno,
+                committed.seqno());
+        log.truncateAfter(seqno);
+        lastEpoch = log.getEpoch(seqno);
+        history.truncateAfter(seqno);
+        durability.markDirty();
+    }
+
+    /** Records that the local entries through {@code seqno} are committed. */
+    public void commitThrough(long seqno) {
+        if (seqno <= committed.seqno()) {
+            return;
+        }
+        committed = new LogPosition(log.getEpoch(seqno), seqno);
+        history.onCommitted(seqno);
+        if (metadata.clusterId() == Membership.NO_CLUSTER && getMembership().clusterId() != Membership.NO_CLUSTER) {
+            assignClusterId(getMembership().clusterId());
+        }
+    }
+
+    /**
+     * Aligns the log with a store that holds {@code point} durably. A store can be ahead of its own log, after a
+     * snapshot or because a quorum of other members committed entries that were not yet durable here.
+     */
+    public void alignWithStore(ResumePoint point) {
+        LogPosition position = point.position();
+        promiseEpoch(position.epoch());
+        if (position.seqno() < log.getFirstSeqno() - 1 || containsPosition(position)) {
+            history.replacePrefix(position.seqno(), point.decodeMembership());
+        } else {
+            checkState(
+                    position.seqno() > committed.seqno(),
+                    "the store at %s conflicts with the log, which is committed through %s",
+                    position,
+                    committed);
+            log.reset(position.seqno(), position.epoch());
+            lastEpoch = position.epoch();
+            history.resetTo(position.seqno(), point.decodeMembership());
+            durability.markDirty();
+        }
+        commitThrough(Math.max(position.seqno(), log.getFirstSeqno() - 1));
+    }
+
+    /** Starts making all earlier mutations durable. */
+    public void syncMutations() {
+        if (durability.isDirty()) {
+            durability.startSync(metadata, getLast());
+        }
+    }
+
+    /** Adds the membership entries found at start, in a scan that was complete only after {@code gapEndSeqno}. */
+    void restoreHistory(List<LogEntry> membershipEntries, long gapEndSeqno) {
+        membershipEntries.stream()
+                .filter(entry ->
+                        entry.seqno() > gapEndSeqno && containsPosition(new LogPosition(entry.epoch(), entry.seqno())))
+                .forEach(history::onAppended);
+        unscannedSeqno = gapEndSeqno;
+    }
+
+    private void abandonClaim() {
+        if (role.claimsEpoch()) {
+            changeRole(Role.FOLLOWER);
+        }
+    }
+
+    private void writeMetadata(long clusterId, long incarnation, long promisedEpoch) {
+        metadata = new Metadata(clusterId, metadata.memberId(), incarnation, promisedEpoch);
+        log.writeMetadata(metadata.encode());
+        durability.markDirty();
+    }
+}

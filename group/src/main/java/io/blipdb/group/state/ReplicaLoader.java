@@ -1,0 +1,118 @@
+package io.blipdb.group.state;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.blipdb.group.GroupConfig;
+import io.blipdb.group.GroupEvent;
+import io.blipdb.group.format.Epochs;
+import io.blipdb.group.format.Membership;
+import io.blipdb.group.format.MembershipCodec;
+import io.blipdb.group.format.Metadata;
+import io.blipdb.group.format.Payloads;
+import io.blipdb.group.format.ResumePoint;
+import io.blipdb.group.log.Log;
+import io.blipdb.group.log.LogEntry;
+import io.blipdb.group.log.LogRecovery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** Builds the {@link Replica} at start from what the log and the store hold. */
+final class ReplicaLoader {
+    private static final int SCAN_BYTES = 4 << 20;
+
+    /** A forced recovery keeps these bits of the cluster id, since a store may still be replaying the old history. */
+    private static final long LINEAGE_MASK = (1L << 30) - 1;
+
+    private final GroupConfig config;
+    private final Log log;
+    private final LongSupplier idGenerator;
+    private final EventSink events;
+
+    ReplicaLoader(GroupConfig config, Log log, LongSupplier idGenerator, EventSink events) {
+        this.config = config;
+        this.log = log;
+        this.idGenerator = idGenerator;
+        this.events = events;
+    }
+
+    Replica loadReplica(ResumePoint point, ProtocolClock clock) {
+        Metadata metadata = readMetadata();
+        List<LogEntry> membershipEntries =
+                scanMembershipEntries(point.position().seqno() + 1);
+        checkSameCluster(metadata, point);
+        Replica replica = new Replica(log, metadata, new Durability(log, clock));
+        LogRecovery recovery = log.getRecovery();
+        if (recovery.verdict() != LogRecovery.Verdict.INTACT) {
+            // This is the first mutation, because any durable metadata clears the verdict.
+            replica.assignIncarnation(idGenerator.getAsLong());
+            if (recovery.verdict() != LogRecovery.Verdict.EMPTY) {
+                events.emit(
+                        GroupEvent.Kind.WARNING,
+                        "the log is %s (%s); this member votes again once it has caught up"
+                                .formatted(recovery.verdict(), recovery.detail()));
+            }
+        }
+        replica.promiseEpoch(replica.getLast().epoch());
+        replica.alignWithStore(point);
+        replica.restoreHistory(membershipEntries, log.getFirstSeqno() - 1);
+        if (config.forceNewCluster()) {
+            forceNewCluster(replica);
+        }
+        return replica;
+    }
+
+    private Metadata readMetadata() {
+        byte[] encoded = log.getRecovery().metadata();
+        if (encoded.length == 0) {
+            return new Metadata(Membership.NO_CLUSTER, config.localId(), 0, 0);
+        }
+        Metadata metadata = Metadata.decode(encoded);
+        checkState(
+                metadata.memberId() == config.localId(),
+                "the data directory belongs to member id %s, but this member has id %s",
+                metadata.memberId(),
+                config.localId());
+        return metadata;
+    }
+
+    private List<LogEntry> scanMembershipEntries(long fromSeqno) {
+        List<LogEntry> found = new ArrayList<>();
+        long seqno = Math.max(fromSeqno, log.getFirstSeqno());
+        while (seqno <= log.getLastSeqno()) {
+            List<LogEntry> entries = log.readBlocking(seqno, SCAN_BYTES);
+            entries.stream()
+                    .filter(entry -> Payloads.isMembership(entry.payload()))
+                    .forEach(found::add);
+            seqno = Math.max(seqno + entries.size(), log.getFirstSeqno());
+        }
+        return found;
+    }
+
+    private static void checkSameCluster(Metadata metadata, ResumePoint point) {
+        long storeClusterId = point.decodeMembership().clusterId();
+        checkState(
+                storeClusterId == Membership.NO_CLUSTER
+                        || metadata.clusterId() == Membership.NO_CLUSTER
+                        || (storeClusterId & LINEAGE_MASK) == (metadata.clusterId() & LINEAGE_MASK),
+                "the store belongs to cluster %s, but the log belongs to cluster %s",
+                Long.toHexString(storeClusterId),
+                Long.toHexString(metadata.clusterId()));
+    }
+
+    private void forceNewCluster(Replica replica) {
+        long clusterId = (idGenerator.getAsLong() & ~LINEAGE_MASK)
+                | (replica.getMembership().clusterId() & LINEAGE_MASK);
+        long seqno = log.getLastSeqno();
+        Membership unformed = Membership.createUnformed(
+                clusterId, config.members(), replica.getMembership().viewId() + 1);
+        replica.promiseEpoch(Epochs.createNext(replica.getPromisedEpoch(), config.localId()));
+        // The id changes first, so that a crash in between cannot leak the entry into the old cluster.
+        replica.assignClusterId(clusterId);
+        replica.appendEntry(new LogEntry(seqno + 1, replica.getPromisedEpoch(), MembershipCodec.encode(unformed)));
+        events.emit(
+                GroupEvent.Kind.WARNING,
+                "forced the new cluster %x; anything that the old cluster committed after seqno %d is lost"
+                        .formatted(clusterId, seqno));
+    }
+}
