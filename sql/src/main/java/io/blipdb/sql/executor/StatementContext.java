@@ -21,4 +21,10 @@ public interface StatementContext extends EvaluationContext {
 
     /** Returns the account of the rows that this execution buffers. The session resets it after each execution. */
     MemoryAccount getMemoryAccount();
+
+    /** Returns {@code sql_select_limit}, at most {@link Long#MAX_VALUE}: the row limit of a SELECT without LIMIT. */
+    long getSelectLimit();
+
+    /** Sets the value of FOUND_ROWS(). Each SELECT calls it when it completes. */
+    void setFoundRows(long rowCount);
 }

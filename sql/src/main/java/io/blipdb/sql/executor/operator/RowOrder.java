@@ -20,7 +20,7 @@ public final class RowOrder implements Comparator<@Nullable Object[]> {
         for (SortKey key : keys) {
             Comparator<@Nullable Object> ascending =
                     Values.getComparator(key.expression().type());
-            comparators.add(key.descending() ? ascending.reversed() : ascending);
+            comparators.add(key.createComparator());
         }
     }
 

@@ -1,0 +1,95 @@
+package io.blipdb.sql.executor.scan;
+
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.Cursor;
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.Transaction;
+import io.blipdb.sql.catalog.IndexLayout;
+import io.blipdb.sql.catalog.RowDecoder;
+import io.blipdb.sql.executor.RowConsumer;
+import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.StatementContext;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the rows in some ranges of one index.
+ *
+ * <p>A locking read locks a row that it finds by a complete unique key at once, as InnoDB does, so that the filter sees
+ * the latest version. Rows found in a range are locked only after the filter, by {@link RowLocking}.
+ *
+ * @param fetchesRow whether each entry of a secondary index is followed to its row
+ * @param decoder decodes the row if {@code fetchesRow}, and otherwise the entry
+ * @param columnMask the columns that the statement uses
+ */
+public record IndexScan(
+        IndexLayout layout,
+        KeyRanges ranges,
+        boolean reverse,
+        boolean fetchesRow,
+        RowDecoder decoder,
+        int frameOffset,
+        long columnMask,
+        RowAccess access)
+        implements RowSource {
+    @Override
+    public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+        List<KeyRange> keyRanges = ranges.computeRanges(frame, context);
+        for (int index = 0; index < keyRanges.size(); index++) {
+            KeyRange range = keyRanges.get(reverse ? keyRanges.size() - 1 - index : index);
+            context.countExaminedRow();
+            if (!(range.isPoint()
+                    ? readPoint(range.from(), frame, context, consumer)
+                    : readRange(range, frame, context, consumer))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean readPoint(byte[] key, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+        Transaction transaction = context.getTransaction();
+        byte[] value = transaction.get(key, getEntryMask(), access.lockMode(), access.waitPolicy());
+        return value == null || !loadRow(key, value, access.lockMode(), transaction, frame) || consumer.acceptRow();
+    }
+
+    private boolean readRange(
+            KeyRange range, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+        Transaction transaction = context.getTransaction();
+        // REFERENCED takes no lock, yet certifies at every isolation level the columns on which the filter decides.
+        LockMode fetchMode = access.isLocking() ? LockMode.REFERENCED : access.lockMode();
+        try (Cursor cursor = transaction.scan(
+                range.from(), range.to(), reverse, getEntryMask(), access.lockMode(), access.waitPolicy())) {
+            while (cursor.next()) {
+                context.countExaminedRow();
+                if (loadRow(cursor.getKey(), cursor.getValue(), fetchMode, transaction, frame)
+                        && !consumer.acceptRow()) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private long getEntryMask() {
+        return layout.getIndex().isPrimary() ? columnMask : ColumnMask.ALL;
+    }
+
+    /** Writes the row of an index entry to {@code frame}. Returns false if SKIP LOCKED skips the row. */
+    private boolean loadRow(
+            byte[] entryKey, byte[] entryValue, LockMode fetchMode, Transaction transaction, @Nullable Object[] frame) {
+        byte[] key = fetchesRow ? layout.getPrimaryKey(entryKey, entryValue) : entryKey;
+        byte[] value = fetchesRow ? transaction.get(key, columnMask, fetchMode, access.waitPolicy()) : entryValue;
+        if (value == null) {
+            return false;
+        }
+        decoder.decode(key, value, frame, frameOffset);
+        if (access.keySlot() != RowAccess.NO_SLOT) {
+            frame[access.keySlot()] = fetchesRow ? key : layout.getPrimaryKey(key, value);
+        }
+        if (access.valueSlot() != RowAccess.NO_SLOT) {
+            frame[access.valueSlot()] = value;
+        }
+        return true;
+    }
+}

@@ -1,0 +1,49 @@
+package io.blipdb.sql.executor.scan;
+
+import io.blipdb.replication.Keys;
+import io.blipdb.sql.type.codec.KeyWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys from {@code from} (inclusive) to {@code to} (exclusive).
+ *
+ * @param isPoint whether {@code from} is the only key that can exist in the range
+ */
+record KeyRange(byte[] from, byte[] to, boolean isPoint) {
+    static KeyRange ofPrefix(byte[] prefix, boolean isPoint) {
+        return new KeyRange(prefix, Keys.getPrefixEnd(prefix), isPoint);
+    }
+
+    /** Returns the sorted, disjoint ranges that contain the same keys as {@code ranges}. */
+    static List<KeyRange> mergeRanges(List<KeyRange> ranges) {
+        ranges.sort(Comparator.comparing(KeyRange::from, Arrays::compareUnsigned));
+        List<KeyRange> merged = new ArrayList<>(ranges.size());
+        for (KeyRange range : ranges) {
+            if (merged.isEmpty() || Arrays.compareUnsigned(range.from, merged.getLast().to) >= 0) {
+                merged.add(range);
+            } else if (Arrays.compareUnsigned(range.to, merged.getLast().to) > 0) {
+                merged.add(new KeyRange(merged.removeLast().from, range.to, false));
+            }
+        }
+        return merged;
+    }
+
+    /** Returns the common keys, or null if there are none. */
+    @Nullable
+    KeyRange intersectWith(@Nullable KeyRange other) {
+        if (other == null) {
+            return null;
+        }
+        byte[] start = Arrays.compareUnsigned(from, other.from) >= 0 ? from : other.from;
+        byte[] end = Arrays.compareUnsigned(to, other.to) <= 0 ? to : other.to;
+        return Arrays.compareUnsigned(start, end) < 0 ? new KeyRange(start, end, false) : null;
+    }
+
+    static KeyWriter continueKey(byte[] prefix) {
+        return new KeyWriter().writeBytes(prefix, 0, prefix.length);
+    }
+}

@@ -1,0 +1,73 @@
+package io.blipdb.sql.executor.scan;
+
+import io.blipdb.replication.Keys;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.type.codec.KeyPart;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the ranges of one index that a scan reads: the union of those of its {@code patterns}.
+ *
+ * @param unique whether values for all {@code parts}, none of them NULL, form a complete key
+ */
+public record KeyRanges(int keyspaceId, List<KeyPart> parts, boolean unique, List<Pattern> patterns) {
+    /** Bounds the cross product of several IN lists. Beyond it, the remaining columns are left to the filter. */
+    private static final long MAXIMUM_COMBINATION_COUNT = 100_000;
+
+    /** Conditions on the leading parts of the index, one each, and then {@code intervals} on the next part. */
+    public record Pattern(List<PointCondition> points, List<IntervalCondition> intervals) {}
+
+    private record Prefix(byte[] key, boolean containsNull) {}
+
+    /** Returns disjoint ranges in key order. */
+    List<KeyRange> computeRanges(@Nullable Object[] frame, StatementContext context) {
+        List<KeyRange> ranges = new ArrayList<>(1);
+        for (Pattern pattern : patterns) {
+            addRanges(pattern, frame, context, ranges);
+        }
+        return ranges.size() > 1 ? KeyRange.mergeRanges(ranges) : ranges;
+    }
+
+    private void addRanges(Pattern pattern, @Nullable Object[] frame, StatementContext context, List<KeyRange> ranges) {
+        Prefix[] prefixes = {new Prefix(Keys.getKeyspaceStart(keyspaceId), false)};
+        int partCount = 0;
+        for (PointCondition point : pattern.points) {
+            List<@Nullable Object> values = point.computeValues(frame, context);
+            if (Math.min(prefixes.length, values.size()) > 1
+                    && (long) prefixes.length * values.size() > MAXIMUM_COMBINATION_COUNT) {
+                break;
+            }
+            prefixes = extendPrefixes(prefixes, parts.get(partCount++), values, context);
+        }
+        List<IntervalCondition> intervals = partCount == pattern.points.size() ? pattern.intervals : List.of();
+        for (Prefix prefix : prefixes) {
+            KeyRange range = KeyRange.ofPrefix(prefix.key, unique && partCount == parts.size() && !prefix.containsNull);
+            for (int index = 0; index < intervals.size() && range != null; index++) {
+                range = range.intersectWith(
+                        intervals.get(index).computeRange(prefix.key, parts.get(partCount), frame, context));
+            }
+            if (range != null) {
+                ranges.add(range);
+            }
+        }
+    }
+
+    private static Prefix[] extendPrefixes(
+            Prefix[] prefixes, KeyPart part, List<@Nullable Object> values, StatementContext context) {
+        Prefix[] extended = new Prefix[prefixes.length * values.size()];
+        int count = 0;
+        for (Prefix prefix : prefixes) {
+            for (Object value : values) {
+                if (count > 0) {
+                    context.countExaminedRow();
+                }
+                byte[] key =
+                        KeyRange.continueKey(prefix.key).writeValue(part, value).toByteArray();
+                extended[count++] = new Prefix(key, prefix.containsNull || value == null);
+            }
+        }
+        return extended;
+    }
+}

@@ -1,0 +1,83 @@
+package io.blipdb.sql.executor.scan;
+
+import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.expression.IndexProbe;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Restricts a column to a list of values, so that the next column of the index can be restricted too. */
+public sealed interface PointCondition extends KeyCondition {
+    /** Returns the admitted stored values, in any order and possibly with duplicates. */
+    List<@Nullable Object> computeValues(@Nullable Object[] frame, StatementContext context);
+
+    default double estimateValueCount() {
+        return 1;
+    }
+
+    default boolean isSingleValue() {
+        return true;
+    }
+
+    /** {@code =} or IN with a list. */
+    record AnyOf(List<IndexProbe> probes) implements PointCondition {
+        @Override
+        public List<@Nullable Object> computeValues(@Nullable Object[] frame, StatementContext context) {
+            List<@Nullable Object> values = new ArrayList<>(probes.size());
+            for (IndexProbe probe : probes) {
+                addExactValue(probe.evaluate(frame, context), values);
+            }
+            return values;
+        }
+
+        @Override
+        public double estimateValueCount() {
+            return probes.size();
+        }
+
+        @Override
+        public boolean isSingleValue() {
+            return probes.size() == 1;
+        }
+    }
+
+    /** {@code <=>}, or IS NULL if {@code probe} is null. */
+    record NullSafe(@Nullable IndexProbe probe) implements PointCondition {
+        @Override
+        public List<@Nullable Object> computeValues(@Nullable Object[] frame, StatementContext context) {
+            IndexProbe.Bound bound = probe == null ? null : probe.evaluate(frame, context);
+            return Collections.<@Nullable Object>singletonList(bound == null ? null : bound.value());
+        }
+    }
+
+    /** IN with an uncorrelated subquery; {@code probe} reads the subquery's column. */
+    record InSubquery(RowSource source, IndexProbe probe, double rowCount) implements PointCondition {
+        @Override
+        public List<@Nullable Object> computeValues(@Nullable Object[] frame, StatementContext context) {
+            List<@Nullable Object> values = new ArrayList<>();
+            source.produceRows(frame, context, () -> {
+                addExactValue(probe.evaluate(frame, context), values);
+                return true;
+            });
+            return values;
+        }
+
+        @Override
+        public double estimateValueCount() {
+            return rowCount;
+        }
+
+        @Override
+        public boolean isSingleValue() {
+            return false;
+        }
+    }
+
+    private static void addExactValue(IndexProbe.@Nullable Bound bound, List<@Nullable Object> values) {
+        if (bound != null && bound.operandOrder() == 0) {
+            values.add(bound.value());
+        }
+    }
+}

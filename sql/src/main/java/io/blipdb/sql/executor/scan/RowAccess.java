@@ -1,0 +1,19 @@
+package io.blipdb.sql.executor.scan;
+
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.LockWaitPolicy;
+
+/**
+ * How the rows of one table are read.
+ *
+ * @param keySlot receives the row's primary key, unless it is {@link #NO_SLOT}
+ * @param valueSlot receives the stored row, unless it is {@link #NO_SLOT}
+ */
+public record RowAccess(LockMode lockMode, LockWaitPolicy waitPolicy, int keySlot, int valueSlot) {
+    public static final int NO_SLOT = -1;
+    public static final RowAccess PLAIN = new RowAccess(LockMode.PLAIN, LockWaitPolicy.WAIT, NO_SLOT, NO_SLOT);
+
+    public boolean isLocking() {
+        return lockMode == LockMode.SHARED || lockMode == LockMode.EXCLUSIVE;
+    }
+}

@@ -1,0 +1,86 @@
+package io.blipdb.sql.executor.window;
+
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.executor.operator.FrameSlots;
+import io.blipdb.sql.executor.operator.RowOrder;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.function.aggregate.Accumulator;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The sorted rows of one window partition. Rows with equal ORDER BY keys are peers. */
+public final class Partition {
+    private final List<@Nullable Object[]> rows;
+    private final FrameSlots slots;
+    private final @Nullable Object[] frame;
+    private final StatementContext context;
+    private final int[] peerStarts;
+    private final int[] peerEnds;
+
+    Partition(
+            List<@Nullable Object[]> rows,
+            RowOrder order,
+            FrameSlots slots,
+            @Nullable Object[] frame,
+            StatementContext context) {
+        this.rows = rows;
+        this.slots = slots;
+        this.frame = frame;
+        this.context = context;
+        this.peerStarts = new int[rows.size()];
+        this.peerEnds = new int[rows.size()];
+        int start = 0;
+        for (int end = 1; end <= rows.size(); end++) {
+            if (end == rows.size() || order.compare(rows.get(start), rows.get(end)) != 0) {
+                Arrays.fill(peerStarts, start, end, start);
+                Arrays.fill(peerEnds, start, end, end);
+                start = end;
+            }
+        }
+    }
+
+    int size() {
+        return rows.size();
+    }
+
+    int getPeerStart(int rowIndex) {
+        return peerStarts[rowIndex];
+    }
+
+    /** Returns the index that follows the last peer of the row. */
+    int getPeerEnd(int rowIndex) {
+        return peerEnds[rowIndex];
+    }
+
+    @Nullable
+    Object evaluateAt(int rowIndex, Expression expression) {
+        loadRow(rowIndex);
+        return expression.evaluate(frame, context);
+    }
+
+    /** Adds the rows from {@code start} to {@code end} (exclusive) and returns the result so far. */
+    @Nullable
+    Object accumulateRows(int start, int end, Accumulator accumulator) {
+        for (int rowIndex = start; rowIndex < end; rowIndex++) {
+            loadRow(rowIndex);
+            accumulator.addRow(frame, context);
+        }
+        return accumulator.getResult(context);
+    }
+
+    /** Evaluates a constant {@code argument} that must be an integer of at least {@code minimum}. */
+    long evaluateCount(Expression argument, int minimum, String functionName) {
+        if (evaluateAt(0, argument) instanceof Long count && count >= minimum) {
+            return Math.min(count, Integer.MAX_VALUE);
+        }
+        throw new SqlException(ErrorCode.WRONG_ARGUMENTS, functionName);
+    }
+
+    void loadRow(int rowIndex) {
+        context.countExaminedRow();
+        slots.restoreValues(rows.get(rowIndex), frame);
+    }
+}
