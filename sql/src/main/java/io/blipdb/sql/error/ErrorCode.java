@@ -156,6 +156,7 @@ public enum ErrorCode {
     SP_DOES_NOT_EXIST(1305, "42000", "%s %s does not exist"),
     QUERY_INTERRUPTED(1317, "70100", "Query execution was interrupted"),
     SP_UNDECLARED_VAR(1327, "42000", "Undeclared variable: %s"),
+    SP_FETCH_NO_DATA(1329, "02000", "No data - zero rows fetched, selected, or processed"),
     WRONG_OBJECT(1347, "HY000", "'%s.%s' is not %s"),
     OBSOLETE_ER_VIEW_SELECT_DERIVED_UNUSED(1349, "HY000", "View's SELECT contains a subquery in the FROM clause"),
     VIEW_SELECT_VARIABLE(1351, "HY000", "View's SELECT contains a variable or parameter"),
@@ -310,11 +311,24 @@ public enum ErrorCode {
             "HY000",
             "In recursive query block of Recursive Common Table Expression '%s', the recursive table must be referenced only once, and not in any subquery"),
     WINDOW_NO_SUCH_WINDOW(3579, "HY000", "Window name '%s' is not defined."),
+    WINDOW_CIRCULARITY_IN_WINDOW_GRAPH(3580, "HY000", "There is a circularity in the window dependency graph."),
+    WINDOW_NO_CHILD_PARTITIONING(3581, "HY000", "A window which depends on another cannot define partitioning."),
+    WINDOW_NO_REDEFINE_ORDER_BY(
+            3583, "HY000", "Window '%s' cannot inherit '%s' since both contain an ORDER BY clause."),
     WINDOW_FRAME_START_ILLEGAL(3584, "HY000", "Window '%s': frame start cannot be UNBOUNDED FOLLOWING."),
     WINDOW_FRAME_END_ILLEGAL(3585, "HY000", "Window '%s': frame end cannot be UNBOUNDED PRECEDING."),
     WINDOW_FRAME_ILLEGAL(3586, "HY000", "Window '%s': frame start or end is negative, NULL or of non-integral type"),
+    WINDOW_RANGE_FRAME_ORDER_TYPE(
+            3587,
+            "HY000",
+            "Window '%s' with a RANGE offset requires exactly one ORDER BY expression, of numeric or temporal type"),
     WINDOW_DUPLICATE_NAME(3591, "HY000", "Window '%s' is defined twice."),
     WINDOW_INVALID_WINDOW_FUNC_USE(3593, "HY000", "You cannot use the window function '%s' in this context.'"),
+    WINDOW_INVALID_WINDOW_FUNC_ALIAS_USE(
+            3594,
+            "HY000",
+            "You cannot use the alias '%s' of an expression containing a window function in this context.'"),
+    FIELD_IN_GROUPING_NOT_GROUP_BY(3602, "HY000", "Argument #%s of GROUPING function is not in GROUP BY"),
     CTE_MAX_RECURSION_DEPTH(
             3636,
             "HY000",

@@ -3,6 +3,9 @@ package io.blipdb.sql.executor.operator;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +22,23 @@ import org.jspecify.annotations.Nullable;
 public record HashLookup(RowSource input, HashKey buildKey, HashKey probeKey, FrameSlots slots, int stateSlot)
         implements RowSource {
     private record HashTable(Map<Object, List<@Nullable Object[]>> rowsByKey) {}
+
+    /** Creates a lookup of the rows in which each of {@code buildValues} equals that of {@code probeValues}. */
+    public static RowSource of(
+            RowSource input,
+            List<? extends Expression> buildValues,
+            List<Expression> probeValues,
+            FrameSlots slots,
+            int stateSlot) {
+        List<Expression> buildParts = new ArrayList<>();
+        List<Expression> probeParts = new ArrayList<>();
+        for (int index = 0; index < buildValues.size(); index++) {
+            SqlType type = Coercions.getComparisonType(probeValues.get(index), buildValues.get(index));
+            buildParts.add(Coercions.coerceTo(buildValues.get(index), type));
+            probeParts.add(Coercions.coerceTo(probeValues.get(index), type));
+        }
+        return new HashLookup(input, new HashKey(buildParts), new HashKey(probeParts), slots, stateSlot);
+    }
 
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {

@@ -7,7 +7,11 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.Values;
+import io.blipdb.sql.type.convert.ColumnAssigner;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +34,26 @@ public record RecursiveUnion(
         int stateSlot)
         implements RowSource {
     private record Iteration(List<@Nullable Object[]> rows, MemoryReservation memory) {}
+
+    /** Converts a value of the step to its column's type. As in MySQL, a value that does not fit is an error. */
+    public record AssignedValue(Expression value, ColumnAssigner assigner) implements Expression {
+        @Override
+        public SqlType type() {
+            return assigner.type();
+        }
+
+        @Override
+        public @Nullable Object evaluate(@Nullable Object[] frame, EvaluationContext context) {
+            Object result = value.evaluate(frame, context);
+            if (result instanceof String text
+                    && type().isString()
+                    && Values.countCharacters(text) > type().length()
+                    && context.hasSqlMode("STRICT_TRANS_TABLES")) {
+                throw new SqlException(ErrorCode.DATA_TOO_LONG, assigner.columnName(), 1);
+            }
+            return assigner.assign(result, value.type(), 1, context);
+        }
+    }
 
     /** Produces the rows of the previous iteration into its own {@code slots}. */
     public record WorkingTable(FrameSlots slots, int stateSlot) implements RowSource {

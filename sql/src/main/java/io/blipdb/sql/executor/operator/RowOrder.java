@@ -2,7 +2,6 @@ package io.blipdb.sql.executor.operator;
 
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.expression.Expression;
-import io.blipdb.sql.type.Values;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,8 +17,7 @@ public final class RowOrder implements Comparator<@Nullable Object[]> {
         this.expressions = keys.stream().map(SortKey::expression).toArray(Expression[]::new);
         this.offset = offset;
         for (SortKey key : keys) {
-            Comparator<@Nullable Object> ascending =
-                    Values.getComparator(key.expression().type());
+
             comparators.add(key.createComparator());
         }
     }

@@ -9,15 +9,12 @@ import org.jspecify.annotations.Nullable;
 public record Slice(RowSource input, RowLimit limit) implements RowSource {
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
-        Counter counter =
-                new Counter(limit.evaluateOffset(frame, context), limit.evaluateEnd(frame, context), consumer);
-        if (counter.end > counter.offset) {
-            input.produceRows(frame, context, counter);
-        }
-        return !counter.consumerStopped;
+        return new Counter(limit.evaluateOffset(frame, context), limit.evaluateEnd(frame, context), consumer)
+                .consumeRows(input, frame, context);
     }
 
-    private static final class Counter implements RowConsumer {
+    /** Passes on the rows from {@code offset} to {@code end} (exclusive). */
+    static final class Counter implements RowConsumer {
         private final long offset;
         private final long end;
         private final RowConsumer consumer;
@@ -28,6 +25,18 @@ public record Slice(RowSource input, RowLimit limit) implements RowSource {
             this.offset = offset;
             this.end = end;
             this.consumer = consumer;
+        }
+
+        long getRowCount() {
+            return rowCount;
+        }
+
+        /** Returns false only if the consumer stopped the iteration. */
+        boolean consumeRows(RowSource input, @Nullable Object[] frame, StatementContext context) {
+            if (end > offset) {
+                input.produceRows(frame, context, this);
+            }
+            return !consumerStopped;
         }
 
         @Override

@@ -2,11 +2,11 @@ package io.blipdb.sql.executor.scan;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.google.common.base.CharMatcher;
 import io.blipdb.replication.Keys;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.IndexProbe;
+import io.blipdb.sql.expression.operator.LikePattern;
 import io.blipdb.sql.type.codec.KeyPart;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +76,6 @@ public abstract sealed class IntervalCondition implements KeyCondition {
     }
 
     private static final class PatternPrefix extends IntervalCondition {
-        private static final CharMatcher SPECIAL_CHARACTERS = CharMatcher.anyOf("%_\\");
 
         private final Expression pattern;
 
@@ -102,8 +101,7 @@ public abstract sealed class IntervalCondition implements KeyCondition {
         }
 
         private static String getLiteralPrefix(String text) {
-            int end = SPECIAL_CHARACTERS.indexIn(text);
-            return end < 0 ? text : text.substring(0, end);
+            return LikePattern.getLiteralPrefix(text, LikePattern.DEFAULT_ESCAPE);
         }
     }
 }

@@ -7,7 +7,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates an uncorrelated subquery once per execution, when it is first needed. */
-public record CachedValue(Expression expression, int stateSlot) implements Expression {
+public record UncorrelatedValue(Expression expression, int stateSlot) implements Expression {
     @Override
     public SqlType type() {
         return expression.type();

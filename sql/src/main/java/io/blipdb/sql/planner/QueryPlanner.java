@@ -1,0 +1,128 @@
+package io.blipdb.sql.planner;
+
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.QueryStatement;
+import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.SelectIntoStatement;
+import io.blipdb.sql.executor.operator.ClientRows;
+import io.blipdb.sql.executor.operator.CountingSlice;
+import io.blipdb.sql.executor.operator.FrameSlots;
+import io.blipdb.sql.executor.operator.RowLimit;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.Limit;
+import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.parser.tree.QueryBody;
+import io.blipdb.sql.parser.tree.SelectItem;
+import io.blipdb.sql.parser.tree.Statement;
+import io.blipdb.sql.parser.tree.TableReference;
+import io.blipdb.sql.parser.tree.WriteStatement;
+import io.blipdb.sql.planner.binder.QueryBinder;
+import io.blipdb.sql.planner.optimizer.Explanation;
+import io.blipdb.sql.planner.optimizer.PlanningState;
+import io.blipdb.sql.planner.optimizer.Relation;
+import io.blipdb.sql.planner.optimizer.RelationColumn;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Plans the statements that consist of a query. */
+public final class QueryPlanner {
+    private QueryPlanner() {}
+
+    /** Plans a query whose rows another statement consumes. */
+    public static ExecutableStatement planQuery(Query query, PlanningContext context) {
+        return planWithOperator(query, context, source -> source);
+    }
+
+    /** Plans a client's SELECT, which obeys {@code sql_select_limit} and sets FOUND_ROWS(). */
+    public static ExecutableStatement planSelect(Query query, PlanningContext context) {
+        Limit limit = query.limit();
+        if (limit == null || !calculatesFoundRows(query)) {
+            return planWithOperator(query, context, source -> new ClientRows(source, limit == null));
+        }
+        RowLimit rowLimit = QueryBinder.bindLimit(limit, context);
+        Query unlimited = new Query(query.with(), query.body(), query.orderBy(), null);
+        return planWithOperator(unlimited, context, source -> new CountingSlice(source, rowLimit));
+    }
+
+    public static ExecutableStatement planSelectInto(Statement.SelectInto statement, PlanningContext context) {
+        ExecutableStatement query = planQuery(statement.query(), context);
+        if (query.getResultColumns().size() != statement.variableNames().size()) {
+            throw new SqlException(ErrorCode.WRONG_NUMBER_OF_COLUMNS_IN_SELECT);
+        }
+        return new SelectIntoStatement(query, statement.variableNames());
+    }
+
+    public static ExecutableStatement planExplain(Statement.Explain explain, PlanningContext context) {
+        if (explain.format() != null && !explain.format().equals("TRADITIONAL")) {
+            throw SqlException.unsupported("EXPLAIN FORMAT=" + explain.format());
+        }
+        PlanningState state = new PlanningState(context);
+        Query query = findReadQuery(explain.statement());
+        if (query != null) {
+            var _ = new QueryBinder(state)
+                    .bindStatement(query)
+                    .planAccess(List.of())
+                    .buildSource();
+        }
+        List<@Nullable Object[]> rows = state.getExplanation().createRows();
+        FrameSlots slots =
+                new FrameSlots(IntStream.range(0, Explanation.COLUMNS.size()).toArray());
+        RowSource source = (frame, execution, consumer) -> slots.replayRows(rows, frame, execution, consumer);
+        return new QueryStatement(state.getStatementKind(), Explanation.COLUMNS, source, slots, slots.size());
+    }
+
+    private static ExecutableStatement planWithOperator(
+            Query query, PlanningContext context, UnaryOperator<RowSource> operator) {
+        PlanningState state = new PlanningState(context);
+        Relation relation = new QueryBinder(state).bindStatement(query);
+        RowSource source = operator.apply(relation.planAccess(List.of()).buildSource());
+        return new QueryStatement(
+                state.getStatementKind(),
+                relation.getColumns().stream().map(RelationColumn::description).toList(),
+                source,
+                FrameSlots.ofColumns(relation.getValues()),
+                state.getFrameSize());
+    }
+
+    private static boolean calculatesFoundRows(QueryBody body) {
+        QueryBody first = body;
+        while (first instanceof QueryBody.SetOperation operation) {
+            first = operation.left();
+        }
+        return first instanceof Query query
+                ? calculatesFoundRows(query.body())
+                : first instanceof QueryBody.Select select && select.calculateFoundRows();
+    }
+
+    /** Returns a query that reads the same rows as {@code statement}, or null if that reads none. */
+    private static @Nullable Query findReadQuery(Statement statement) {
+        return switch (statement) {
+            case Query query -> query;
+            case Statement.SelectInto selectInto -> selectInto.query();
+            case WriteStatement.Insert insert -> insert.query();
+            case WriteStatement.Update update ->
+                new Query(
+                        update.with(),
+                        selectAllColumns(update.tables(), update.where()),
+                        update.orderBy(),
+                        update.limit());
+            case WriteStatement.Delete delete ->
+                new Query(
+                        delete.with(),
+                        selectAllColumns(delete.tables(), delete.where()),
+                        delete.orderBy(),
+                        delete.limit());
+            default -> throw SqlException.unsupported("EXPLAIN of this statement");
+        };
+    }
+
+    private static QueryBody selectAllColumns(List<TableReference> tables, @Nullable ExpressionNode where) {
+        List<SelectItem> items = List.of(new SelectItem.AllColumns(null));
+        return new QueryBody.Select(
+                false, false, false, items, tables, where, List.of(), false, null, List.of(), List.of());
+    }
+}

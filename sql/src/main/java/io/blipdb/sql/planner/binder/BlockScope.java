@@ -1,0 +1,202 @@
+package io.blipdb.sql.planner.binder;
+
+import com.google.common.base.Joiner;
+import io.blipdb.sql.binder.ExpressionBinder;
+import io.blipdb.sql.binder.Scope;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.Variability;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
+import io.blipdb.sql.planner.SourceTable;
+import io.blipdb.sql.planner.TableColumn;
+import io.blipdb.sql.planner.optimizer.Conjunct;
+import io.blipdb.sql.planner.optimizer.Dependencies;
+import io.blipdb.sql.planner.optimizer.PlanningState;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the columns and subqueries in the expressions of one query block, and records what they depend on. */
+class BlockScope implements Scope {
+    private final QueryBinder queries;
+    private final Environment environment;
+    private final IdentityHashMap<ColumnReference, TableColumn> generatedReferences = new IdentityHashMap<>();
+    private final IdentityHashMap<ExpressionNode, Conjunct.Operand> boundSubqueries = new IdentityHashMap<>();
+    private final SubqueryBinder subqueries = new SubqueryBinder(this);
+    private Namespace namespace = Namespace.EMPTY;
+    private Clause clause = Clause.VALUES;
+    private long dependencies;
+
+    /** The result of a binding step and the {@link Dependencies} that it recorded. */
+    record Tracked<T>(T value, long dependencies) {}
+
+    BlockScope(QueryBinder queries, Environment environment) {
+        this.queries = queries;
+        this.environment = environment;
+    }
+
+    final QueryBinder getQueryBinder() {
+        return queries;
+    }
+
+    final SubqueryBinder getSubqueryBinder() {
+        return subqueries;
+    }
+
+    final ExpressionBinder createExpressionBinder() {
+        return new ExpressionBinder(getState().getContext(), this);
+    }
+
+    final PlanningState getState() {
+        return queries.getState();
+    }
+
+    final Environment getEnvironment() {
+        return environment;
+    }
+
+    final Namespace getNamespace() {
+        return namespace;
+    }
+
+    final void setNamespace(Namespace namespace) {
+        this.namespace = namespace;
+    }
+
+    final Clause getClause() {
+        return clause;
+    }
+
+    final void setClause(Clause clause) {
+        this.clause = clause;
+    }
+
+    final void addDependencies(long added) {
+        dependencies |= added;
+    }
+
+    final <T> Tracked<T> trackDependencies(Supplier<T> step) {
+        long enclosing = dependencies;
+        dependencies = Dependencies.NONE;
+        Tracked<T> tracked = new Tracked<>(step.get(), dependencies);
+        dependencies |= enclosing;
+        return tracked;
+    }
+
+    final Expression bindExpression(ExpressionNode node) {
+        Expression expression = createExpressionBinder().bind(node);
+        if (expression.variability() == Variability.VOLATILE) {
+            queries.markVolatile();
+        }
+        return expression;
+    }
+
+    final Conjunct.Operand bindOperand(ExpressionNode node) {
+        Tracked<Expression> tracked = trackDependencies(() -> bindExpression(node));
+        return new Conjunct.Operand(tracked.value, tracked.dependencies);
+    }
+
+    @Override
+    public @Nullable Expression bindSpecial(ExpressionNode node) {
+        if (node instanceof ColumnReference reference) {
+            return bindName(reference);
+        }
+        if (!SubqueryBinder.isSubquery(node)) {
+            return null;
+        }
+        // A node is bound more than once when a condition is analyzed, but each subquery is planned only once.
+        Conjunct.Operand bound = boundSubqueries.get(node);
+        if (bound == null) {
+            Tracked<Expression> tracked = trackDependencies(() -> subqueries.bindSubquery(node));
+            bound = new Conjunct.Operand(tracked.value, tracked.dependencies);
+            boundSubqueries.put(node, bound);
+        }
+        queries.markDependencies(this, bound.dependencies());
+        return bound.expression();
+    }
+
+    private Expression bindName(ColumnReference reference) {
+        for (BlockScope scope = this; scope != null; scope = scope.environment.outerScope()) {
+            Expression expression = scope.bindLocalName(reference, !scope.equals(this));
+            if (expression != null) {
+                return expression;
+            }
+        }
+        throw createNameError(ErrorCode.BAD_FIELD_ERROR, reference);
+    }
+
+    /** Binds a name of this block, or returns null if it has none such. */
+    @Nullable
+    Expression bindLocalName(ColumnReference reference, boolean isInSubquery) {
+        TableColumn column = findColumn(reference);
+        return column == null ? null : bindColumn(column);
+    }
+
+    Expression bindColumn(TableColumn column) {
+        column.table().getRelation().markColumnRead(column.position());
+        queries.markDependencies(this, column.table().getMask());
+        return column.toValue();
+    }
+
+    /** Returns a node that denotes {@code column} even if its name is ambiguous. */
+    final ColumnReference createReference(TableColumn column) {
+        ColumnReference reference = new ColumnReference(null, column.table().getAlias(), column.getName());
+        generatedReferences.put(reference, column);
+        return reference;
+    }
+
+    /** Returns the columns of this block's tables that {@code node} can name. */
+    final List<TableColumn> findMatches(ExpressionNode node) {
+        if (!(node instanceof ColumnReference reference)) {
+            return List.of();
+        }
+        TableColumn generated = generatedReferences.get(reference);
+        return generated == null ? namespace.findMatches(reference) : List.of(generated);
+    }
+
+    /** Returns the column of this block's tables that {@code node} names, or null. An ambiguous name is an error. */
+    final @Nullable TableColumn findColumn(ExpressionNode node) {
+        List<TableColumn> matches = findMatches(node);
+        if (matches.size() > 1) {
+            throw createNameError(ErrorCode.NON_UNIQ_ERROR, (ColumnReference) node);
+        }
+        return matches.isEmpty() ? null : matches.getFirst();
+    }
+
+    final TableColumn getColumn(ColumnReference reference) {
+        TableColumn column = findColumn(reference);
+        if (column == null) {
+            throw createNameError(ErrorCode.BAD_FIELD_ERROR, reference);
+        }
+        return column;
+    }
+
+    /** Returns whether {@code node} is one of the columns that {@code reference} can name. */
+    final boolean mayDenote(ColumnReference reference, ExpressionNode node) {
+        return node instanceof ColumnReference other
+                && other.name().equalsIgnoreCase(reference.name())
+                && !Collections.disjoint(findMatches(reference), findMatches(node));
+    }
+
+    /** Requires SELECT on a base table. A view requires it when it is expanded. */
+    final void requireSelectPrivilege(SourceTable source) {
+        Table table = source.getTable();
+        if (table != null) {
+            environment.requireSelectPrivilege(
+                    table.getQualifiedName(), getState().getContext());
+        }
+    }
+
+    final SqlException createNameError(ErrorCode code, ColumnReference reference) {
+        String name = Joiner.on('.')
+                .skipNulls()
+                .join(Arrays.asList(reference.database(), reference.table(), reference.name()));
+        return new SqlException(code, name, clause.getLabel());
+    }
+}

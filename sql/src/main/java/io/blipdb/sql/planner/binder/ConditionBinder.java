@@ -1,0 +1,182 @@
+package io.blipdb.sql.planner.binder;
+
+import io.blipdb.sql.executor.scan.IntervalCondition;
+import io.blipdb.sql.executor.scan.KeyCondition;
+import io.blipdb.sql.executor.scan.PointCondition;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.IndexProbe;
+import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.parser.tree.ComparisonOperator;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.LogicalOperator;
+import io.blipdb.sql.planner.TableColumn;
+import io.blipdb.sql.planner.optimizer.ColumnPredicate;
+import io.blipdb.sql.planner.optimizer.Conjunct;
+import io.blipdb.sql.planner.optimizer.Restriction;
+import io.blipdb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Splits a WHERE or ON condition into conjuncts, and derives from each what an index or a hash join can use. */
+final class ConditionBinder {
+    private final BlockScope scope;
+
+    ConditionBinder(BlockScope scope) {
+        this.scope = scope;
+    }
+
+    void addConjuncts(ExpressionNode node, List<Conjunct> conjuncts) {
+        if (node instanceof ExpressionNode.Logical logical && logical.operator() == LogicalOperator.AND) {
+            logical.operands().forEach(operand -> addConjuncts(operand, conjuncts));
+            return;
+        }
+        Conjunct.Operand condition = scope.bindOperand(node);
+        Conjunct.Equality equality = null;
+        if (node
+                        instanceof
+                        ExpressionNode.Comparison(
+                                ComparisonOperator operator,
+                                ExpressionNode left,
+                                ExpressionNode right)
+                && operator == ComparisonOperator.EQUAL
+                && !(left instanceof ExpressionNode.RowConstructor)
+                && !SubqueryBinder.isSubquery(node)) {
+            equality = new Conjunct.Equality(scope.bindOperand(left), scope.bindOperand(right));
+        }
+        conjuncts.add(
+                new Conjunct(condition.expression(), condition.dependencies(), deriveRestriction(node), equality));
+    }
+
+    /** Returns the elements of a row constructor, or any other node as a row of one element. */
+    static List<ExpressionNode> getElements(ExpressionNode node) {
+        return node instanceof ExpressionNode.RowConstructor row ? row.values() : List.of(node);
+    }
+
+    private Restriction deriveRestriction(ExpressionNode node) {
+        return switch (node) {
+            case ExpressionNode.Logical logical
+            when logical.operator() != LogicalOperator.XOR -> {
+                List<Restriction> operands = new ArrayList<>();
+                for (ExpressionNode operand : logical.operands()) {
+                    operands.add(deriveRestriction(operand));
+                }
+                yield logical.operator() == LogicalOperator.AND
+                        ? Restriction.ofAll(operands)
+                        : Restriction.ofAny(operands);
+            }
+            case ExpressionNode.Comparison comparison
+            when !SubqueryBinder.isSubquery(node) ->
+                restrictComparison(comparison.operator(), comparison.left(), comparison.right());
+            case ExpressionNode.Between between when !between.negated() -> restrictBetween(between);
+            case ExpressionNode.InList in when !in.negated() -> restrictInList(in);
+            case ExpressionNode.InSubquery in
+            when !in.negated() ->
+                restrictColumn(in.operand(), type -> scope.getSubqueryBinder().createKeyCondition(in, type));
+            case ExpressionNode.IsNull test ->
+                restrictColumn(
+                        test.operand(),
+                        _ -> Optional.of(
+                                test.negated() ? IntervalCondition.ofNotNull() : new PointCondition.NullSafe(null)));
+            case ExpressionNode.Like like
+            when !like.negated() && like.escape() == null ->
+                restrictColumn(like.operand(), type -> createPatternCondition(type, like.pattern()));
+            default -> Restriction.NONE;
+        };
+    }
+
+    private Restriction restrictComparison(ComparisonOperator operator, ExpressionNode left, ExpressionNode right) {
+        List<ExpressionNode> leftElements = getElements(left);
+        List<ExpressionNode> rightElements = getElements(right);
+        List<Restriction> equalities = new ArrayList<>();
+        List<Restriction> alternatives = new ArrayList<>();
+        boolean isEquality = operator == ComparisonOperator.EQUAL || operator == ComparisonOperator.NULL_SAFE_EQUAL;
+        for (int index = 0; index < leftElements.size(); index++) {
+            Restriction element = restrictScalars(operator, leftElements.get(index), rightElements.get(index));
+            if (isEquality) {
+                equalities.add(element);
+            } else {
+                // Rows are ordered by their first differing element.
+                alternatives.add(Restriction.ofAll(List.of(Restriction.ofAll(equalities), element)));
+                equalities.add(
+                        restrictScalars(ComparisonOperator.EQUAL, leftElements.get(index), rightElements.get(index)));
+            }
+        }
+        return isEquality ? Restriction.ofAll(equalities) : Restriction.ofAny(alternatives);
+    }
+
+    private Restriction restrictScalars(ComparisonOperator operator, ExpressionNode left, ExpressionNode right) {
+        return Restriction.ofAll(List.of(
+                restrictColumn(left, type -> createComparisonCondition(operator, type, right, false)),
+                restrictColumn(right, type -> createComparisonCondition(operator, type, left, true))));
+    }
+
+    private Restriction restrictBetween(ExpressionNode.Between between) {
+        // One numeric limit makes both comparisons of a string numeric, which no index on a string follows.
+        if (scope.bindExpression(between.operand()).type().isString()
+                && (scope.bindExpression(between.low()).type().isNumeric()
+                        || scope.bindExpression(between.high()).type().isNumeric())) {
+            return Restriction.NONE;
+        }
+        return Restriction.ofAll(List.of(
+                restrictScalars(ComparisonOperator.GREATER_OR_EQUAL, between.operand(), between.low()),
+                restrictScalars(ComparisonOperator.LESS_OR_EQUAL, between.operand(), between.high())));
+    }
+
+    private Restriction restrictInList(ExpressionNode.InList in) {
+        if (in.operand() instanceof ExpressionNode.RowConstructor) {
+            return Restriction.ofAny(in.values().stream()
+                    .map(row -> restrictComparison(ComparisonOperator.EQUAL, in.operand(), row))
+                    .toList());
+        }
+        return restrictColumn(in.operand(), type -> {
+            List<IndexProbe> probes = in.values().stream()
+                    .flatMap(value -> createProbe(type, value, true).stream())
+                    .toList();
+            return probes.size() == in.values().size()
+                    ? Optional.of(new PointCondition.AnyOf(probes))
+                    : Optional.empty();
+        });
+    }
+
+    private Optional<KeyCondition> createComparisonCondition(
+            ComparisonOperator operator, SqlType columnType, ExpressionNode operand, boolean isColumnOnRight) {
+        boolean isLower = isColumnOnRight
+                == (operator == ComparisonOperator.LESS || operator == ComparisonOperator.LESS_OR_EQUAL);
+        return switch (operator) {
+            case EQUAL -> createProbe(columnType, operand, true).map(probe -> new PointCondition.AnyOf(List.of(probe)));
+            case NULL_SAFE_EQUAL -> createProbe(columnType, operand, true).map(PointCondition.NullSafe::new);
+            case NOT_EQUAL -> Optional.empty();
+            case LESS, GREATER ->
+                createProbe(columnType, operand, false).map(probe -> IntervalCondition.ofBound(probe, isLower, false));
+            case LESS_OR_EQUAL, GREATER_OR_EQUAL ->
+                createProbe(columnType, operand, false).map(probe -> IntervalCondition.ofBound(probe, isLower, true));
+        };
+    }
+
+    private Optional<KeyCondition> createPatternCondition(SqlType columnType, ExpressionNode patternNode) {
+        Expression pattern = scope.bindExpression(patternNode);
+        boolean followsIndexOrder = columnType.isString()
+                && columnType.family() == pattern.type().family()
+                && IndexProbe.create(columnType, pattern, false) != null;
+        return followsIndexOrder ? Optional.of(IntervalCondition.ofPattern(pattern)) : Optional.empty();
+    }
+
+    private Optional<IndexProbe> createProbe(SqlType columnType, ExpressionNode operand, boolean isEquality) {
+        return Optional.ofNullable(IndexProbe.create(columnType, scope.bindExpression(operand), isEquality));
+    }
+
+    /** If {@code node} is a column of this block, restricts it by the condition that {@code factory} makes for its type. */
+    private Restriction restrictColumn(ExpressionNode node, Function<SqlType, Optional<KeyCondition>> factory) {
+        TableColumn column = scope.findColumn(node);
+        if (column == null) {
+            return Restriction.NONE;
+        }
+        RowValue value = column.toValue();
+        BlockScope.Tracked<Optional<KeyCondition>> tracked = scope.trackDependencies(() -> factory.apply(value.type()));
+        return tracked.value()
+                .map(condition -> Restriction.of(new ColumnPredicate(value.index(), condition, tracked.dependencies())))
+                .orElse(Restriction.NONE);
+    }
+}

@@ -1,0 +1,115 @@
+package io.blipdb.sql.planner.binder;
+
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.LockWaitPolicy;
+import io.blipdb.sql.binder.Scope;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.operator.RowLimit;
+import io.blipdb.sql.executor.operator.SortKey;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.Limit;
+import io.blipdb.sql.parser.tree.OrderItem;
+import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.parser.tree.TableReference;
+import io.blipdb.sql.parser.tree.With;
+import io.blipdb.sql.planner.PlannedRows;
+import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.SourceTable;
+import io.blipdb.sql.planner.TableColumn;
+import io.blipdb.sql.planner.optimizer.Explanation;
+import io.blipdb.sql.planner.optimizer.PlanningState;
+import io.blipdb.sql.planner.optimizer.QueryBlock;
+import io.blipdb.sql.planner.optimizer.Relation;
+import io.blipdb.sql.planner.optimizer.StoredRelation;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds the tables and expressions of an INSERT, UPDATE or DELETE, and plans the reading of its rows. The caller marks
+ * the targets, binds its expressions, and calls {@link #plan} last.
+ */
+public final class RowSourcePlanner {
+    private final PlanningState state;
+    private final Explanation.Block block;
+    private final BlockScope scope;
+    private final FromBinder from;
+    private final Set<SourceTable> targets = new HashSet<>();
+    private Scope extension = Scope.EMPTY;
+
+    public RowSourcePlanner(PlanningContext context, @Nullable With with, List<TableReference> references) {
+        this.state = new PlanningState(context);
+        this.block = new Explanation.Block(state.allocateBlockId(), Explanation.SelectType.PRIMARY);
+        QueryBinder queries = new QueryBinder(state);
+        this.scope = new BlockScope(queries, queries.addCommonTables(with, Environment.TOP_LEVEL)) {
+            @Override
+            public @Nullable Expression bindSpecial(ExpressionNode node) {
+                Expression special = extension.bindSpecial(node);
+                return special != null ? special : super.bindSpecial(node);
+            }
+        };
+        queries.enterScope(scope);
+        this.from = new FromBinder(scope, block, List.of());
+        from.addReferences(references);
+    }
+
+    public List<SourceTable> getTables() {
+        return List.copyOf(from.getTables());
+    }
+
+    /** Adds a table that expressions can name, and whose frame slots the caller fills. */
+    public SourceTable addRowImage(Table table, String alias) {
+        SourceTable image = from.addImplicitTable(
+                new TableName(table.getDatabaseName(), alias), new StoredRelation(state, table, List.of()), false);
+        targets.add(image);
+        return image;
+    }
+
+    /** Lets {@code extension} bind any node outside subqueries first, such as DEFAULT and VALUES(). */
+    public void setScopeExtension(Scope extension) {
+        this.extension = extension;
+    }
+
+    /** Finds a column without recording that it is read. */
+    public TableColumn resolveColumn(ExpressionNode.ColumnReference reference) {
+        scope.setClause(Clause.VALUES);
+        return scope.getColumn(reference);
+    }
+
+    /** Locks the matching rows of a base table exclusively, and keeps their keys and stored values in the frame. */
+    public void markTarget(SourceTable table) {
+        markTarget(table, LockMode.EXCLUSIVE);
+    }
+
+    /** Like {@link #markTarget(SourceTable)}, but reads in {@code mode}. PLAIN and REFERENCED take no locks. */
+    public void markTarget(SourceTable table, LockMode mode) {
+        targets.add(table);
+        ((StoredRelation) table.getRelation()).setLocking(mode, LockWaitPolicy.WAIT, true);
+    }
+
+    public Expression bindExpression(ExpressionNode node) {
+        scope.setClause(Clause.VALUES);
+        return scope.bindExpression(node);
+    }
+
+    public PlannedRows plan(@Nullable ExpressionNode where, List<OrderItem> orderBy, @Nullable Limit limit) {
+        from.addWhere(where);
+        scope.setClause(Clause.ORDER_BY);
+        List<SortKey> order = orderBy.stream()
+                .map(item -> new SortKey(scope.bindExpression(item.expression()), item.descending()))
+                .toList();
+        for (SourceTable table : from.getTables()) {
+            if (!targets.contains(table) || ((StoredRelation) table.getRelation()).hasReadColumns()) {
+                scope.requireSelectPrivilege(table);
+            }
+        }
+        RowLimit rowLimit = limit == null ? null : QueryBinder.bindLimit(limit, state.getContext());
+        Relation rows = new QueryBlock(
+                state, block, from.getJoins(), null, List.of(), List.of(), List.of(), null, false, order, rowLimit);
+        RowSource source = rows.planAccess(List.of()).buildSource();
+        return new PlannedRows(source, state.getFrameSize());
+    }
+}

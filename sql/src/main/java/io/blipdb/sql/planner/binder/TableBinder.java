@@ -1,0 +1,205 @@
+package io.blipdb.sql.planner.binder;
+
+import com.google.common.collect.Lists;
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.LockWaitPolicy;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.View;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.ResultColumn;
+import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.operator.FrameSlots;
+import io.blipdb.sql.metadata.VirtualTable;
+import io.blipdb.sql.parser.SqlParser;
+import io.blipdb.sql.parser.tree.LockingClause;
+import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.parser.tree.TableReference;
+import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.SourceTable;
+import io.blipdb.sql.planner.optimizer.ComputedRelation;
+import io.blipdb.sql.planner.optimizer.Dependencies;
+import io.blipdb.sql.planner.optimizer.DerivedRelation;
+import io.blipdb.sql.planner.optimizer.Explanation;
+import io.blipdb.sql.planner.optimizer.PlanningState;
+import io.blipdb.sql.planner.optimizer.Relation;
+import io.blipdb.sql.planner.optimizer.RelationColumn;
+import io.blipdb.sql.planner.optimizer.StoredRelation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds one table of a FROM clause: a base table, system table, view, common table expression or derived table. */
+final class TableBinder {
+    private static final Set<ErrorCode> INVALID_VIEW_CAUSES =
+            Set.of(ErrorCode.NO_SUCH_TABLE, ErrorCode.BAD_DB_ERROR, ErrorCode.BAD_FIELD_ERROR);
+
+    private final BlockScope scope;
+    private final PlanningState state;
+    private final PlanningContext context;
+    private final Environment environment;
+    private final List<LockingClause> lockingClauses;
+
+    /** A relation and the name by which the query block refers to it. */
+    record NamedRelation(TableName name, Relation relation) {}
+
+    TableBinder(BlockScope scope, List<LockingClause> lockingClauses) {
+        this.scope = scope;
+        this.state = scope.getState();
+        this.context = state.getContext();
+        this.environment = scope.getEnvironment();
+        this.lockingClauses = lockingClauses;
+    }
+
+    NamedRelation bindDerivedTable(TableReference.DerivedTable table) {
+        Environment inner = environment.enterSubquery(table.lateral() ? scope : environment.outerScope());
+        return new NamedRelation(
+                new TableName(null, table.alias()),
+                renameColumns(bindQuery(table.query(), inner), table.columnNames()));
+    }
+
+    NamedRelation bindNamedTable(TableReference.NamedTable table) {
+        String alias = Objects.requireNonNullElse(table.alias(), table.name().name());
+        CommonTableBinder commonTable = table.name().database() == null
+                ? environment.commonTables().get(table.name().name())
+                : null;
+        if (commonTable != null) {
+            return new NamedRelation(
+                    new TableName(null, alias),
+                    renameColumns(scope.trackDependencies(commonTable::bindUse), commonTable.getColumnNames()));
+        }
+        QualifiedName name = environment.qualifyName(table.name(), context);
+        return new NamedRelation(
+                new TableName(name.database(), alias),
+                bindSchemaObject(name, table.indexHints(), findLockingClause(alias)));
+    }
+
+    /** Checks that each table that a locking clause names is one of {@code tables}. */
+    void checkLockedTables(List<SourceTable> tables) {
+        for (LockingClause clause : lockingClauses) {
+            for (TableName name : clause.tables()) {
+                if (tables.stream().noneMatch(table -> table.matchesName(name))) {
+                    throw new SqlException(ErrorCode.UNRESOLVED_TABLE_LOCK, "`" + name.name() + "`");
+                }
+            }
+        }
+    }
+
+    private @Nullable LockingClause findLockingClause(String alias) {
+        List<LockingClause> matches = lockingClauses.stream()
+                .filter(clause -> clause.tables().isEmpty()
+                        || clause.tables().stream().anyMatch(name -> name.name().equals(alias)))
+                .toList();
+        if (matches.size() > 1) {
+            throw new SqlException(ErrorCode.DUPLICATE_TABLE_LOCK, "`" + alias + "`");
+        }
+        return matches.isEmpty() ? environment.inheritedLocking() : matches.getFirst();
+    }
+
+    private Relation bindSchemaObject(
+            QualifiedName name, List<TableReference.IndexHint> hints, @Nullable LockingClause locking) {
+        VirtualTable virtualTable = context.findVirtualTable(name.database(), name.name());
+        if (virtualTable != null) {
+            return bindVirtualTable(virtualTable);
+        }
+        state.markDataRead();
+        View view = context.getCatalog().findView(name);
+        if (view != null) {
+            environment.requireSelectPrivilege(name, context);
+            return bindView(view, locking);
+        }
+        Table table = context.getCatalog().getTable(name);
+        StoredRelation relation = new StoredRelation(state, table, IndexHints.findUsableIndexes(table, hints));
+        if (locking != null) {
+            relation.setLocking(
+                    locking.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED,
+                    LockWaitPolicy.valueOf(locking.waitOption().name()),
+                    false);
+        }
+        return relation;
+    }
+
+    private Relation bindVirtualTable(VirtualTable table) {
+        if (!table.isLocal()) {
+            state.markDataRead();
+        }
+        List<RelationColumn> columns = table.getColumns().stream()
+                .map(column -> new RelationColumn(column, state.allocateSlot()))
+                .toList();
+        FrameSlots slots = FrameSlots.ofColumns(Lists.transform(columns, RelationColumn::toValue));
+        RowSource source =
+                (frame, execution, consumer) -> slots.replayRows(table.getRows(execution), frame, execution, consumer);
+        return new ComputedRelation(columns, ComputedRelation.UNKNOWN_ROW_COUNT, () -> source);
+    }
+
+    private Relation bindView(View view, @Nullable LockingClause locking) {
+        if (environment.views().contains(view)) {
+            throw createViewError(ErrorCode.VIEW_RECURSIVE, view);
+        }
+        BlockScope.Tracked<Relation> query;
+        try {
+            query = bindQuery(SqlParser.parseQuery(view.queryText()), environment.enterView(view, locking));
+        } catch (SqlException error) {
+            throw INVALID_VIEW_CAUSES.contains(error.getCode())
+                    ? createViewError(ErrorCode.VIEW_INVALID, view).withCause(error)
+                    : error;
+        }
+        List<String> queryNames = getColumnNames(query.value());
+        if (queryNames.equals(view.queryColumnNames())) {
+            return renameColumns(query, view.columnNames());
+        }
+        List<Integer> positions =
+                view.queryColumnNames().stream().map(queryNames::indexOf).toList();
+        if (positions.contains(-1) || Set.copyOf(queryNames).size() < queryNames.size()) {
+            throw createViewError(ErrorCode.VIEW_INVALID, view);
+        }
+        return selectColumns(query, positions, view.columnNames());
+    }
+
+    private static SqlException createViewError(ErrorCode code, View view) {
+        return new SqlException(code, view.name().database(), view.name().name());
+    }
+
+    private BlockScope.Tracked<Relation> bindQuery(Query query, Environment inner) {
+        return scope.trackDependencies(
+                () -> scope.getQueryBinder().bindBody(query, inner, Explanation.SelectType.DERIVED));
+    }
+
+    private static List<String> getColumnNames(Relation relation) {
+        return relation.getColumns().stream()
+                .map(column -> column.description().name())
+                .toList();
+    }
+
+    private static Relation renameColumns(BlockScope.Tracked<Relation> query, List<String> declaredNames) {
+        List<String> names = declaredNames.isEmpty() ? getColumnNames(query.value()) : declaredNames;
+        if (names.size() != query.value().getColumns().size()) {
+            throw new SqlException(ErrorCode.VIEW_WRONG_LIST);
+        }
+        return selectColumns(query, IntStream.range(0, names.size()).boxed().toList(), names);
+    }
+
+    private static Relation selectColumns(
+            BlockScope.Tracked<Relation> query, List<Integer> positions, List<String> names) {
+        Set<String> distinctNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        List<RelationColumn> columns = new ArrayList<>();
+        for (String name : names) {
+            if (!distinctNames.add(name)) {
+                throw new SqlException(ErrorCode.DUP_FIELDNAME, name);
+            }
+            RelationColumn source = query.value().getColumns().get(positions.get(columns.size()));
+            ResultColumn description = source.description();
+            columns.add(new RelationColumn(
+                    new ResultColumn(name, description.type(), description.nullable(), description.origin()),
+                    source.slot()));
+        }
+        return new DerivedRelation(
+                query.value(), columns, positions, (query.dependencies() & Dependencies.VOLATILE) != 0);
+    }
+}

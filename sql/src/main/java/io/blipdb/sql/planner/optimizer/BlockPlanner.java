@@ -1,0 +1,141 @@
+package io.blipdb.sql.planner.optimizer;
+
+import io.blipdb.replication.LockWaitPolicy;
+import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.operator.Distinct;
+import io.blipdb.sql.executor.operator.Filter;
+import io.blipdb.sql.executor.operator.FrameSlots;
+import io.blipdb.sql.executor.operator.HashKey;
+import io.blipdb.sql.executor.operator.Projection;
+import io.blipdb.sql.executor.operator.RowLimit;
+import io.blipdb.sql.executor.operator.Slice;
+import io.blipdb.sql.executor.operator.Sort;
+import io.blipdb.sql.executor.scan.RowAccess;
+import io.blipdb.sql.executor.scan.RowLocking;
+import io.blipdb.sql.expression.Constant;
+import io.blipdb.sql.planner.SourceTable;
+import io.blipdb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans the pipeline of one {@link QueryBlock}: joins, grouping, HAVING, windows, DISTINCT, sort, LIMIT, select items.
+ * Where each result row stands for one joined row, rows are locked after the sort, so LIMIT bounds the locks.
+ */
+final class BlockPlanner {
+    /** The assumed value of a LIMIT that is a parameter. */
+    private static final double TYPICAL_LIMIT = 20;
+
+    private final QueryBlock block;
+    private final JoinPlanner joins;
+    private final @Nullable GroupPlanner groups;
+
+    BlockPlanner(QueryBlock block, List<Conjunct> pushedConjuncts) {
+        this.block = block;
+        this.joins = new JoinPlanner(block.state(), block.joins().simplifyOuterJoins(pushedConjuncts));
+        Grouping grouping = block.grouping();
+        this.groups = grouping == null
+                ? null
+                : new GroupPlanner(
+                        grouping, joins, FrameSlots.of(block.joins().getSlots()), this::addLocking, this::addNote);
+    }
+
+    Plan planBlock() {
+        Plan rows = groups == null ? joins.planJoin(1) : groups.planGroups();
+        if (block.order().isEmpty()) {
+            return completePipeline(
+                    rows, false, groups == null && block.windows().isEmpty());
+        }
+        List<ColumnOrder> order = ColumnOrder.fromSortKeys(block.order());
+        return Plan.chooseCheaper(order == null ? null : planStreamedBlock(order), completePipeline(rows, true, false));
+    }
+
+    /** Returns a plan that takes {@code order} from an index instead of sorting, or null if there is none. */
+    @Nullable
+    Plan planStreamedBlock(List<ColumnOrder> order) {
+        if (!block.windows().isEmpty()) {
+            return null;
+        }
+        Plan rows = groups == null ? joins.planOrderedJoin(order) : groups.planOrderedGroups(order);
+        return rows == null ? null : completePipeline(rows, false, true);
+    }
+
+    private Plan completePipeline(Plan rows, boolean sorts, boolean stopsEarly) {
+        double limit = estimateLimit();
+        Plan input = stopsEarly ? rows.stopAfter(limit) : rows;
+        int sortCount = block.windows().size() + (sorts ? 1 : 0);
+        return input.addOperator(
+                Math.min(limit, input.rowCount()),
+                sortCount * Costs.SORTED_ROW,
+                source -> buildPipeline(source, sorts));
+    }
+
+    private double estimateLimit() {
+        RowLimit limit = block.limit();
+        if (limit == null) {
+            return Double.MAX_VALUE;
+        }
+        return limit.count() instanceof Constant(Long count, SqlType _) && count > 0 ? (double) count : TYPICAL_LIMIT;
+    }
+
+    private RowSource buildPipeline(RowSource rows, boolean sorts) {
+        BitSet liveSlots = block.joins().getSlots();
+        boolean locksLast = groups == null && block.windows().isEmpty() && !block.distinct();
+        RowSource source = locksLast || groups != null ? rows : addLocking(rows);
+        if (block.grouping() != null) {
+            block.grouping().collectSlots(liveSlots);
+        }
+        source = Filter.of(addProjection(source, OutputColumn.Stage.BEFORE_HAVING, liveSlots), block.having());
+        for (Window window : block.windows()) {
+            source = window.createOperator(source, FrameSlots.of(liveSlots));
+            window.functions().keySet().forEach(liveSlots::set);
+        }
+        source = addProjection(source, OutputColumn.Stage.BEFORE_SORT, liveSlots);
+        if (block.distinct()) {
+            addNote("Using temporary");
+            source = new Distinct(source, new HashKey(block.getValues()));
+        }
+        RowLimit limit = block.limit();
+        if (sorts) {
+            addNote("Using filesort");
+            source = new Sort(
+                    source, block.order(), FrameSlots.of(liveSlots), locksLast && skipsLockedRows() ? null : limit);
+        }
+        if (locksLast) {
+            source = addLocking(source);
+        }
+        return addProjection(limit == null ? source : new Slice(source, limit), OutputColumn.Stage.LAST, liveSlots);
+    }
+
+    private RowSource addProjection(RowSource source, OutputColumn.Stage stage, BitSet liveSlots) {
+        List<Projection.Computation> computations = OutputColumn.getComputations(block.outputs(), stage);
+        computations.forEach(computation -> liveSlots.set(computation.slot()));
+        return Projection.of(source, computations);
+    }
+
+    private List<RowAccess> findLockedTables() {
+        List<RowAccess> accesses = new ArrayList<>();
+        for (SourceTable table : block.joins().getAllTables()) {
+            if (table.getRelation() instanceof StoredRelation stored
+                    && stored.getAccess().isLocking()) {
+                accesses.add(stored.getAccess());
+            }
+        }
+        return accesses;
+    }
+
+    private boolean skipsLockedRows() {
+        return findLockedTables().stream().anyMatch(access -> access.waitPolicy() == LockWaitPolicy.SKIP_LOCKED);
+    }
+
+    private RowSource addLocking(RowSource source) {
+        List<RowAccess> tables = findLockedTables();
+        return tables.isEmpty() ? source : new RowLocking(source, tables);
+    }
+
+    private void addNote(String note) {
+        block.state().getExplanation().addNote(block.id(), note);
+    }
+}

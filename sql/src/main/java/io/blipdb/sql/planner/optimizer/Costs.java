@@ -1,0 +1,21 @@
+package io.blipdb.sql.planner.optimizer;
+
+/** The constants of the cost model. The unit of cost is the time to read one row in a sequential scan. */
+final class Costs {
+    static final double POINT_READ = 5;
+    static final double SEEK = 12;
+
+    /**
+     * Following a secondary index entry to its row. The value is deliberately below the time that this takes: whatever
+     * a transaction reads is certified, so the narrower index is better than the slightly faster one.
+     */
+    static final double ROW_FETCH = 0.9;
+
+    static final double HASH_INSERTION = 1.5;
+    static final double BUFFERED_ROW = 0.2;
+    static final double SORTED_ROW = 2;
+    static final double GROUPED_ROW = 0.3;
+    static final double INTERVAL_SELECTIVITY = 0.25;
+
+    private Costs() {}
+}

@@ -1,0 +1,43 @@
+package io.blipdb.sql.planner.optimizer;
+
+import io.blipdb.sql.executor.aggregation.GroupLayout;
+import io.blipdb.sql.executor.aggregation.SortedAggregation;
+import io.blipdb.sql.executor.operator.FrameSlots;
+import io.blipdb.sql.executor.operator.SortKey;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.function.aggregate.Aggregate;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The GROUP BY clause and the aggregates of a query block.
+ *
+ * @param rollup the slots of WITH ROLLUP, or null
+ */
+public record Grouping(List<Expression> keys, List<Result> results, SortedAggregation.@Nullable Rollup rollup) {
+    /**
+     * One aggregate and the slot of its result.
+     *
+     * @param extremeOrder for MIN or MAX, the order whose first row that is not NULL has the result; otherwise null
+     */
+    public record Result(
+            Aggregate aggregate, int slot, @Nullable SortKey extremeOrder) {}
+
+    /** Adds the slots that grouping writes to {@code slots}. */
+    void collectSlots(BitSet slots) {
+        results.forEach(result -> slots.set(result.slot));
+        if (rollup != null) {
+            Arrays.stream(rollup.keySlots()).forEach(slots::set);
+            slots.set(rollup.levelSlot());
+        }
+    }
+
+    GroupLayout createLayout(FrameSlots inputSlots) {
+        return new GroupLayout(
+                inputSlots,
+                results.stream().map(Result::aggregate).toList(),
+                results.stream().mapToInt(Result::slot).toArray());
+    }
+}

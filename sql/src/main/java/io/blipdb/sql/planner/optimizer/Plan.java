@@ -1,0 +1,56 @@
+package io.blipdb.sql.planner.optimizer;
+
+import com.google.common.collect.Sets;
+import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.scan.KeyCondition;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One way to produce rows, with estimates for one run. Only the chosen plan is built.
+ *
+ * @param usedConditions the conditions that {@code rowCount} already accounts for
+ */
+public record Plan(double rowCount, double cost, Set<KeyCondition> usedConditions, Supplier<RowSource> builder) {
+    Plan(double rowCount, double cost, Supplier<RowSource> builder) {
+        this(rowCount, cost, Set.of(), builder);
+    }
+
+    /** Returns the cheaper plan, and {@code first} on a tie. */
+    static Plan chooseCheaper(@Nullable Plan first, Plan second) {
+        return first != null && first.cost <= second.cost ? first : second;
+    }
+
+    /** Creates a plan for a nested query, whose estimates account for all of {@code restrictions}. */
+    Plan withUsedConditions(List<Restriction> restrictions) {
+        Set<KeyCondition> conditions = Sets.newIdentityHashSet();
+        restrictions.stream()
+                .flatMap(Restriction::streamPredicates)
+                .forEach(predicate -> conditions.add(predicate.condition()));
+        return new Plan(rowCount, cost, conditions, builder);
+    }
+
+    public RowSource buildSource() {
+        return builder.get();
+    }
+
+    /** Adds an operator that produces {@code outputRowCount} rows and costs {@code costPerRow} per input row. */
+    Plan addOperator(double outputRowCount, double costPerRow, UnaryOperator<RowSource> operator) {
+        return new Plan(
+                outputRowCount, cost + rowCount * costPerRow, usedConditions, () -> operator.apply(buildSource()));
+    }
+
+    Plan addOperator(UnaryOperator<RowSource> operator) {
+        return addOperator(rowCount, 0, operator);
+    }
+
+    /** Returns the estimates of this streaming plan if it is stopped after {@code neededRowCount} rows. */
+    Plan stopAfter(double neededRowCount) {
+        return neededRowCount >= rowCount
+                ? this
+                : new Plan(neededRowCount, cost * neededRowCount / rowCount, usedConditions, builder);
+    }
+}

@@ -1,0 +1,70 @@
+package io.blipdb.sql.planner.optimizer;
+
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.type.SqlType;
+
+/** What all query blocks of one statement share while it is planned. */
+public final class PlanningState {
+    /** Views and common table expressions are expanded at each use, so nesting them grows a plan exponentially. */
+    private static final int MAXIMUM_TABLE_COUNT = 10_000;
+
+    private final PlanningContext context;
+    private final Explanation explanation = new Explanation();
+    private int frameSize;
+    private int tableCount;
+    private int blockCount;
+    private boolean readsData;
+
+    public PlanningState(PlanningContext context) {
+        this.context = context;
+    }
+
+    public PlanningContext getContext() {
+        return context;
+    }
+
+    public Explanation getExplanation() {
+        return explanation;
+    }
+
+    /** Returns the first of {@code count} new, consecutive frame slots. */
+    public int allocateSlots(int count) {
+        frameSize += count;
+        return frameSize - count;
+    }
+
+    public int allocateSlot() {
+        return allocateSlots(1);
+    }
+
+    public RowValue allocateValue(SqlType type, boolean nullable) {
+        return new RowValue(allocateSlot(), type, nullable);
+    }
+
+    public int getFrameSize() {
+        return frameSize;
+    }
+
+    public int allocateBlockId() {
+        return ++blockCount;
+    }
+
+    public void countTable() {
+        if (++tableCount > MAXIMUM_TABLE_COUNT) {
+            throw new SqlException(ErrorCode.TOO_MANY_TABLES, Dependencies.MAXIMUM_TABLE_COUNT);
+        }
+    }
+
+    /** Records that the statement needs a snapshot of the replicated data. */
+    public void markDataRead() {
+        readsData = true;
+    }
+
+    public ExecutableStatement.Kind getStatementKind() {
+        return readsData ? ExecutableStatement.Kind.READ : ExecutableStatement.Kind.LOCAL;
+    }
+}

@@ -1,0 +1,37 @@
+package io.blipdb.sql.planner.optimizer;
+
+import io.blipdb.sql.expression.RowValue;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A table or a bound query: columns in frame slots, and ways to produce its rows. */
+public interface Relation {
+    List<RelationColumn> getColumns();
+
+    /**
+     * Returns the cheapest plan, which may omit rows that fail {@code restrictions}. Call it only after all expressions
+     * that read the relation are bound.
+     */
+    Plan planAccess(List<Restriction> restrictions);
+
+    /** Like {@link #planAccess}, for a plan that streams its rows in {@code order}. Returns null if there is none. */
+    default @Nullable Plan planOrderedAccess(List<Restriction> restrictions, List<ColumnOrder> order) {
+        return null;
+    }
+
+    /** Adds to {@code columnPositions} the columns whose values follow from the values of those already in it. */
+    default void addDeterminedColumns(BitSet columnPositions) {}
+
+    /** Records that an expression reads the column. */
+    default void markColumnRead(int position) {}
+
+    /** Adds the frame slots that make up a row to {@code slots}. */
+    default void collectSlots(BitSet slots) {
+        getColumns().forEach(column -> slots.set(column.slot()));
+    }
+
+    default List<RowValue> getValues() {
+        return getColumns().stream().map(RelationColumn::toValue).toList();
+    }
+}

@@ -1,0 +1,120 @@
+package io.blipdb.sql.planner.optimizer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.ResultColumn;
+import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.operator.Concatenation;
+import io.blipdb.sql.executor.operator.Distinct;
+import io.blipdb.sql.executor.operator.HashKey;
+import io.blipdb.sql.executor.operator.MultisetFilter;
+import io.blipdb.sql.executor.operator.Projection;
+import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.parser.tree.QueryBody;
+import io.blipdb.sql.type.CommonTypes;
+import io.blipdb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** UNION of any number of operands, or INTERSECT or EXCEPT of two. Each operand's row is converted to common columns. */
+public final class SetRelation implements Relation {
+    private final QueryBody.SetOperator operator;
+    private final List<Relation> operands;
+    private final int distinctOperandCount;
+    private final List<RelationColumn> columns;
+
+    /** Creates an operation that removes the duplicates among the first {@code distinctOperandCount} operands. */
+    public SetRelation(
+            PlanningState state, QueryBody.SetOperator operator, List<Relation> operands, int distinctOperandCount) {
+        this.operator = operator;
+        this.operands = operands;
+        this.distinctOperandCount = distinctOperandCount;
+        this.columns = new ArrayList<>();
+        List<RelationColumn> firstColumns = operands.getFirst().getColumns();
+        operands.forEach(operand -> requireColumnCount(operand, firstColumns.size()));
+        for (RelationColumn first : firstColumns) {
+            SqlType type = first.description().type();
+            boolean nullable = first.description().nullable();
+            for (Relation operand : operands.subList(1, operands.size())) {
+                ResultColumn column = operand.getColumns().get(columns.size()).description();
+                type = CommonTypes.unify(type, column.type());
+                nullable |= column.nullable();
+            }
+            columns.add(new RelationColumn(first.description().name(), state.allocateValue(type, nullable)));
+        }
+    }
+
+    public static void requireColumnCount(Relation operand, int expectedCount) {
+        if (operand.getColumns().size() != expectedCount) {
+            throw new SqlException(ErrorCode.WRONG_NUMBER_OF_COLUMNS_IN_SELECT);
+        }
+    }
+
+    @Override
+    public List<RelationColumn> getColumns() {
+        return columns;
+    }
+
+    @Override
+    public Plan planAccess(List<Restriction> restrictions) {
+        List<Plan> plans = operands.stream()
+                .map(operand -> operand.planAccess(translateRestrictions(restrictions, operand))
+                        .addOperator(source -> convertRows(operand, source)))
+                .toList();
+        return new Plan(
+                plans.stream().mapToDouble(Plan::rowCount).sum(),
+                plans.stream().mapToDouble(Plan::cost).sum(),
+                () -> combineSources(plans.stream().map(Plan::buildSource).toList()));
+    }
+
+    /** Adds the operator that copies each row of {@code operand} to the columns of this relation. */
+    public RowSource convertRows(Relation operand, RowSource source) {
+        List<Projection.Computation> computations = new ArrayList<>();
+        for (RowValue value : operand.getValues()) {
+            RelationColumn target = columns.get(computations.size());
+            computations.add(new Projection.Computation(
+                    target.slot(),
+                    Coercions.coerceTo(value, target.description().type())));
+        }
+        return Projection.of(source, computations);
+    }
+
+    /** A key condition applies to an operand's column only if no conversion lies between them. */
+    private List<Restriction> translateRestrictions(List<Restriction> restrictions, Relation operand) {
+        Map<Integer, Integer> operandSlots = new HashMap<>();
+        for (int position = 0; position < columns.size(); position++) {
+            RelationColumn operandColumn = operand.getColumns().get(position);
+            if (operandColumn
+                    .description()
+                    .type()
+                    .equals(columns.get(position).description().type())) {
+                operandSlots.put(columns.get(position).slot(), operandColumn.slot());
+            }
+        }
+        return restrictions.stream()
+                .map(restriction -> restriction
+                        .retainPredicates(predicate -> operandSlots.containsKey(predicate.slot()))
+                        .mapPredicates(predicate -> new ColumnPredicate(
+                                requireNonNull(operandSlots.get(predicate.slot())),
+                                predicate.condition(),
+                                predicate.dependencies())))
+                .toList();
+    }
+
+    private RowSource combineSources(List<RowSource> operandSources) {
+        HashKey key = new HashKey(getValues());
+        List<RowSource> sources = new ArrayList<>(operandSources.subList(distinctOperandCount, operands.size()));
+        if (distinctOperandCount > 0) {
+            sources.addFirst(new Distinct(new Concatenation(operandSources.subList(0, distinctOperandCount)), key));
+        }
+        return operator == QueryBody.SetOperator.UNION
+                ? new Concatenation(sources)
+                : new MultisetFilter(
+                        sources.getFirst(), sources.getLast(), key, operator == QueryBody.SetOperator.INTERSECT);
+    }
+}

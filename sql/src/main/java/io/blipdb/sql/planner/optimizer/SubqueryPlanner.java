@@ -1,0 +1,146 @@
+package io.blipdb.sql.planner.optimizer;
+
+import com.google.common.base.Suppliers;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.operator.AdaptiveChoice;
+import io.blipdb.sql.executor.operator.Filter;
+import io.blipdb.sql.executor.operator.FrameSlots;
+import io.blipdb.sql.executor.operator.HashLookup;
+import io.blipdb.sql.executor.scan.KeyCondition;
+import io.blipdb.sql.executor.scan.PointCondition;
+import io.blipdb.sql.executor.subquery.ExistsSubquery;
+import io.blipdb.sql.executor.subquery.ExtremeRows;
+import io.blipdb.sql.executor.subquery.MembershipSubquery;
+import io.blipdb.sql.executor.subquery.QuantifiedSubquery;
+import io.blipdb.sql.executor.subquery.ScalarSubquery;
+import io.blipdb.sql.executor.subquery.UncorrelatedValue;
+import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.Constant;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.IndexProbe;
+import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.expression.operator.Comparisons;
+import io.blipdb.sql.expression.operator.Logic;
+import io.blipdb.sql.parser.tree.ComparisonOperator;
+import io.blipdb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Plans one bound subquery as an expression. An uncorrelated subquery runs once per execution of the statement. */
+public final class SubqueryPlanner {
+    private final PlanningState state;
+    private final Relation query;
+    private final boolean isCorrelated;
+    private final List<RowValue> columns;
+    private final Plan plan;
+    private final Supplier<RowSource> source;
+    private final Supplier<RowSource> retainedSource;
+
+    /** Creates a planner; {@code isCorrelated} if the result can change during an execution. */
+    public SubqueryPlanner(PlanningState state, Relation query, boolean isCorrelated) {
+        this.state = state;
+        this.query = query;
+        this.isCorrelated = isCorrelated;
+        this.columns = query.getValues();
+        this.plan = query.planAccess(List.of());
+        this.source = Suppliers.memoize(plan::buildSource);
+        this.retainedSource = Suppliers.memoize(() -> retainRows(source.get()));
+    }
+
+    public int getColumnCount() {
+        return columns.size();
+    }
+
+    /** Returns an expression for each column of the subquery's only row. */
+    public List<Expression> planValues(int expectedCount) {
+        requireColumnCount(expectedCount);
+        return columns.stream()
+                .map(column -> retainValue(new ScalarSubquery(source.get(), column)))
+                .toList();
+    }
+
+    public Expression planExists() {
+        return retainValue(new ExistsSubquery(source.get()));
+    }
+
+    /** Plans any comparison with ANY or ALL that is not a membership test. */
+    public Expression planQuantifiedComparison(ComparisonOperator operator, Expression operand, boolean all) {
+        requireColumnCount(1);
+        RowValue column = columns.getFirst();
+        Expression comparedValue = Coercions.coerceTo(column, Coercions.getComparisonType(operand, column));
+        RowSource rows = isCorrelated
+                ? source.get()
+                : retainRows(new ExtremeRows(source.get(), comparedValue, FrameSlots.ofColumns(columns)));
+        return new QuantifiedSubquery(rows, Comparisons.create(operator, operand, column), all);
+    }
+
+    /** Plans {@code operands IN (subquery)}. */
+    public Expression planMembership(List<Expression> operands, boolean isOperandVolatile) {
+        requireColumnCount(operands.size());
+        Expression equality = Comparisons.createRowComparison(ComparisonOperator.EQUAL, operands, List.copyOf(columns));
+        Plan lookup = isOperandVolatile ? plan : query.planAccess(restrictToOperands(operands));
+        RowSource matches = Filter.of(lookup.buildSource(), List.of(equality));
+        if (!isCorrelated) {
+            RowSource hashed = HashLookup.of(
+                    retainedSource.get(), columns, operands, FrameSlots.ofColumns(List.of()), state.allocateSlot());
+            double hashingCost = plan.cost() + plan.rowCount() * Costs.HASH_INSERTION;
+            matches = lookup.cost() < plan.cost()
+                    ? new AdaptiveChoice(matches, hashed, Math.round(hashingCost / lookup.cost()), state.allocateSlot())
+                    : hashed;
+        }
+        List<Expression> nullTests = columns.stream()
+                .filter(RowValue::nullable)
+                .map(Logic::createIsNull)
+                .toList();
+        Expression overNullRows = nullTests.isEmpty()
+                ? new Constant(Logic.FALSE, SqlType.PREDICATE)
+                : new QuantifiedSubquery(
+                        retainRows(Filter.of(retainedSource.get(), List.of(Logic.createOr(nullTests)))),
+                        equality,
+                        false);
+        Expression hasUnknown = operands.size() == 1
+                ? planExists()
+                : new ExistsSubquery(Filter.of(retainedSource.get(), List.of(Logic.createIsNull(equality))));
+        return new MembershipSubquery(operands, new ExistsSubquery(matches), overNullRows, hasUnknown);
+    }
+
+    /** Returns the subquery's values as keys for an index on a column of {@code columnType}, if they can be. */
+    public Optional<KeyCondition> createKeyCondition(SqlType columnType) {
+        IndexProbe probe = isCorrelated ? null : IndexProbe.create(columnType, columns.getFirst(), true);
+        return probe == null
+                ? Optional.empty()
+                : Optional.of(new PointCondition.InSubquery(retainedSource.get(), probe, Math.max(1, plan.rowCount())));
+    }
+
+    private List<Restriction> restrictToOperands(List<Expression> operands) {
+        List<Restriction> restrictions = new ArrayList<>();
+        for (int index = 0; index < columns.size(); index++) {
+            IndexProbe probe = IndexProbe.create(columns.get(index).type(), operands.get(index), true);
+            if (probe != null) {
+                restrictions.add(Restriction.of(new ColumnPredicate(
+                        columns.get(index).index(), new PointCondition.AnyOf(List.of(probe)), Dependencies.OUTER)));
+            }
+        }
+        return restrictions;
+    }
+
+    private RowSource retainRows(RowSource rows) {
+        return isCorrelated
+                ? rows
+                : HashLookup.of(rows, List.of(), List.of(), FrameSlots.ofColumns(columns), state.allocateSlot());
+    }
+
+    private Expression retainValue(Expression expression) {
+        return isCorrelated ? expression : new UncorrelatedValue(expression, state.allocateSlot());
+    }
+
+    private void requireColumnCount(int expectedCount) {
+        if (columns.size() != expectedCount) {
+            throw new SqlException(ErrorCode.OPERAND_COLUMNS, expectedCount);
+        }
+    }
+}

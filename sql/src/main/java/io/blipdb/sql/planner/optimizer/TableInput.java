@@ -1,0 +1,179 @@
+package io.blipdb.sql.planner.optimizer;
+
+import com.google.common.collect.Lists;
+import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.operator.AdaptiveChoice;
+import io.blipdb.sql.executor.operator.FrameSlots;
+import io.blipdb.sql.executor.operator.HashLookup;
+import io.blipdb.sql.planner.SourceTable;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Plans the reading of one table in a join: directly for each outer row, or through a hash table. */
+final class TableInput implements JoinInput {
+    /** Where an index can serve a join, a larger hash table is not worth its memory. */
+    private static final double MAXIMUM_OPTIONAL_HASH_ROW_COUNT = 250_000;
+
+    private final PlanningState state;
+    private final SourceTable table;
+    private final Relation relation;
+    private final List<Conjunct> conjuncts;
+    private final BitSet slots = new BitSet();
+    private final long relevantDependencies;
+    private final Map<Long, Plan> directPlans = new HashMap<>();
+
+    TableInput(PlanningState state, SourceTable table, List<Conjunct> groupConjuncts) {
+        this.state = state;
+        this.table = table;
+        this.relation = table.getRelation();
+        this.conjuncts = groupConjuncts.stream()
+                .filter(conjunct -> (conjunct.dependencies() & table.getMask()) != 0)
+                .toList();
+        this.relevantDependencies =
+                conjuncts.stream().mapToLong(Conjunct::dependencies).reduce(0, (left, right) -> left | right);
+        relation.collectSlots(slots);
+    }
+
+    @Override
+    public long getTableMask() {
+        return table.getMask();
+    }
+
+    @Override
+    public long getPrecedingTables() {
+        return table.getPrecedingTables();
+    }
+
+    @Override
+    public Plan planStep(long available, double runCount) {
+        Plan direct = planDirectAccess(available);
+        if (available == Dependencies.NONE || !Dependencies.isSubset(table.getDependencies(), Dependencies.VOLATILE)) {
+            return direct;
+        }
+        Plan build = planDirectAccess(Dependencies.NONE);
+        List<Conjunct.Equality> keys = findHashKeys(available);
+        // A volatile derived table must show the same rows to every outer row.
+        boolean allowsDirect = table.getDependencies() == Dependencies.NONE;
+        boolean hasLookup = allowsDirect && direct.cost() < build.cost();
+        if (allowsDirect
+                && (hasLookup || keys.isEmpty())
+                && (build.rowCount() > MAXIMUM_OPTIONAL_HASH_ROW_COUNT || isLocking())) {
+            return direct;
+        }
+        // Without an index, assume a foreign key join: the smaller side has no duplicate keys.
+        double matchCount = hasLookup || keys.isEmpty()
+                ? direct.rowCount()
+                : Math.min(direct.rowCount(), Math.max(1, build.rowCount() / runCount));
+        double buildCost = build.cost() + build.rowCount() * Costs.HASH_INSERTION;
+        double probeCost = (1 + (keys.isEmpty() ? build.rowCount() : matchCount)) * Costs.BUFFERED_ROW;
+        if (hasLookup && (keys.isEmpty() || probeCost >= direct.cost())) {
+            return direct;
+        }
+        // Direct reads continue until they have cost as much as the hash table would. Whatever the true number of
+        // outer rows, the join then costs at most twice the optimum, and a small one certifies no full scan.
+        long directRunCount = hasLookup ? Math.round(buildCost / direct.cost()) : allowsDirect && runCount < 2 ? 1 : 0;
+        double cost = runCount <= directRunCount
+                ? direct.cost()
+                : Math.min(direct.cost(), (directRunCount * direct.cost() + buildCost) / runCount + probeCost);
+        return new Plan(matchCount, cost, () -> {
+            if (!hasLookup) {
+                state.getExplanation().addNote(relation, "Using join buffer (hash join)");
+            }
+            return directRunCount == 0
+                    ? buildHashLookup(build, keys, available)
+                    : new AdaptiveChoice(
+                            direct.buildSource(),
+                            buildHashLookup(build, keys, available),
+                            directRunCount,
+                            state.allocateSlot());
+        });
+    }
+
+    /** Plans the table as the first of a join that has to produce {@code order}. Returns null if it cannot. */
+    @Nullable
+    Plan planOrderedStep(long available, List<ColumnOrder> order) {
+        if (!order.stream().allMatch(key -> slots.get(key.slot()))) {
+            return null;
+        }
+        Plan access = relation.planOrderedAccess(findRestrictions(available), order);
+        return access == null
+                ? null
+                : addFilter(access, available, planDirectAccess(available).rowCount());
+    }
+
+    private boolean isLocking() {
+        return relation instanceof StoredRelation stored && stored.getAccess().isLocking();
+    }
+
+    private Plan planDirectAccess(long available) {
+        return directPlans.computeIfAbsent(available & relevantDependencies, relevant -> {
+            Plan access = relation.planAccess(findRestrictions(relevant));
+            double rowCount = access.rowCount();
+            for (Conjunct conjunct : findConjuncts(relevant)) {
+                Restriction restriction = retainUsablePredicates(conjunct, relevant);
+                if (restriction
+                        .streamPredicates()
+                        .map(ColumnPredicate::condition)
+                        .noneMatch(access.usedConditions()::contains)) {
+                    rowCount *= restriction.estimateSelectivity();
+                }
+            }
+            return addFilter(access, relevant, Math.max(rowCount, 0.5));
+        });
+    }
+
+    private Plan addFilter(Plan access, long available, double rowCount) {
+        return access.addOperator(rowCount, 0, source -> {
+            List<Conjunct> filters = findConjuncts(available);
+            state.getExplanation().addStep(table, access.rowCount(), (available & relevantDependencies) != 0);
+            if (!filters.isEmpty()) {
+                state.getExplanation().addNote(relation, "Using where");
+            }
+            return Conjunct.addFilter(source, filters);
+        });
+    }
+
+    private List<Conjunct> findConjuncts(long available) {
+        return JoinInput.findEvaluableConjuncts(conjuncts, table.getMask(), available);
+    }
+
+    private List<Restriction> findRestrictions(long available) {
+        return conjuncts.stream()
+                .map(conjunct -> retainUsablePredicates(conjunct, available))
+                .filter(restriction -> !restriction.isEmpty())
+                .toList();
+    }
+
+    private Restriction retainUsablePredicates(Conjunct conjunct, long available) {
+        return conjunct.restriction()
+                .retainPredicates(predicate ->
+                        slots.get(predicate.slot()) && Dependencies.isSubset(predicate.dependencies(), available));
+    }
+
+    /** Returns the equalities between this table alone, on the left, and outer rows, on the right. */
+    private List<Conjunct.Equality> findHashKeys(long available) {
+        return conjuncts.stream()
+                .flatMap(conjunct -> conjunct.getSymmetricEqualities().stream())
+                .filter(equality -> equality.left().dependencies() == table.getMask()
+                        && equality.right().dependencies() != Dependencies.NONE
+                        && Dependencies.isSubset(equality.right().dependencies(), available))
+                .toList();
+    }
+
+    private RowSource buildHashLookup(Plan build, List<Conjunct.Equality> keys, long available) {
+        RowSource lookup = HashLookup.of(
+                build.buildSource(),
+                Lists.transform(keys, key -> key.left().expression()),
+                Lists.transform(keys, key -> key.right().expression()),
+                FrameSlots.of(slots),
+                state.allocateSlot());
+        return Conjunct.addFilter(
+                lookup,
+                findConjuncts(available).stream()
+                        .filter(conjunct -> conjunct.dependencies() != table.getMask())
+                        .toList());
+    }
+}
