@@ -1,8 +1,10 @@
 package io.blipdb.sql.account;
 
+import com.google.common.collect.Sets;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks privileges, and reports a missing one with the error that MySQL uses for its scope. */
@@ -29,6 +31,25 @@ public final class AccessControl {
                 new SqlException(
                         ErrorCode.TABLEACCESS_DENIED_ERROR, privilegeName, name.user(), name.host(), scope.table());
         };
+    }
+
+    /** Checks that {@code grantor} may grant or revoke {@code privileges} on {@code scope}. */
+    public static void checkGrantable(Account grantor, Set<Privilege> privileges, PrivilegeScope scope) {
+        for (Privilege privilege : Sets.union(privileges, Set.of(Privilege.GRANT_OPTION))) {
+            checkPrivilege(grantor, new RequiredPrivilege(privilege, scope));
+            if (grantor.grants().stream()
+                    .noneMatch(grant -> grant.privileges().contains(privilege)
+                            && grant.scope().containsPattern(scope))) {
+                throw createDatabaseAccessError(grantor, scope.database());
+            }
+        }
+    }
+
+    /** Only an account with SUPER may change one that has it; otherwise CREATE USER would imply every privilege. */
+    public static void checkManageable(Account manager, Account account) {
+        if (account.hasPrivilege(Privilege.SUPER, PrivilegeScope.GLOBAL)) {
+            checkPrivilege(manager, RequiredPrivilege.ofGlobal(Privilege.SUPER));
+        }
     }
 
     /** Returns error 1044. */

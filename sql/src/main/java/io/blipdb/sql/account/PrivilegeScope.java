@@ -1,5 +1,6 @@
 package io.blipdb.sql.account;
 
+import com.google.common.base.CharMatcher;
 import org.jspecify.annotations.Nullable;
 
 /** The object of a privilege: {@code *.*}, {@code database.*} or {@code database.table}. Null denotes {@code *}. */
@@ -20,6 +21,16 @@ public record PrivilegeScope(
                 || (object.database != null
                         && matchesDatabase(object.database)
                         && (table == null || table.equals(object.table)));
+    }
+
+    /** Like {@link #containsScope} for the scope of a new grant: {@code a_} matches the text {@code a%} but is narrower. */
+    boolean containsPattern(PrivilegeScope granted) {
+        boolean isPattern = granted.database != null
+                && granted.table == null
+                && CharMatcher.anyOf("%\\").matchesAnyOf(granted.database);
+        boolean widensEscape = database != null && granted.table == null && database.contains("\\");
+        return containsScope(granted)
+                && (database == null || database.equals(granted.database) || !(isPattern || widensEscape));
     }
 
     /** As in MySQL, the database name is a pattern only in a database-level grant. */

@@ -12,6 +12,9 @@ public final class CatalogKeys {
     /** Lower ids are reserved for system keyspaces, whose writes do not change the catalog version. */
     public static final int FIRST_USER_KEYSPACE_ID = 64;
 
+    /** The keyspace of the locks of GET_LOCK. */
+    public static final int NAMED_LOCK_KEYSPACE_ID = 3;
+
     static final byte ACCOUNT_KIND = 'a';
     static final byte DATABASE_KIND = 'd';
     static final byte NEXT_ID_KIND = 'i';

@@ -2,6 +2,8 @@ package io.blipdb.sql.catalog;
 
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.Values;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,10 @@ public record Column(
         String comment,
         byte @Nullable [] encodedMissingValue) {
 
+    public static final int UNASSIGNED_SLOT = -1;
+
+    private static final int MAX_DERIVED_VARCHAR_LENGTH = 512;
+
     /** Where a column can be seen. */
     public enum Visibility {
         VISIBLE,
@@ -28,6 +34,24 @@ public record Column(
         INVISIBLE,
         /** The {@link HiddenRowId}, which SQL cannot name. */
         HIDDEN
+    }
+
+    /** Returns the column, without a slot, that a view or CREATE TABLE AS SELECT derives from a select item. */
+    public static Column ofComputedValue(String name, SqlType valueType, boolean nullable) {
+        SqlType type = valueType.kind() == TypeKind.NULL ? SqlType.ofVarbinary(0) : valueType;
+        if (type.isString()
+                && !type.hasMembers()
+                && !type.isLargeObject()
+                && type.length() > MAX_DERIVED_VARCHAR_LENGTH) {
+            type = SqlType.ofText(
+                    type.length() * type.collation().getCharacterSet().getMaxBytesPerCharacter(), type.collation());
+        } else if (type.isInteger() && !type.equals(SqlType.BOOLEAN)) {
+            type = SqlType.ofInteger(type.kind(), type.unsigned());
+        }
+        boolean hasDefault = !nullable && !type.isLargeObject() && (type.isNumeric() || type.isString());
+        ValueSource source =
+                hasDefault ? ValueSource.ofConstant(type, Values.getImplicitDefault(type)) : ValueSource.NONE;
+        return new Column(name, UNASSIGNED_SLOT, type, nullable, source, null, Visibility.VISIBLE, "", null);
     }
 
     public boolean isVisible() {

@@ -2,7 +2,11 @@ package io.blipdb.sql.executor;
 
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.WouldBlockException;
+import io.blipdb.sql.executor.write.AutoIncrementAllocator;
 import io.blipdb.sql.expression.EvaluationContext;
+import io.blipdb.sql.metadata.SessionMetadata;
+import io.blipdb.sql.parser.tree.WriteStatement;
+import java.io.InputStream;
 
 /** The services that a session gives to the statement that it executes. One thread at a time uses it. */
 public interface StatementContext extends EvaluationContext {
@@ -27,4 +31,25 @@ public interface StatementContext extends EvaluationContext {
 
     /** Sets the value of FOUND_ROWS(). Each SELECT calls it when it completes. */
     void setFoundRows(long rowCount);
+
+    SessionMetadata getSessionMetadata();
+
+    AutoIncrementAllocator getAutoIncrementAllocator();
+
+    boolean isWorkerThread();
+
+    /** Makes invalid data a warning for the rest of this execution, as IGNORE does. */
+    void disableStrictMode();
+
+    /** Returns the number of notes and warnings of this execution. */
+    long getWarningCount();
+
+    /** Sets the value that LAST_INSERT_ID() has once the statement succeeds. */
+    void setGeneratedId(long id);
+
+    /** Returns the client's file for LOAD DATA LOCAL. The session buffers it, so a repeated execution may call again. */
+    InputStream openLocalFile(String name);
+
+    /** Executes and commits {@code statement} on behalf of a DEFINITION statement. Returns the affected row count. */
+    long executeNested(WriteStatement statement);
 }

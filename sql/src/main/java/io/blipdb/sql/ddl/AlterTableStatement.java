@@ -1,0 +1,95 @@
+package io.blipdb.sql.ddl;
+
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.account.PrivilegeScope;
+import io.blipdb.sql.catalog.ForeignKey;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.SchemaChange;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.ddl.edit.CatalogEditor;
+import io.blipdb.sql.ddl.online.SchemaChanges;
+import io.blipdb.sql.ddl.table.TableAlteration;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.parser.tree.AlterAction;
+import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.parser.tree.TableElement;
+import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.parser.tree.TableOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** ALTER TABLE, CREATE INDEX and DROP INDEX. All actions of a statement take effect together, or none does. */
+final class AlterTableStatement {
+    private AlterTableStatement() {}
+
+    static void alterTable(SchemaStatement.AlterTable statement, DefinitionContext context) {
+        QualifiedName name = context.authorizeTable(statement.name(), getRequiredPrivilege(statement, context));
+        Optional<SchemaChange> pendingChange = context.computeEdit(editor -> {
+            Table table = editor.getOriginalCatalog().getTable(name);
+            SchemaChange change = createChange(statement, table, editor, context);
+            return SchemaChanges.startChange(editor, table, change) ? Optional.of(change) : Optional.empty();
+        });
+        pendingChange.ifPresent(change ->
+                SchemaChanges.finishChange(context.transactions(), change.id(), () -> context.sleep(Duration.ZERO)));
+        context.sink().setUpdateResult(0, 0, 0, "Records: 0  Duplicates: 0  Warnings: 0");
+    }
+
+    private static SchemaChange createChange(
+            SchemaStatement.AlterTable statement, Table table, CatalogEditor editor, DefinitionContext context) {
+        StatementContext session = context.session();
+        Table target = TableAlteration.applyActions(table, statement.actions(), session)
+                .build(table, editor::allocateId);
+        QualifiedName newName = table.getQualifiedName();
+        for (AlterAction action : statement.actions()) {
+            if (action instanceof AlterAction.SetOptions(TableOptions options)) {
+                TableStatements.initializeCounter(editor, target, options);
+            } else if (action instanceof AlterAction.RenameTo(TableName requestedName)) {
+                context.authorizeTable(statement.name(), Privilege.DROP);
+                newName = context.authorizeTable(requestedName, Privilege.CREATE, Privilege.INSERT);
+            }
+        }
+        if (!newName.equals(table.getQualifiedName())) {
+            editor.checkAvailableName(newName);
+        }
+        List<ForeignKey> addedKeys = getAddedForeignKeys(statement, target);
+        context.checkNewForeignKeys(editor, table.getQualifiedName(), addedKeys);
+        List<String> validatedKeys = context.hasForeignKeyChecks()
+                ? addedKeys.stream().map(ForeignKey::name).toList()
+                : List.of();
+        return new SchemaChange(
+                editor.allocateId(),
+                target.getDefinition(),
+                newName,
+                session.getTimeZone().getId(),
+                session.getStatementTime().toEpochMilli(),
+                validatedKeys);
+    }
+
+    /** New foreign keys follow the ones that the table keeps. */
+    private static List<ForeignKey> getAddedForeignKeys(SchemaStatement.AlterTable statement, Table target) {
+        long addedCount = statement.actions().stream()
+                .filter(action -> action instanceof AlterAction.AddConstraint(TableElement.ForeignKeyDefinition _))
+                .count();
+        return target.getForeignKeys().stream()
+                .skip(target.getForeignKeys().size() - addedCount)
+                .toList();
+    }
+
+    /** INDEX suffices for what CREATE INDEX and DROP INDEX can express. */
+    private static Privilege getRequiredPrivilege(SchemaStatement.AlterTable statement, DefinitionContext context) {
+        QualifiedName name = context.names().resolveTable(statement.name());
+        boolean changesOneIndex = statement.actions().size() == 1
+                && switch (statement.actions().getFirst()) {
+                    case AlterAction.DropIndex _ -> true;
+                    case AlterAction.AddConstraint(TableElement.IndexDefinition index) ->
+                        index.kind() != TableElement.IndexKind.PRIMARY;
+                    default -> false;
+                };
+        return changesOneIndex
+                        && context.getAccount()
+                                .hasPrivilege(Privilege.INDEX, new PrivilegeScope(name.database(), name.name()))
+                ? Privilege.INDEX
+                : Privilege.ALTER;
+    }
+}

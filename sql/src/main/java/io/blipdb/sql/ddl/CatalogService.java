@@ -1,0 +1,86 @@
+package io.blipdb.sql.ddl;
+
+import io.blipdb.replication.TransactionManager;
+import io.blipdb.sql.catalog.CatalogCache;
+import io.blipdb.sql.catalog.NameResolver;
+import io.blipdb.sql.ddl.edit.CatalogTransactions;
+import io.blipdb.sql.ddl.online.SchemaChangeRecovery;
+import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.ResultSink;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.parser.tree.AccountStatement;
+import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.planner.PlanningContext;
+import java.time.Duration;
+import java.util.function.BiConsumer;
+
+/** Plans one node's schema and account statements, and resumes the schema changes that other nodes abandon. */
+public final class CatalogService implements AutoCloseable {
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(3);
+
+    private final CatalogTransactions transactions;
+    private final SchemaChangeRecovery recovery;
+
+    public CatalogService(TransactionManager transactionManager, CatalogCache catalogCache) {
+        this.transactions = new CatalogTransactions(transactionManager, catalogCache);
+        this.recovery = new SchemaChangeRecovery(transactions, STALL_TIMEOUT);
+    }
+
+    /** Returns a plan that checks its own privileges. */
+    public ExecutableStatement plan(SchemaStatement statement, PlanningContext planning) {
+        return switch (statement) {
+            case SchemaStatement.CreateDatabase create ->
+                createPlan(planning, create, DatabaseStatements::createDatabase);
+            case SchemaStatement.AlterDatabase alter -> createPlan(planning, alter, DatabaseStatements::alterDatabase);
+            case SchemaStatement.DropDatabase drop -> createPlan(planning, drop, DatabaseStatements::dropDatabase);
+            case SchemaStatement.CreateTable create ->
+                create.query() == null
+                        ? createPlan(planning, create, TableStatements::createTable)
+                        : createPlan(planning, new CreateTableAsSelect(create, planning), CreateTableAsSelect::execute);
+            case SchemaStatement.CreateTableLike create ->
+                createPlan(planning, create, TableStatements::createTableLike);
+            case SchemaStatement.AlterTable alter -> createPlan(planning, alter, AlterTableStatement::alterTable);
+            case SchemaStatement.DropTable drop -> createPlan(planning, drop, TableStatements::dropTables);
+            case SchemaStatement.TruncateTable truncate ->
+                createPlan(planning, truncate, TableStatements::truncateTable);
+            case SchemaStatement.RenameTable rename -> createPlan(planning, rename, TableStatements::renameTables);
+            case SchemaStatement.CreateView create ->
+                createPlan(planning, new CreateViewStatement(create, planning), CreateViewStatement::execute);
+            case SchemaStatement.DropView drop -> createPlan(planning, drop, TableStatements::dropViews);
+            case SchemaStatement.MaintainTable maintain -> new MaintainTableStatement(maintain, planning);
+        };
+    }
+
+    /** Returns a plan that checks its own privileges. */
+    public ExecutableStatement plan(AccountStatement statement, PlanningContext planning) {
+        return switch (statement) {
+            case AccountStatement.CreateUser create -> createPlan(planning, create, UserStatements::createUsers);
+            case AccountStatement.AlterUser alter -> createPlan(planning, alter, UserStatements::alterUsers);
+            case AccountStatement.DropUser drop -> createPlan(planning, drop, UserStatements::dropUsers);
+            case AccountStatement.RenameUser rename -> createPlan(planning, rename, UserStatements::renameUsers);
+            case AccountStatement.Grant grant -> createPlan(planning, grant, GrantStatements::grantPrivileges);
+            case AccountStatement.Revoke revoke -> createPlan(planning, revoke, GrantStatements::revokePrivileges);
+        };
+    }
+
+    private <T> ExecutableStatement createPlan(
+            PlanningContext planning, T statement, BiConsumer<T, DefinitionContext> action) {
+        NameResolver names = new NameResolver(planning.getDefaultDatabase());
+        return new ExecutableStatement() {
+            @Override
+            public Kind getKind() {
+                return Kind.DEFINITION;
+            }
+
+            @Override
+            public void execute(StatementContext context, ResultSink sink) {
+                action.accept(statement, new DefinitionContext(context, sink, names, transactions));
+            }
+        };
+    }
+
+    @Override
+    public void close() {
+        recovery.close();
+    }
+}

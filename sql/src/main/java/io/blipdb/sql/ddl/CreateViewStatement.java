@@ -1,0 +1,88 @@
+package io.blipdb.sql.ddl;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.blipdb.sql.account.AccessControl;
+import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.View;
+import io.blipdb.sql.ddl.table.Identifiers;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.ResultColumn;
+import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.QueryPlanner;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** CREATE VIEW and ALTER VIEW. Planning the query validates it and requires its privileges. */
+final class CreateViewStatement {
+    private final SchemaStatement.CreateView statement;
+    private final List<String> queryColumnNames;
+
+    CreateViewStatement(SchemaStatement.CreateView statement, PlanningContext planning) {
+        this.statement = statement;
+        this.queryColumnNames = QueryPlanner.planQuery(statement.query(), planning).getResultColumns().stream()
+                .map(ResultColumn::name)
+                .toList();
+    }
+
+    void execute(DefinitionContext context) {
+        QualifiedName name = context.authorizeTable(statement.name(), Privilege.CREATE_VIEW);
+        boolean replaces = statement.mode() != SchemaStatement.ViewMode.CREATE;
+        if (replaces) {
+            context.authorizeTable(statement.name(), Privilege.DROP);
+        }
+        String defaultDatabase = requireNonNullElse(context.names().defaultDatabase(), name.database());
+        View view = new View(
+                name,
+                statement.queryText(),
+                defaultDatabase,
+                getColumnNames(),
+                queryColumnNames,
+                statement.algorithm(),
+                authorizeDefiner(context),
+                statement.invokerSecurity());
+        context.executeEdit(editor -> {
+            if (replaces && editor.findTable(name) != null) {
+                throw new SqlException(ErrorCode.WRONG_OBJECT, name.database(), name.name(), "VIEW");
+            }
+            if (statement.mode() == SchemaStatement.ViewMode.ALTER && editor.findView(name) == null) {
+                throw new SqlException(ErrorCode.NO_SUCH_TABLE, name.database(), name.name());
+            }
+            if (!replaces || editor.findView(name) == null) {
+                editor.checkAvailableName(name);
+            }
+            editor.putView(view);
+        });
+    }
+
+    private List<String> getColumnNames() {
+        List<String> names = statement.columnNames();
+        if (names.isEmpty()) {
+            names = IntStream.range(0, queryColumnNames.size())
+                    .mapToObj(i -> Identifiers.isValidName(queryColumnNames.get(i))
+                            ? queryColumnNames.get(i)
+                            : "Name_exp_" + (i + 1))
+                    .toList();
+        }
+        if (names.size() != queryColumnNames.size()) {
+            throw new SqlException(ErrorCode.VIEW_WRONG_LIST);
+        }
+        names.forEach(name -> Identifiers.checkName(name, ErrorCode.WRONG_COLUMN_NAME));
+        Identifiers.checkDistinct(names, ErrorCode.DUP_FIELDNAME);
+        return names;
+    }
+
+    /** A view reads with the privileges of its definer, so only an administrator may name another account. */
+    private AccountName authorizeDefiner(DefinitionContext context) {
+        AccountName definer = context.resolveAccount(statement.definer());
+        if (!definer.equals(context.getAccount().name())) {
+            AccessControl.checkPrivilege(context.getAccount(), RequiredPrivilege.ofGlobal(Privilege.SUPER));
+        }
+        return definer;
+    }
+}

@@ -1,0 +1,128 @@
+package io.blipdb.sql.ddl;
+
+import io.blipdb.sql.account.AccessControl;
+import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.catalog.Database;
+import io.blipdb.sql.catalog.ForeignKey;
+import io.blipdb.sql.catalog.NameResolver;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.ddl.edit.CatalogEditor;
+import io.blipdb.sql.ddl.edit.CatalogTransactions;
+import io.blipdb.sql.ddl.edit.PendingChangeException;
+import io.blipdb.sql.ddl.edit.TableEdits;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.ResultSink;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.parser.tree.UserName;
+import io.blipdb.sql.parser.tree.VariableScope;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One execution of a schema or account statement. */
+record DefinitionContext(
+        StatementContext session, ResultSink sink, NameResolver names, CatalogTransactions transactions) {
+    private static final Duration PENDING_CHANGE_POLL_INTERVAL = Duration.ofMillis(100);
+
+    Account getAccount() {
+        return session.getSessionMetadata().getAccount();
+    }
+
+    boolean hasForeignKeyChecks() {
+        return !Objects.equals(
+                session.getSession()
+                        .getSystemVariable(VariableScope.SESSION, "foreign_key_checks")
+                        .value(),
+                0L);
+    }
+
+    void addNote(ErrorCode code, Object... arguments) {
+        session.addNote(code, code.formatMessage(arguments));
+    }
+
+    /** Adds a note if IF EXISTS or IF NOT EXISTS has {@code tolerated} the condition, and throws it otherwise. */
+    void reportCondition(boolean tolerated, ErrorCode code, String objectName) {
+        if (!tolerated) {
+            throw new SqlException(code, objectName);
+        }
+        addNote(code, objectName);
+    }
+
+    /** Throws error 1317 if the statement is killed before or during the wait. */
+    void sleep(Duration duration) {
+        if (!session.getSession().sleep(duration)) {
+            throw new SqlException(ErrorCode.QUERY_INTERRUPTED);
+        }
+    }
+
+    /** A null {@code user} is CURRENT_USER. */
+    AccountName resolveAccount(@Nullable UserName user) {
+        return user == null ? getAccount().name() : new AccountName(user.user(), user.host());
+    }
+
+    void setAffectedRowCount(long rowCount) {
+        sink.setUpdateResult(rowCount, rowCount, 0, "");
+    }
+
+    /** Resolves the name of a database to be changed, and checks {@code privilege} on it. */
+    String authorizeDatabase(@Nullable String name, Privilege privilege) {
+        String database = names.resolveDatabase(name);
+        checkUserDatabase(database);
+        AccessControl.checkPrivilege(getAccount(), RequiredPrivilege.ofDatabase(privilege, database));
+        return database;
+    }
+
+    /** Resolves the name of a table or view to be changed, and checks {@code privileges} on it. */
+    QualifiedName authorizeTable(TableName name, Privilege... privileges) {
+        QualifiedName qualifiedName = names.resolveTable(name);
+        checkUserDatabase(qualifiedName.database());
+        for (Privilege privilege : privileges) {
+            checkTablePrivilege(qualifiedName, privilege);
+        }
+        return qualifiedName;
+    }
+
+    /** Checks that the session may add {@code foreignKeys} to the table {@code childName}. */
+    void checkNewForeignKeys(CatalogEditor editor, QualifiedName childName, List<ForeignKey> foreignKeys) {
+        foreignKeys.forEach(key -> checkTablePrivilege(key.parentName(), Privilege.REFERENCES));
+        if (hasForeignKeyChecks()) {
+            new TableEdits(editor).checkParentsExist(childName, foreignKeys);
+        }
+    }
+
+    /** Executes and commits {@code body}, after any pending change of the tables that it affects. It may run repeatedly. */
+    <T> T computeEdit(Function<CatalogEditor, T> body) {
+        while (true) {
+            try {
+                return transactions.executeEdit(body);
+            } catch (PendingChangeException _) {
+                sleep(PENDING_CHANGE_POLL_INTERVAL);
+            }
+        }
+    }
+
+    void executeEdit(Consumer<CatalogEditor> body) {
+        computeEdit(editor -> {
+            body.accept(editor);
+            return true;
+        });
+    }
+
+    private void checkTablePrivilege(QualifiedName name, Privilege privilege) {
+        AccessControl.checkPrivilege(getAccount(), RequiredPrivilege.ofTable(privilege, name.database(), name.name()));
+    }
+
+    private void checkUserDatabase(String database) {
+        if (Database.isSystemName(database)) {
+            throw AccessControl.createDatabaseAccessError(getAccount(), database);
+        }
+    }
+}

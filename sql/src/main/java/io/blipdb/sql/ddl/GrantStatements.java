@@ -1,0 +1,122 @@
+package io.blipdb.sql.ddl;
+
+import com.google.common.collect.Sets;
+import io.blipdb.sql.account.AccessControl;
+import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.account.PrivilegeScope;
+import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.ddl.edit.CatalogEditor;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.AccountStatement;
+import io.blipdb.sql.parser.tree.UserName;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/** GRANT and REVOKE. An account can pass on or take away only privileges that it holds, and only with GRANT OPTION. */
+final class GrantStatements {
+    private GrantStatements() {}
+
+    static void grantPrivileges(AccountStatement.Grant statement, DefinitionContext context) {
+        PrivilegeScope scope = resolveScope(statement.level(), context);
+        Set<Privilege> privileges = parsePrivileges(statement.privileges(), scope.getLevel());
+        if (statement.withGrantOption()) {
+            privileges.add(Privilege.GRANT_OPTION);
+        }
+        AccessControl.checkGrantable(context.getAccount(), privileges, scope);
+        context.executeEdit(editor -> {
+            if (scope.database() != null
+                    && scope.table() != null
+                    && !privileges.contains(Privilege.CREATE)
+                    && !editor.containsName(new QualifiedName(scope.database(), scope.table()))) {
+                throw new SqlException(ErrorCode.NO_SUCH_TABLE, scope.database(), scope.table());
+            }
+            for (UserName user : statement.users()) {
+                Account account = getGrantee(editor, context, user, ErrorCode.CANT_CREATE_USER_WITH_GRANT);
+                editor.putAccount(
+                        account.withPrivileges(scope, Sets.union(account.getGrantedPrivileges(scope), privileges)));
+            }
+        });
+    }
+
+    static void revokePrivileges(AccountStatement.Revoke statement, DefinitionContext context) {
+        if (statement.level() == null) {
+            revokeAllPrivileges(statement.users(), context);
+            return;
+        }
+        PrivilegeScope scope = resolveScope(statement.level(), context);
+        Set<Privilege> privileges = parsePrivileges(statement.privileges(), scope.getLevel());
+        AccessControl.checkGrantable(context.getAccount(), privileges, scope);
+        context.executeEdit(editor -> {
+            for (UserName user : statement.users()) {
+                Account account = getGrantee(editor, context, user, ErrorCode.NONEXISTING_GRANT);
+                Set<Privilege> granted = account.getGrantedPrivileges(scope);
+                if (granted.isEmpty() && scope.database() != null) {
+                    throw scope.table() == null
+                            ? new SqlException(ErrorCode.NONEXISTING_GRANT, user.user(), user.host())
+                            : new SqlException(
+                                    ErrorCode.NONEXISTING_TABLE_GRANT, user.user(), user.host(), scope.table());
+                }
+                editor.putAccount(account.withPrivileges(scope, Sets.difference(granted, privileges)));
+            }
+        });
+    }
+
+    private static void revokeAllPrivileges(List<UserName> users, DefinitionContext context) {
+        AccessControl.checkPrivilege(context.getAccount(), RequiredPrivilege.ofGlobal(Privilege.CREATE_USER));
+        context.executeEdit(editor -> {
+            for (UserName user : users) {
+                Account account = getGrantee(editor, context, user, ErrorCode.NONEXISTING_GRANT);
+                editor.putAccount(new Account(
+                        account.name(), account.credential(), account.locked(), account.tlsRequired(), List.of()));
+            }
+        });
+    }
+
+    private static Account getGrantee(
+            CatalogEditor editor, DefinitionContext context, UserName user, ErrorCode notFoundError) {
+        Account account = editor.findAccount(context.resolveAccount(user));
+        if (account == null) {
+            throw notFoundError == ErrorCode.NONEXISTING_GRANT
+                    ? new SqlException(notFoundError, user.user(), user.host())
+                    : new SqlException(notFoundError);
+        }
+        AccessControl.checkManageable(context.getAccount(), account);
+        return account;
+    }
+
+    private static PrivilegeScope resolveScope(AccountStatement.PrivilegeLevel level, DefinitionContext context) {
+        return level.global()
+                ? PrivilegeScope.GLOBAL
+                : new PrivilegeScope(context.names().resolveDatabase(level.database()), level.table());
+    }
+
+    private static Set<Privilege> parsePrivileges(List<String> names, Privilege.Level level) {
+        Set<Privilege> privileges = EnumSet.noneOf(Privilege.class);
+        for (String name : names) {
+            if (name.equals("ALL")) {
+                privileges.addAll(Privilege.getAll(level));
+            } else if (!name.equals("USAGE")) {
+                privileges.add(parsePrivilege(name, level));
+            }
+        }
+        return privileges;
+    }
+
+    private static Privilege parsePrivilege(String name, Privilege.Level level) {
+        Privilege privilege = Arrays.stream(Privilege.values())
+                .filter(candidate -> candidate.getSqlName().equals(name))
+                .findFirst()
+                .orElseThrow(() -> SqlException.unsupported("the privilege " + name));
+        if (!privilege.isGrantableAt(level)) {
+            throw level == Privilege.Level.TABLE
+                    ? new SqlException(ErrorCode.ILLEGAL_GRANT_FOR_TABLE)
+                    : new SqlException(ErrorCode.WRONG_USAGE, "DB GRANT", "GLOBAL PRIVILEGES");
+        }
+        return privilege;
+    }
+}

@@ -1,0 +1,65 @@
+package io.blipdb.sql.ddl;
+
+import com.google.common.base.Ascii;
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.NameResolver;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.ResultColumn;
+import io.blipdb.sql.executor.ResultSink;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.type.SqlType;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** ANALYZE and OPTIMIZE TABLE. The store compacts itself and estimates sizes on demand, so they only report a status. */
+final class MaintainTableStatement implements ExecutableStatement {
+    private final String operation;
+    private final List<QualifiedName> names;
+    private final Catalog catalog;
+
+    MaintainTableStatement(SchemaStatement.MaintainTable statement, PlanningContext planning) {
+        this.operation = Ascii.toLowerCase(statement.operation().name());
+        this.names = statement.names().stream()
+                .map(new NameResolver(planning.getDefaultDatabase())::resolveTable)
+                .toList();
+        this.catalog = planning.getCatalog();
+        for (QualifiedName name : names) {
+            planning.requirePrivilege(RequiredPrivilege.ofTable(Privilege.SELECT, name.database(), name.name()));
+            planning.requirePrivilege(RequiredPrivilege.ofTable(Privilege.INSERT, name.database(), name.name()));
+        }
+    }
+
+    @Override
+    public Kind getKind() {
+        return Kind.READ;
+    }
+
+    @Override
+    public List<ResultColumn> getResultColumns() {
+        return Stream.of("Table", "Op", "Msg_type", "Msg_text")
+                .map(name -> new ResultColumn(name, SqlType.ofVarchar(255)))
+                .toList();
+    }
+
+    @Override
+    public void execute(StatementContext context, ResultSink sink) {
+        for (QualifiedName name : names) {
+            boolean exists = catalog.findTable(name) != null;
+            if (!exists) {
+                sink.addRow(new Object[] {
+                    name.toString(),
+                    operation,
+                    "Error",
+                    ErrorCode.NO_SUCH_TABLE.formatMessage(name.database(), name.name())
+                });
+            }
+            sink.addRow(new Object[] {name.toString(), operation, "status", exists ? "OK" : "Operation failed"});
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package io.blipdb.sql.ddl;
+
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.catalog.AutoIncrementCounter;
+import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.ResolvedForeignKey;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.View;
+import io.blipdb.sql.ddl.edit.CatalogEditor;
+import io.blipdb.sql.ddl.edit.TableEdits;
+import io.blipdb.sql.ddl.table.TableDraft;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.parser.tree.TableOptions;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** The statements that create, drop, truncate and rename whole tables and views, each in one transaction. */
+final class TableStatements {
+    private TableStatements() {}
+
+    static void createTable(SchemaStatement.CreateTable statement, DefinitionContext context) {
+        createTableWithColumns(statement, List.of(), context);
+    }
+
+    /** Returns false if the table exists and the statement has IF NOT EXISTS. */
+    static boolean createTableWithColumns(
+            SchemaStatement.CreateTable statement, List<Column> selectedColumns, DefinitionContext context) {
+        QualifiedName name = context.authorizeTable(statement.name(), Privilege.CREATE);
+        return storeNewTable(name, statement.ifNotExists(), context, editor -> {
+            TableDraft draft = new TableDraft(
+                    name,
+                    editor.getOriginalCatalog().getDatabase(name.database()).collation());
+            draft.applyOptions(statement.options());
+            statement.elements().forEach(element -> draft.addElement(element, context.session()));
+            selectedColumns.forEach(draft::addSelectedColumn);
+            Table table = draft.build(null, editor::allocateId);
+            initializeCounter(editor, table, statement.options());
+            return table;
+        });
+    }
+
+    static void createTableLike(SchemaStatement.CreateTableLike statement, DefinitionContext context) {
+        QualifiedName name = context.authorizeTable(statement.name(), Privilege.CREATE);
+        QualifiedName sourceName = context.authorizeTable(statement.source(), Privilege.SELECT);
+        storeNewTable(
+                name,
+                statement.ifNotExists(),
+                context,
+                editor -> TableDraft.copyOf(editor.getOriginalCatalog().getTable(sourceName), name)
+                        .build(null, editor::allocateId));
+    }
+
+    static void initializeCounter(CatalogEditor editor, Table table, TableOptions options) {
+        if (options.autoIncrement() != null && options.autoIncrement() != 0) {
+            AutoIncrementCounter.writeNextValue(editor.getTransaction(), table, options.autoIncrement());
+        }
+    }
+
+    static void dropTables(SchemaStatement.DropTable statement, DefinitionContext context) {
+        dropObjects(statement.names(), statement.ifExists(), context, (editor, names) -> {
+            List<QualifiedName> existing = names.stream()
+                    .filter(name -> editor.findTable(name) != null)
+                    .toList();
+            new TableEdits(editor).dropTables(existing, context.hasForeignKeyChecks());
+            return existing;
+        });
+    }
+
+    static void dropViews(SchemaStatement.DropView statement, DefinitionContext context) {
+        dropObjects(statement.names(), statement.ifExists(), context, (editor, names) -> {
+            for (QualifiedName name : names) {
+                if (editor.findTable(name) != null) {
+                    throw new SqlException(ErrorCode.WRONG_OBJECT, name.database(), name.name(), "VIEW");
+                }
+            }
+            List<QualifiedName> existing =
+                    names.stream().filter(editor::containsName).toList();
+            existing.forEach(editor::removeView);
+            return existing;
+        });
+    }
+
+    /** Gives the table new keyspaces and a new counter, so the time does not depend on its size. */
+    static void truncateTable(SchemaStatement.TruncateTable statement, DefinitionContext context) {
+        QualifiedName name = context.authorizeTable(statement.name(), Privilege.DROP);
+        context.executeEdit(editor -> {
+            Table table = editor.getOriginalCatalog().getTable(name);
+            for (ResolvedForeignKey key : editor.getOriginalCatalog().getIncomingForeignKeys(table)) {
+                if (context.hasForeignKeyChecks() && !key.child().table().equals(table)) {
+                    throw new SqlException(ErrorCode.TRUNCATE_ILLEGAL_FK, key.formatForError());
+                }
+            }
+            editor.putTable(TableDraft.of(table).build(null, editor::allocateId));
+        });
+    }
+
+    static void renameTables(SchemaStatement.RenameTable statement, DefinitionContext context) {
+        context.executeEdit(editor -> {
+            for (SchemaStatement.TableRename rename : statement.renames()) {
+                renameObject(
+                        editor,
+                        context.authorizeTable(rename.oldName(), Privilege.ALTER, Privilege.DROP),
+                        context.authorizeTable(rename.newName(), Privilege.CREATE, Privilege.INSERT));
+            }
+        });
+    }
+
+    private static void renameObject(CatalogEditor editor, QualifiedName oldName, QualifiedName newName) {
+        Table table = editor.findTable(oldName);
+        if (table != null) {
+            new TableEdits(editor).renameTable(table, newName);
+            return;
+        }
+        View view = editor.findView(oldName);
+        if (view == null) {
+            throw new SqlException(ErrorCode.NO_SUCH_TABLE, oldName.database(), oldName.name());
+        }
+        if (!oldName.database().equals(newName.database())) {
+            throw new SqlException(ErrorCode.FORBID_SCHEMA_CHANGE, oldName.database(), newName.database());
+        }
+        editor.checkAvailableName(newName);
+        editor.removeView(oldName);
+        editor.putView(view.withName(newName));
+    }
+
+    private static boolean storeNewTable(
+            QualifiedName name,
+            boolean ifNotExists,
+            DefinitionContext context,
+            Function<CatalogEditor, Table> buildTable) {
+        boolean created = context.computeEdit(editor -> {
+            if (editor.containsName(name)) {
+                return false;
+            }
+            editor.checkAvailableName(name);
+            Table table = buildTable.apply(editor);
+            context.checkNewForeignKeys(editor, name, table.getForeignKeys());
+            new TableEdits(editor).storeTable(table);
+            return true;
+        });
+        if (!created) {
+            context.reportCondition(ifNotExists, ErrorCode.TABLE_EXISTS_ERROR, name.name());
+        }
+        return created;
+    }
+
+    /** Drops all or nothing; {@code dropExisting} returns the names that it dropped. */
+    private static void dropObjects(
+            List<TableName> syntaxNames,
+            boolean ifExists,
+            DefinitionContext context,
+            BiFunction<CatalogEditor, List<QualifiedName>, List<QualifiedName>> dropExisting) {
+        List<QualifiedName> names = syntaxNames.stream()
+                .map(name -> context.authorizeTable(name, Privilege.DROP))
+                .toList();
+        List<String> missingNames = context.computeEdit(editor -> {
+            List<QualifiedName> dropped = dropExisting.apply(editor, names);
+            List<String> missing = names.stream()
+                    .filter(name -> !dropped.contains(name))
+                    .map(QualifiedName::toString)
+                    .toList();
+            if (!missing.isEmpty() && !ifExists) {
+                throw new SqlException(ErrorCode.BAD_TABLE_ERROR, String.join(",", missing));
+            }
+            return missing;
+        });
+        missingNames.forEach(name -> context.addNote(ErrorCode.BAD_TABLE_ERROR, name));
+    }
+}

@@ -1,0 +1,195 @@
+package io.blipdb.sql.ddl;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
+
+import io.blipdb.sql.account.AccessControl;
+import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.account.AuthenticationPlugin;
+import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.ddl.edit.CatalogEditor;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.AccountStatement;
+import io.blipdb.sql.parser.tree.AccountStatement.AccountOptions;
+import io.blipdb.sql.parser.tree.AccountStatement.UserSpecification;
+import io.blipdb.sql.parser.tree.UserName;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** CREATE, ALTER, DROP and RENAME USER. A statement changes all of its accounts or none. */
+final class UserStatements {
+    private static final int MAX_USER_LENGTH = 32;
+    private static final int MAX_HOST_LENGTH = 255;
+    private static final Pattern NATIVE_PASSWORD_HASH = Pattern.compile("\\*\\p{XDigit}{40}");
+
+    private UserStatements() {}
+
+    static void createUsers(AccountStatement.CreateUser statement, DefinitionContext context) {
+        checkAdministrator(context);
+        editAccounts(
+                "CREATE USER",
+                statement.ifNotExists() ? ErrorCode.USER_ALREADY_EXISTS : null,
+                context,
+                (editor, skippedNames) -> {
+                    for (UserSpecification user : statement.users()) {
+                        AccountName name = checkName(context.resolveAccount(user.user()));
+                        if (editor.findAccount(name) != null) {
+                            skippedNames.add(name);
+                        } else {
+                            Credential noPassword =
+                                    Credential.ofPassword(AuthenticationPlugin.CACHING_SHA2_PASSWORD, "");
+                            editor.putAccount(applySpecification(
+                                    new Account(name, noPassword, false, false, List.of()), user, statement.options()));
+                        }
+                    }
+                });
+    }
+
+    static void alterUsers(AccountStatement.AlterUser statement, DefinitionContext context) {
+        boolean changesOwnPassword = statement.options().equals(new AccountOptions(null, null))
+                && statement.users().stream()
+                        .allMatch(user -> context.resolveAccount(user.user())
+                                .equals(context.getAccount().name()));
+        if (!changesOwnPassword) {
+            checkAdministrator(context);
+        }
+        editAccounts(
+                "ALTER USER",
+                statement.ifExists() ? ErrorCode.USER_DOES_NOT_EXIST : null,
+                context,
+                (editor, skippedNames) -> {
+                    for (UserSpecification user : statement.users()) {
+                        findManagedAccount(editor, context, user.user(), skippedNames)
+                                .ifPresent(account ->
+                                        editor.putAccount(applySpecification(account, user, statement.options())));
+                    }
+                });
+    }
+
+    static void dropUsers(AccountStatement.DropUser statement, DefinitionContext context) {
+        checkAdministrator(context);
+        editAccounts(
+                "DROP USER",
+                statement.ifExists() ? ErrorCode.USER_DOES_NOT_EXIST : null,
+                context,
+                (editor, skippedNames) -> {
+                    for (UserName user : statement.users()) {
+                        findManagedAccount(editor, context, user, skippedNames)
+                                .ifPresent(account -> editor.removeAccount(account.name()));
+                    }
+                });
+    }
+
+    static void renameUsers(AccountStatement.RenameUser statement, DefinitionContext context) {
+        checkAdministrator(context);
+        editAccounts("RENAME USER", null, context, (editor, skippedNames) -> {
+            for (AccountStatement.UserRename rename : statement.renames()) {
+                AccountName newName = checkName(context.resolveAccount(rename.newName()));
+                if (editor.findAccount(newName) != null) {
+                    skippedNames.add(context.resolveAccount(rename.oldName()));
+                    continue;
+                }
+                findManagedAccount(editor, context, rename.oldName(), skippedNames)
+                        .ifPresent(account -> {
+                            editor.putAccount(new Account(
+                                    newName,
+                                    account.credential(),
+                                    account.locked(),
+                                    account.tlsRequired(),
+                                    account.grants()));
+                            editor.removeAccount(account.name());
+                        });
+            }
+        });
+    }
+
+    /** The accounts that {@code body} skips each get {@code noteCode}, or fail the statement if that is null. */
+    private static void editAccounts(
+            String operation,
+            @Nullable ErrorCode noteCode,
+            DefinitionContext context,
+            BiConsumer<CatalogEditor, List<AccountName>> body) {
+        List<AccountName> skippedNames = context.computeEdit(editor -> {
+            List<AccountName> names = new ArrayList<>();
+            body.accept(editor, names);
+            if (!names.isEmpty() && noteCode == null) {
+                throw new SqlException(
+                        ErrorCode.CANNOT_USER,
+                        operation,
+                        names.stream().map(AccountName::toString).collect(joining(",")));
+            }
+            return names;
+        });
+        skippedNames.forEach(name -> context.addNote(requireNonNull(noteCode), name));
+    }
+
+    private static Optional<Account> findManagedAccount(
+            CatalogEditor editor, DefinitionContext context, @Nullable UserName user, List<AccountName> skippedNames) {
+        AccountName name = context.resolveAccount(user);
+        Optional<Account> account = Optional.ofNullable(editor.findAccount(name));
+        account.ifPresentOrElse(
+                target -> AccessControl.checkManageable(context.getAccount(), target), () -> skippedNames.add(name));
+        return account;
+    }
+
+    private static void checkAdministrator(DefinitionContext context) {
+        AccessControl.checkPrivilege(context.getAccount(), RequiredPrivilege.ofGlobal(Privilege.CREATE_USER));
+    }
+
+    private static AccountName checkName(AccountName name) {
+        if (name.user().length() > MAX_USER_LENGTH) {
+            throw new SqlException(ErrorCode.WRONG_STRING_LENGTH, name.user(), "user name", MAX_USER_LENGTH);
+        }
+        if (name.host().length() > MAX_HOST_LENGTH) {
+            throw new SqlException(ErrorCode.WRONG_STRING_LENGTH, name.host(), "host name", MAX_HOST_LENGTH);
+        }
+        if (name.user().isEmpty() || name.toString().contains("\0")) {
+            throw SqlException.unsupported("user names that are empty or contain NUL");
+        }
+        return name;
+    }
+
+    private static Account applySpecification(Account account, UserSpecification user, AccountOptions options) {
+        return new Account(
+                account.name(),
+                createCredential(user, account.credential()),
+                requireNonNullElse(options.locked(), account.locked()),
+                requireNonNullElse(options.requireTls(), account.tlsRequired()),
+                account.grants());
+    }
+
+    private static Credential createCredential(UserSpecification user, Credential current) {
+        AuthenticationPlugin plugin = user.plugin() == null ? current.plugin() : getPlugin(user.plugin());
+        String hash = user.passwordHash();
+        if (hash == null || hash.isEmpty()) {
+            return user.plugin() == null && user.password() == null
+                    ? current
+                    : Credential.ofPassword(plugin, requireNonNullElse(user.password(), ""));
+        }
+        if (plugin != AuthenticationPlugin.MYSQL_NATIVE_PASSWORD) {
+            throw SqlException.unsupported("IDENTIFIED WITH caching_sha2_password AS");
+        }
+        if (!NATIVE_PASSWORD_HASH.matcher(hash).matches()) {
+            throw new SqlException(ErrorCode.PASSWORD_FORMAT);
+        }
+        return new Credential(plugin, HexFormat.of().parseHex(hash.substring(1)));
+    }
+
+    private static AuthenticationPlugin getPlugin(String name) {
+        return Arrays.stream(AuthenticationPlugin.values())
+                .filter(plugin -> plugin.getPluginName().equalsIgnoreCase(name))
+                .findFirst()
+                .orElseThrow(() -> new SqlException(ErrorCode.PLUGIN_IS_NOT_LOADED, name));
+    }
+}

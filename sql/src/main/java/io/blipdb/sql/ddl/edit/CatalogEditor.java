@@ -1,0 +1,155 @@
+package io.blipdb.sql.ddl.edit;
+
+import com.google.common.primitives.Ints;
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.Transaction;
+import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.CatalogCodec;
+import io.blipdb.sql.catalog.CatalogKeys;
+import io.blipdb.sql.catalog.Database;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.View;
+import io.blipdb.sql.ddl.table.Identifiers;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A mutable copy of the catalog within one transaction. Every edit writes the id sequence, which orders all edits. */
+public final class CatalogEditor {
+    private final Transaction transaction;
+    private final Catalog catalog;
+    private final Map<QualifiedName, Table> tables = new LinkedHashMap<>();
+    private final Map<QualifiedName, View> views = new HashMap<>();
+    private final Map<AccountName, Account> accounts = new LinkedHashMap<>();
+    private final Set<QualifiedName> tablesWithEndedChange = new HashSet<>();
+    private int nextId;
+
+    CatalogEditor(Transaction transaction, Catalog catalog) {
+        this.transaction = transaction;
+        this.catalog = catalog;
+        byte[] storedId = transaction.get(CatalogKeys.encodeNextIdKey(), ColumnMask.ALL, LockMode.EXCLUSIVE);
+        this.nextId = storedId == null ? CatalogKeys.FIRST_USER_KEYSPACE_ID : Ints.fromByteArray(storedId);
+        catalog.getTables().forEach(table -> tables.put(table.getQualifiedName(), table));
+        catalog.getViews().forEach(view -> views.put(view.name(), view));
+        catalog.getAccounts().getAll().forEach(account -> accounts.put(account.name(), account));
+    }
+
+    public Transaction getTransaction() {
+        return transaction;
+    }
+
+    /** Returns the catalog without the changes of this edit. */
+    public Catalog getOriginalCatalog() {
+        return catalog;
+    }
+
+    public int allocateId() {
+        nextId = Math.incrementExact(nextId);
+        return nextId - 1;
+    }
+
+    public void putDatabase(Database database) {
+        putRecord(CatalogKeys.encodeDatabaseKey(database.name()), database);
+    }
+
+    public void removeDatabase(String name) {
+        transaction.delete(CatalogKeys.encodeDatabaseKey(name));
+    }
+
+    public boolean containsName(QualifiedName name) {
+        return tables.containsKey(name) || views.containsKey(name);
+    }
+
+    /** Throws unless a table or view can be created under {@code name}. */
+    public void checkAvailableName(QualifiedName name) {
+        catalog.getDatabase(name.database());
+        Identifiers.checkName(name.name(), ErrorCode.WRONG_TABLE_NAME);
+        if (containsName(name)) {
+            throw new SqlException(ErrorCode.TABLE_EXISTS_ERROR, name.name());
+        }
+    }
+
+    public List<Table> getTables() {
+        return List.copyOf(tables.values());
+    }
+
+    public @Nullable Table findTable(QualifiedName name) {
+        return tables.get(name);
+    }
+
+    /** Stores {@code table} unchecked; {@link TableEdits} has the operations that keep related tables consistent. */
+    public void putTable(Table table) {
+        tables.put(table.getQualifiedName(), table);
+    }
+
+    void removeTable(QualifiedName name) {
+        tables.remove(name);
+    }
+
+    /** Declares that this edit publishes or cancels the table's pending change, if any, instead of waiting for it. */
+    public void endPendingChange(QualifiedName tableName) {
+        tablesWithEndedChange.add(tableName);
+    }
+
+    public @Nullable View findView(QualifiedName name) {
+        return views.get(name);
+    }
+
+    public void putView(View view) {
+        views.put(view.name(), view);
+        putRecord(CatalogKeys.encodeViewKey(view.name()), view);
+    }
+
+    public void removeView(QualifiedName name) {
+        views.remove(name);
+        transaction.delete(CatalogKeys.encodeViewKey(name));
+    }
+
+    public @Nullable Account findAccount(AccountName name) {
+        return accounts.get(name);
+    }
+
+    public void putAccount(Account account) {
+        storeInitialRoot();
+        accounts.put(account.name(), account);
+        putRecord(CatalogKeys.encodeAccountKey(account.name()), account);
+    }
+
+    public void removeAccount(AccountName name) {
+        accounts.remove(name);
+        if (accounts.isEmpty()) {
+            // Without stored accounts, the initial root password would become valid again.
+            throw new SqlException(ErrorCode.CANNOT_USER, "DROP USER", name + ", which is the last account");
+        }
+        transaction.delete(CatalogKeys.encodeAccountKey(name));
+    }
+
+    void writeChanges() {
+        new TableChanges(catalog, tables).writeTo(transaction, tablesWithEndedChange);
+        if (transaction.hasWrites()) {
+            transaction.put(CatalogKeys.encodeNextIdKey(), Ints.toByteArray(nextId), ColumnMask.ALL);
+        }
+    }
+
+    /** The configured root account exists only while no account is stored, so the first stored one must be root. */
+    private void storeInitialRoot() {
+        Account root = accounts.get(AccountName.ROOT);
+        if (root != null && accounts.size() == 1) {
+            putRecord(CatalogKeys.encodeAccountKey(root.name()), root);
+        }
+    }
+
+    private void putRecord(byte[] key, Record value) {
+        transaction.put(key, CatalogCodec.encodeRecord(value), ColumnMask.ALL);
+    }
+}

@@ -1,0 +1,22 @@
+package io.blipdb.sql.ddl.edit;
+
+import io.blipdb.replication.TransactionManager;
+import io.blipdb.sql.catalog.CatalogCache;
+import java.util.function.Function;
+
+/** Executes changes of the catalog. Thread-safe. */
+public record CatalogTransactions(TransactionManager manager, CatalogCache cache) {
+    /**
+     * Executes {@code body} on the current catalog and commits its changes. It is repeated after a conflict.
+     *
+     * @throws PendingChangeException if it affects a table that has a pending change
+     */
+    public <T> T executeEdit(Function<CatalogEditor, T> body) {
+        return manager.executeBlocking(transaction -> {
+            CatalogEditor editor = new CatalogEditor(transaction, cache.getCatalog(transaction));
+            T result = body.apply(editor);
+            editor.writeChanges();
+            return result;
+        });
+    }
+}

@@ -1,0 +1,12 @@
+package io.blipdb.sql.ddl.edit;
+
+import io.blipdb.sql.catalog.QualifiedName;
+
+/** The edit must wait until the pending schema change of a table is finished. */
+public final class PendingChangeException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    PendingChangeException(QualifiedName tableName) {
+        super("Table " + tableName + " has a pending schema change", null, false, false);
+    }
+}

@@ -1,0 +1,132 @@
+package io.blipdb.sql.ddl.edit;
+
+import io.blipdb.sql.catalog.CheckConstraint;
+import io.blipdb.sql.catalog.ForeignKey;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.ddl.table.ForeignKeyRules;
+import io.blipdb.sql.ddl.table.Identifiers;
+import io.blipdb.sql.ddl.table.TableDraft;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+
+/** Creates, replaces, renames and drops tables, and keeps the foreign keys between them valid. */
+public final class TableEdits {
+    private final CatalogEditor editor;
+
+    public TableEdits(CatalogEditor editor) {
+        this.editor = editor;
+    }
+
+    /** Adds {@code table}, or replaces the table of that name, in which case its children follow renamed columns. */
+    public void storeTable(Table table) {
+        List<Table> children = validateTable(table);
+        editor.putTable(table);
+        children.forEach(editor::putTable);
+    }
+
+    /** Checks {@code table} against all other tables, and returns the children that must change together with it. */
+    public List<Table> validateTable(Table table) {
+        QualifiedName name = table.getQualifiedName();
+        checkConstraintNames(table);
+        for (ForeignKey key : table.getForeignKeys()) {
+            Table parent = key.parentName().equals(name) ? table : editor.findTable(key.parentName());
+            if (parent != null) {
+                ForeignKeyRules.checkParent(key, table, parent);
+            }
+        }
+        Table oldTable = editor.findTable(name);
+        return replaceReferences(name, (child, key) -> {
+            ForeignKey newKey =
+                    oldTable == null ? key : ForeignKeyRules.followParent(key, child.getName(), oldTable, table);
+            ForeignKeyRules.checkParent(newKey, child, table);
+            return newKey;
+        });
+    }
+
+    /** Throws error 1824 unless the parent of each of {@code foreignKeys} exists or is {@code childName} itself. */
+    public void checkParentsExist(QualifiedName childName, List<ForeignKey> foreignKeys) {
+        for (ForeignKey key : foreignKeys) {
+            if (!key.parentName().equals(childName) && editor.findTable(key.parentName()) == null) {
+                throw new SqlException(
+                        ErrorCode.FK_CANNOT_OPEN_PARENT, key.parentName().name());
+            }
+        }
+    }
+
+    /** Stores {@code table} under its own name, and then renames it if {@code newName} differs. */
+    public void publishTable(Table table, QualifiedName newName) {
+        storeTable(table);
+        if (!newName.equals(table.getQualifiedName())) {
+            renameTable(table, newName);
+        }
+    }
+
+    public void renameTable(Table table, QualifiedName newName) {
+        editor.checkAvailableName(newName);
+        QualifiedName oldName = table.getQualifiedName();
+        UnaryOperator<ForeignKey> redirect =
+                key -> key.parentName().equals(oldName) ? key.withParent(newName, key.parentColumnNames()) : key;
+        replaceReferences(oldName, (child, key) -> redirect.apply(key)).forEach(editor::putTable);
+        TableDraft draft = TableDraft.of(table);
+        draft.setName(newName);
+        draft.replaceForeignKeys(redirect);
+        editor.removeTable(oldName);
+        storeTable(draft.build(table, editor::allocateId));
+    }
+
+    /** Drops the tables and cancels their pending changes. With {@code foreignKeyChecks}, no child may remain. */
+    public void dropTables(List<QualifiedName> names, boolean foreignKeyChecks) {
+        names.forEach(editor::endPendingChange);
+        names.forEach(editor::removeTable);
+        for (Table child : editor.getTables()) {
+            for (ForeignKey key : child.getForeignKeys()) {
+                if (foreignKeyChecks && names.contains(key.parentName())) {
+                    throw new SqlException(
+                            ErrorCode.FK_CANNOT_DROP_PARENT, key.parentName().name(), key.name(), child.getName());
+                }
+            }
+        }
+    }
+
+    /** Returns the other tables in which {@code replacement} changes a foreign key that refers to {@code parentName}. */
+    private List<Table> replaceReferences(
+            QualifiedName parentName, BiFunction<Table, ForeignKey, ForeignKey> replacement) {
+        List<Table> children = new ArrayList<>();
+        for (Table child : editor.getTables()) {
+            UnaryOperator<ForeignKey> replace =
+                    key -> key.parentName().equals(parentName) ? replacement.apply(child, key) : key;
+            if (!child.getQualifiedName().equals(parentName)
+                    && !child.getForeignKeys().stream().map(replace).toList().equals(child.getForeignKeys())) {
+                TableDraft draft = TableDraft.of(child);
+                draft.replaceForeignKeys(replace);
+                children.add(draft.build(child, editor::allocateId));
+            }
+        }
+        return children;
+    }
+
+    /** The names of foreign keys, and those of checks, are unique within a database. */
+    private void checkConstraintNames(Table table) {
+        List<Table> tables = new ArrayList<>(editor.getTables());
+        tables.removeIf(other -> !other.getDatabaseName().equals(table.getDatabaseName())
+                || other.getName().equals(table.getName()));
+        tables.add(table);
+        Identifiers.checkDistinct(
+                tables.stream()
+                        .flatMap(other -> other.getForeignKeys().stream())
+                        .map(ForeignKey::name)
+                        .toList(),
+                ErrorCode.FK_DUP_NAME);
+        Identifiers.checkDistinct(
+                tables.stream()
+                        .flatMap(other -> other.getChecks().stream())
+                        .map(CheckConstraint::name)
+                        .toList(),
+                ErrorCode.CHECK_CONSTRAINT_DUP_NAME);
+    }
+}

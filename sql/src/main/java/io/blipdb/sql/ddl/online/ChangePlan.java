@@ -1,0 +1,84 @@
+package io.blipdb.sql.ddl.online;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.replication.LockMode;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.ResolvedForeignKey;
+import io.blipdb.sql.catalog.SchemaChange;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.ddl.table.StrictEvaluationContext;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.expression.EvaluationContext;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The work that a table's pending change requires for each row, derived from the old and new definitions. */
+final class ChangePlan implements RowChangeListener {
+    private final Table source;
+    private final Table target;
+    private final TargetWriter writer;
+    private final RowValidator validator;
+
+    ChangePlan(Table source, Catalog catalog) {
+        SchemaChange change = requireNonNull(source.getPendingChange());
+        EvaluationContext context = new StrictEvaluationContext(
+                ZoneId.of(change.timeZoneId()), Instant.ofEpochMilli(change.startEpochMillis()), _ -> false);
+        this.source = source;
+        this.target = new Table(change.target());
+        RowConverter converter = new RowConverter(source, target, context);
+        boolean rebuilds = converter.isRebuild();
+        this.writer = rebuilds
+                ? new TableCopier(source, target, converter, change.id())
+                : new IndexBuilder(source, target, converter);
+        List<PendingForeignKey> foreignKeys = target.getForeignKeys().stream()
+                .filter(key -> change.validatedForeignKeys().contains(key.name()))
+                .map(key -> new PendingForeignKey(
+                        ResolvedForeignKey.resolve(key, target, catalog.findTable(key.parentName()))))
+                .toList();
+        this.validator = new RowValidator(source, target, rebuilds, foreignKeys, context);
+    }
+
+    Table getSource() {
+        return source;
+    }
+
+    Table getTarget() {
+        return target;
+    }
+
+    TargetWriter getWriter() {
+        return writer;
+    }
+
+    RowValidator getValidator() {
+        return validator;
+    }
+
+    /** Returns the first phase from {@code phase} on that has work to do. */
+    Progress.Phase skipEmptyPhases(Progress.Phase phase) {
+        return switch (phase) {
+            case BACKFILL -> writer.getColumnMask() != 0 ? phase : skipEmptyPhases(Progress.Phase.VALIDATE);
+            case VALIDATE -> validator.getColumnMask() != 0 ? phase : Progress.Phase.PUBLISH;
+            case PUBLISH -> phase;
+        };
+    }
+
+    @Override
+    public void onRowChange(
+            StatementContext context, @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
+        @Nullable Object[] targetRow = writer.applyWrite(context.getTransaction(), oldRow, newRow);
+        if (targetRow != null) {
+            validator.validateRow(context.getTransaction(), targetRow, LockMode.REFERENCED);
+        }
+    }
+
+    @Override
+    public boolean observesColumn(int columnPosition) {
+        return (source.getColumns().get(columnPosition).getMask()
+                        & (writer.getColumnMask() | validator.getColumnMask()))
+                != 0;
+    }
+}

@@ -1,0 +1,71 @@
+package io.blipdb.sql.ddl.online;
+
+import com.google.common.collect.Lists;
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.Transaction;
+import io.blipdb.sql.catalog.Index;
+import io.blipdb.sql.catalog.IndexEntry;
+import io.blipdb.sql.catalog.IndexLayout;
+import io.blipdb.sql.catalog.Table;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Fills new secondary indexes of a table whose rows stay where they are. */
+final class IndexBuilder implements TargetWriter {
+    private final Table target;
+    private final RowConverter converter;
+    private final List<IndexLayout> newIndexes;
+    private final long columnMask;
+
+    IndexBuilder(Table source, Table target, RowConverter converter) {
+        this.target = target;
+        this.converter = converter;
+        List<Integer> existingIds = Lists.transform(source.getIndexes(), Index::keyspaceId);
+        this.newIndexes = target.getLayout().getSecondaryLayouts().stream()
+                .filter(layout -> !existingIds.contains(layout.getIndex().keyspaceId()))
+                .toList();
+        BitSet indexedColumns = new BitSet();
+        newIndexes.forEach(layout -> layout.getIndex().getColumnPositions().forEach(indexedColumns::set));
+        this.columnMask = target.getLayout().getColumnMask(indexedColumns);
+    }
+
+    @Override
+    public long getColumnMask() {
+        return columnMask;
+    }
+
+    @Override
+    public @Nullable Object @Nullable [] applyWrite(
+            Transaction transaction, @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
+        @Nullable Object[] oldTargetRow = oldRow == null ? null : converter.convertRow(transaction, oldRow, null);
+        @Nullable Object[] newTargetRow = newRow == null ? null : converter.convertRow(transaction, newRow, null);
+        for (IndexLayout index : newIndexes) {
+            TargetEntries.replaceEntry(transaction, target, index, oldTargetRow, newTargetRow);
+        }
+        return newTargetRow;
+    }
+
+    @Override
+    public boolean isBackfilled(Transaction snapshot, byte[] key, byte[] value) {
+        @Nullable Object[] row = target.getLayout().decodeRow(value);
+        return newIndexes.stream().allMatch(index -> containsEntry(snapshot, index.encodeEntry(row, key)));
+    }
+
+    @Override
+    public void backfillRow(Transaction transaction, byte[] key, byte[] value) {
+        @Nullable Object[] row = target.getLayout().decodeRow(value);
+        for (IndexLayout index : newIndexes) {
+            IndexEntry entry = index.encodeEntry(row, key);
+            if (!entry.isUnique() || !containsEntry(transaction, entry)) {
+                TargetEntries.addEntry(transaction, target, index, entry, row);
+            }
+        }
+    }
+
+    private static boolean containsEntry(Transaction transaction, IndexEntry entry) {
+        return Arrays.equals(transaction.get(entry.key(), ColumnMask.ALL, LockMode.PLAIN), entry.value());
+    }
+}

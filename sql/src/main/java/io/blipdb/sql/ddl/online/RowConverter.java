@@ -1,0 +1,131 @@
+package io.blipdb.sql.ddl.online;
+
+import com.google.common.collect.Iterables;
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.Transaction;
+import io.blipdb.sql.catalog.AutoIncrementCounter;
+import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.HiddenRowId;
+import io.blipdb.sql.catalog.IndexPart;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.ddl.table.TableExpressions;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.EvaluationContext;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.convert.ColumnAssigner;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Converts a row of a table to a row of its pending definition. Columns correspond by slot. Immutable. */
+final class RowConverter {
+    private final Table source;
+    private final Table target;
+    private final EvaluationContext context;
+    private final List<ColumnMapping> mappings;
+    private final int newAutoIncrementPosition;
+
+    /** {@code sourcePosition} is -1 for an added column; {@code expression} is null if the value is not computed. */
+    private record ColumnMapping(
+            Column column,
+            int position,
+            int sourcePosition,
+            @Nullable Expression expression,
+            @Nullable Object missingValue) {}
+
+    RowConverter(Table source, Table target, EvaluationContext context) {
+        this.source = source;
+        this.target = target;
+        this.context = context;
+        this.mappings = IntStream.range(0, target.getColumns().size())
+                .mapToObj(this::createMapping)
+                .sorted(Comparator.comparing((ColumnMapping mapping) -> mapping.expression() != null))
+                .toList();
+        int position = target.findAutoIncrementPosition();
+        boolean existed = position >= 0
+                && source.findAutoIncrementPosition() >= 0
+                && findSourcePosition(position) == source.findAutoIncrementPosition();
+        this.newAutoIncrementPosition = existed ? -1 : position;
+    }
+
+    /** Returns whether the rows move to a new keyspace. Otherwise their stored values stay valid as they are. */
+    boolean isRebuild() {
+        return source.getPrimaryIndex().keyspaceId() != target.getPrimaryIndex().keyspaceId();
+    }
+
+    /**
+     * Returns the target row.
+     *
+     * @param previousRow the target row of the previous version of {@code sourceRow}, whose added columns are kept
+     */
+    @Nullable
+    Object[] convertRow(
+            Transaction transaction, @Nullable Object[] sourceRow, @Nullable Object @Nullable [] previousRow) {
+        @Nullable Object[] row = new Object[mappings.size()];
+        for (ColumnMapping mapping : mappings) {
+            int position = mapping.position();
+            boolean assignedOnce = mapping.sourcePosition() < 0 && mapping.expression() == null;
+            row[position] =
+                    assignedOnce && previousRow != null ? previousRow[position] : computeValue(mapping, sourceRow, row);
+            if (position == newAutoIncrementPosition) {
+                row[position] = assignAutoIncrement(transaction, mapping.column(), (Long) row[position]);
+            }
+        }
+        for (IndexPart part : target.getPrimaryIndex().parts()) {
+            if (row[part.columnPosition()] == null) {
+                throw new SqlException(ErrorCode.INVALID_USE_OF_NULL);
+            }
+        }
+        return row;
+    }
+
+    private @Nullable Object computeValue(ColumnMapping mapping, @Nullable Object[] sourceRow, @Nullable Object[] row) {
+        Column column = mapping.column();
+        Expression expression = mapping.expression();
+        if (expression != null) {
+            return assignValue(column, expression.evaluate(row, context), expression.type());
+        }
+        if (mapping.sourcePosition() < 0) {
+            return column.isHidden() ? HiddenRowId.generate() : mapping.missingValue();
+        }
+        SqlType sourceType = source.getColumns().get(mapping.sourcePosition()).type();
+        Object value = sourceRow[mapping.sourcePosition()];
+        return !isRebuild() || sourceType.equals(column.type()) ? value : assignValue(column, value, sourceType);
+    }
+
+    /** The counter changes in the row's own transaction, so a rebuild numbers the rows without gaps, as MySQL does. */
+    private @Nullable Object assignAutoIncrement(Transaction transaction, Column column, @Nullable Long value) {
+        long nextValue = AutoIncrementCounter.readNextValue(transaction, target, LockMode.EXCLUSIVE);
+        if (value == null || value == 0) {
+            AutoIncrementCounter.writeNextValue(
+                    transaction, target, AutoIncrementCounter.advancePast(nextValue, nextValue, column.type()));
+            return assignValue(column, nextValue, SqlType.BIGINT_UNSIGNED);
+        }
+        AutoIncrementCounter.writeNextValue(
+                transaction, target, AutoIncrementCounter.advancePast(nextValue, value, column.type()));
+        return value;
+    }
+
+    private @Nullable Object assignValue(Column column, @Nullable Object value, SqlType type) {
+        return new ColumnAssigner(column.name(), column.type()).assign(value, type, 1, context);
+    }
+
+    private ColumnMapping createMapping(int position) {
+        Column column = target.getColumns().get(position);
+        int sourcePosition = findSourcePosition(position);
+        String text = column.source().expression();
+        boolean computed = isRebuild()
+                && (column.isGenerated()
+                        || (sourcePosition < 0 && !column.source().isCurrentTimestamp(column.type())));
+        Expression expression = text != null && computed ? TableExpressions.bindText(text, target.getColumns()) : null;
+        return new ColumnMapping(column, position, sourcePosition, expression, column.decodeMissingValue());
+    }
+
+    private int findSourcePosition(int targetPosition) {
+        int slot = target.getColumns().get(targetPosition).slot();
+        return Iterables.indexOf(source.getColumns(), column -> column.slot() == slot);
+    }
+}

@@ -1,0 +1,79 @@
+package io.blipdb.sql.ddl.online;
+
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.Transaction;
+import io.blipdb.sql.catalog.CheckConstraint;
+import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.ddl.table.TableExpressions;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.EvaluationContext;
+import io.blipdb.sql.expression.Expression;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a row of the target definition against the constraints that the old definition did not guarantee. */
+final class RowValidator {
+    private final BitSet notNullPositions = new BitSet();
+    private final Map<String, Expression> violationsByCheckName = new LinkedHashMap<>();
+    private final List<PendingForeignKey> foreignKeys;
+    private final EvaluationContext context;
+    private final long columnMask;
+
+    RowValidator(
+            Table source,
+            Table target,
+            boolean rebuilds,
+            List<PendingForeignKey> foreignKeys,
+            EvaluationContext context) {
+        this.foreignKeys = foreignKeys;
+        this.context = context;
+        List<Integer> nullableSlots = source.getColumns().stream()
+                .filter(Column::nullable)
+                .map(Column::slot)
+                .toList();
+        for (int position = 0; position < target.getColumns().size(); position++) {
+            Column column = target.getColumns().get(position);
+            notNullPositions.set(position, !column.nullable() && (rebuilds || nullableSlots.contains(column.slot())));
+        }
+        BitSet readPositions = (BitSet) notNullPositions.clone();
+        for (CheckConstraint check : target.getChecks()) {
+            if (check.enforced() && (rebuilds || !source.getChecks().contains(check))) {
+                violationsByCheckName.put(
+                        check.name(),
+                        TableExpressions.bindText("NOT (" + check.expression() + "\n)", target.getColumns()));
+                TableExpressions.findColumnNames(check.expression())
+                        .forEach(name -> readPositions.set(target.findColumnPosition(name)));
+            }
+        }
+        foreignKeys.forEach(key -> key.getChildPositions().forEach(readPositions::set));
+        this.columnMask = target.getLayout().getColumnMask(readPositions)
+                | (violationsByCheckName.isEmpty() ? 0 : ColumnMask.EXISTENCE);
+    }
+
+    /** Returns the {@link ColumnMask} that validation depends on, or 0 if there is nothing to validate. */
+    long getColumnMask() {
+        return columnMask;
+    }
+
+    List<PendingForeignKey> getForeignKeys() {
+        return foreignKeys;
+    }
+
+    void validateRow(Transaction transaction, @Nullable Object[] row, LockMode parentLockMode) {
+        if (notNullPositions.stream().anyMatch(position -> row[position] == null)) {
+            throw new SqlException(ErrorCode.INVALID_USE_OF_NULL);
+        }
+        violationsByCheckName.forEach((name, violation) -> {
+            if (violation.isTrue(row, context)) {
+                throw new SqlException(ErrorCode.CHECK_CONSTRAINT_VIOLATED, name);
+            }
+        });
+        foreignKeys.forEach(key -> key.checkParentExists(transaction, row, parentLockMode));
+    }
+}

@@ -1,0 +1,120 @@
+package io.blipdb.sql.ddl.online;
+
+import com.google.common.collect.Iterables;
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.Cursor;
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.Transaction;
+import io.blipdb.replication.TransactionException;
+import io.blipdb.sql.catalog.AutoIncrementCounter;
+import io.blipdb.sql.catalog.CatalogKeys;
+import io.blipdb.sql.catalog.IndexLayout;
+import io.blipdb.sql.catalog.SchemaChange;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.ddl.edit.CatalogEditor;
+import io.blipdb.sql.ddl.edit.CatalogTransactions;
+import io.blipdb.sql.ddl.edit.TableEdits;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.codec.KeyPart;
+import io.blipdb.sql.type.codec.KeyReader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Starts schema changes, and executes them for the session that waits for the outcome. */
+public final class SchemaChanges {
+    private SchemaChanges() {}
+
+    /** Applies {@code change} at once if no row needs a visit, and returns false. Otherwise records it as pending. */
+    public static boolean startChange(CatalogEditor editor, Table table, SchemaChange change) {
+        Table changingTable = new Table(table.getDefinition().withPendingChange(change));
+        new TableEdits(editor).validateTable(new Table(change.target()));
+        Progress.Phase phase =
+                new ChangePlan(changingTable, editor.getOriginalCatalog()).skipEmptyPhases(Progress.Phase.BACKFILL);
+        if (phase == Progress.Phase.PUBLISH) {
+            publishTarget(editor, table, change);
+            return false;
+        }
+        editor.putTable(changingTable);
+        Progress.startPhase(phase, 0).writeTo(editor.getTransaction(), change.id());
+        return true;
+    }
+
+    /**
+     * Executes a pending change, and throws its error if it fails.
+     *
+     * @param interruptCheck runs between batches; if it throws an {@link SqlException}, the change is cancelled
+     */
+    public static void finishChange(CatalogTransactions transactions, int changeId, Runnable interruptCheck) {
+        Progress remainder;
+        try {
+            executeSteps(new SchemaChangeRunner(transactions, changeId), interruptCheck);
+            remainder = transactions
+                    .manager()
+                    .<@Nullable Progress>executeBlocking(transaction -> removeProgress(transaction, changeId));
+        } catch (TransactionException failure) {
+            // Another node will finish the change, so an error that implies a rollback would be false.
+            throw new TransactionException(
+                    TransactionException.Reason.OUTCOME_UNKNOWN,
+                    "The schema change continues without this session: " + failure.getMessage());
+        }
+        if (remainder != null) {
+            // A change that left its progress without a failure was cancelled by DROP TABLE.
+            Progress.Failure failure = remainder.failure();
+            throw failure == null
+                    ? new SqlException(ErrorCode.QUERY_INTERRUPTED)
+                    : SqlException.withMessage(failure.code(), failure.message());
+        }
+    }
+
+    static void publishTarget(CatalogEditor editor, Table table, SchemaChange change) {
+        Table target = new Table(change.target());
+        if (target.getDefinition().autoIncrementId() != table.getDefinition().autoIncrementId()) {
+            advanceCounterPastRows(editor.getTransaction(), target);
+        }
+        new TableEdits(editor).publishTable(target, change.newName());
+    }
+
+    private static void advanceCounterPastRows(Transaction transaction, Table table) {
+        int position = table.findAutoIncrementPosition();
+        if (position < 0) {
+            return;
+        }
+        IndexLayout index = Iterables.find(
+                table.getLayout().getIndexLayouts(), layout -> layout.getIndex().startsWithColumns(List.of(position)));
+        KeyPart part = index.getKeyParts().getFirst();
+        int keyspaceId = index.getIndex().keyspaceId();
+        try (Cursor cursor = transaction.scan(
+                Keys.getKeyspaceStart(keyspaceId),
+                Keys.getKeyspaceEnd(keyspaceId),
+                !part.descending(),
+                ColumnMask.EXISTENCE,
+                LockMode.PLAIN)) {
+            if (cursor.next()
+                    && new KeyReader(cursor.getKey(), Keys.KEYSPACE_ID_BYTES).readValue(part) instanceof Long maximum) {
+                long nextValue = AutoIncrementCounter.readNextValue(transaction, table, LockMode.EXCLUSIVE);
+                AutoIncrementCounter.writeNextValue(
+                        transaction, table, AutoIncrementCounter.advancePast(nextValue, maximum, part.type()));
+            }
+        }
+    }
+
+    private static void executeSteps(SchemaChangeRunner runner, Runnable interruptCheck) {
+        while (runner.executeStep()) {
+            try {
+                interruptCheck.run();
+            } catch (SqlException interruption) {
+                runner.cancelChange(interruption);
+            }
+        }
+    }
+
+    private static @Nullable Progress removeProgress(Transaction transaction, int changeId) {
+        Progress progress = Progress.readFrom(transaction, changeId);
+        if (progress != null) {
+            transaction.delete(CatalogKeys.encodeProgressKey(changeId));
+        }
+        return progress;
+    }
+}

@@ -1,0 +1,88 @@
+package io.blipdb.sql.ddl.online;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.Transaction;
+import io.blipdb.sql.catalog.IndexLayout;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.TableLayout;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies a table into new keyspaces. A temporary keyspace maps each copied row's old primary key to its new one, which
+ * cannot always be computed again: it may be a new AUTO_INCREMENT value or row id.
+ */
+final class TableCopier implements TargetWriter {
+    private final TableLayout sourceLayout;
+    private final Table target;
+    private final RowConverter converter;
+    private final int mappingKeyspaceId;
+
+    TableCopier(Table source, Table target, RowConverter converter, int mappingKeyspaceId) {
+        this.sourceLayout = source.getLayout();
+        this.target = target;
+        this.converter = converter;
+        this.mappingKeyspaceId = mappingKeyspaceId;
+    }
+
+    @Override
+    public long getColumnMask() {
+        return ColumnMask.ALL;
+    }
+
+    @Override
+    public @Nullable Object @Nullable [] applyWrite(
+            Transaction transaction, @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
+        @Nullable
+        Object[] oldCopy = oldRow == null ? null : removeCopy(transaction, sourceLayout.encodePrimaryKey(oldRow));
+        @Nullable Object[] newCopy = null;
+        if (newRow != null) {
+            newCopy = converter.convertRow(transaction, newRow, oldCopy);
+            addCopy(transaction, sourceLayout.encodePrimaryKey(newRow), newCopy);
+        }
+        for (IndexLayout index : target.getLayout().getSecondaryLayouts()) {
+            TargetEntries.replaceEntry(transaction, target, index, oldCopy, newCopy);
+        }
+        return newCopy;
+    }
+
+    @Override
+    public boolean isBackfilled(Transaction snapshot, byte[] key, byte[] value) {
+        return snapshot.get(encodeMappingKey(key), ColumnMask.ALL, LockMode.PLAIN) != null;
+    }
+
+    @Override
+    public void backfillRow(Transaction transaction, byte[] key, byte[] value) {
+        if (!isBackfilled(transaction, key, value)) {
+            applyWrite(transaction, null, sourceLayout.decodeRow(value));
+        }
+    }
+
+    /** Returns the removed copy, or null if the row was not copied yet. */
+    private @Nullable Object @Nullable [] removeCopy(Transaction transaction, byte[] sourceKey) {
+        byte[] mappingKey = encodeMappingKey(sourceKey);
+        byte[] targetKey = transaction.get(mappingKey, ColumnMask.ALL, LockMode.EXCLUSIVE);
+        transaction.delete(mappingKey);
+        if (targetKey == null) {
+            return null;
+        }
+        byte[] value = requireNonNull(transaction.get(targetKey, ColumnMask.ALL, LockMode.EXCLUSIVE));
+        transaction.delete(targetKey);
+        return target.getLayout().decodeRow(value);
+    }
+
+    private void addCopy(Transaction transaction, byte[] sourceKey, @Nullable Object[] copy) {
+        byte[] targetKey = target.getLayout().encodePrimaryKey(copy);
+        if (!transaction.insert(targetKey, target.getLayout().encodeRow(copy))) {
+            throw TargetEntries.createDuplicateError(target, target.getPrimaryIndex(), copy);
+        }
+        transaction.put(encodeMappingKey(sourceKey), targetKey, ColumnMask.ALL);
+    }
+
+    private byte[] encodeMappingKey(byte[] sourceKey) {
+        return ByteBuffer.wrap(sourceKey.clone()).putInt(mappingKeyspaceId).array();
+    }
+}

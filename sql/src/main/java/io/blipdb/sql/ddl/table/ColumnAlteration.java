@@ -1,0 +1,197 @@
+package io.blipdb.sql.ddl.table;
+
+import com.google.common.collect.Iterables;
+import io.blipdb.sql.catalog.CheckConstraint;
+import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.ForeignKey;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.ValueSource;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.EvaluationContext;
+import io.blipdb.sql.parser.tree.AlterAction;
+import io.blipdb.sql.parser.tree.AlterAction.AddColumn;
+import io.blipdb.sql.parser.tree.AlterAction.ChangeColumn;
+import io.blipdb.sql.parser.tree.AlterAction.ColumnPosition;
+import io.blipdb.sql.parser.tree.AlterAction.ConvertCharacterSet;
+import io.blipdb.sql.parser.tree.AlterAction.DropColumn;
+import io.blipdb.sql.parser.tree.AlterAction.RenameColumn;
+import io.blipdb.sql.parser.tree.AlterAction.SetColumnDefault;
+import io.blipdb.sql.parser.tree.AlterAction.SetColumnVisibility;
+import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeFamily;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the column actions of one ALTER TABLE. They all name columns as they were before the statement. */
+final class ColumnAlteration {
+    private final Table source;
+    private final TableDraft draft;
+    private final EvaluationContext context;
+
+    ColumnAlteration(Table source, TableDraft draft, EvaluationContext context) {
+        this.source = source;
+        this.draft = draft;
+        this.context = context;
+    }
+
+    void applyActions(List<AlterAction> actions) {
+        for (AlterAction action : actions) {
+            switch (action) {
+                case DropColumn(String name) -> dropColumn(name);
+                case ChangeColumn change ->
+                    replaceColumn(
+                            change.oldName(),
+                            column -> redefineColumn(column, draft.createColumn(change.column(), context)));
+                case RenameColumn rename ->
+                    replaceColumn(rename.oldName(), column -> column.withName(rename.newName()));
+                default -> {}
+            }
+        }
+        for (AlterAction action : actions) {
+            switch (action) {
+                case AddColumn add -> addColumn(add);
+                case ChangeColumn change -> moveColumn(findOriginalColumn(change.oldName()), change.position());
+                case SetColumnDefault set -> replaceColumn(set.name(), column -> setDefault(column, set));
+                case SetColumnVisibility set ->
+                    replaceColumn(set.name(), column -> column.withVisibility(set.visible()));
+                case ConvertCharacterSet _ -> draft.columns.replaceAll(this::convertCharacterSet);
+                default -> {}
+            }
+        }
+        if (draft.columns.isEmpty()) {
+            throw new SqlException(ErrorCode.CANT_REMOVE_ALL_FIELDS);
+        }
+        updateReferences();
+    }
+
+    private void addColumn(AddColumn action) {
+        Column column = draft.createColumn(action.column(), context);
+        draft.columns.add(column.withSlot(draft.allocateSlot(), ColumnFactory.computeMissingValue(column, context)));
+        moveColumn(draft.columns.size() - 1, action.position());
+    }
+
+    private void dropColumn(String name) {
+        int position = findOriginalColumn(name);
+        if (position < 0) {
+            throw new SqlException(ErrorCode.CANT_DROP_FIELD_OR_KEY, name);
+        }
+        draft.columns.remove(position);
+        draft.constraints.removeColumn(name);
+    }
+
+    private void moveColumn(int position, @Nullable ColumnPosition destination) {
+        if (destination == null) {
+            return;
+        }
+        Column column = draft.columns.remove(position);
+        String predecessor = destination.afterColumn();
+        int predecessorPosition =
+                predecessor == null ? -1 : Identifiers.findByName(draft.columns, Column::name, predecessor);
+        if (predecessor != null && predecessorPosition < 0) {
+            throw new SqlException(ErrorCode.BAD_FIELD_ERROR, predecessor, source.getName());
+        }
+        draft.columns.add(predecessorPosition + 1, column);
+    }
+
+    private void replaceColumn(String name, UnaryOperator<Column> replacement) {
+        int position = findOriginalColumn(name);
+        if (position < 0) {
+            throw new SqlException(ErrorCode.BAD_FIELD_ERROR, name, source.getName());
+        }
+        draft.columns.set(position, replacement.apply(draft.columns.get(position)));
+    }
+
+    private Column setDefault(Column column, SetColumnDefault action) {
+        if (column.isGenerated() || column.isAutoIncrement()) {
+            if (action.defaultValue() == null) {
+                return column;
+            }
+            throw new SqlException(ErrorCode.INVALID_DEFAULT, column.name());
+        }
+        return column.withSource(
+                action.defaultValue() == null
+                        ? ValueSource.NONE
+                        : ColumnFactory.createDefault(
+                                column, action.defaultValue(), action.expressionDefault(), context));
+    }
+
+    private Column convertCharacterSet(Column column) {
+        SqlType type = column.type();
+        if (type.family() != TypeFamily.STRING) {
+            return column;
+        }
+        Collation collation = draft.getCollation();
+        if (type.isLargeObject()) {
+            long characterCount =
+                    type.length() / type.collation().getCharacterSet().getMaxBytesPerCharacter();
+            type = type.withLength(characterCount * collation.getCharacterSet().getMaxBytesPerCharacter());
+        }
+        return redefineColumn(column, column.withType(type.withCollation(collation), column.nullable()));
+    }
+
+    /** If the stored format changes, every row is rewritten and no longer needs the missing value. */
+    private static Column redefineColumn(Column oldColumn, Column newColumn) {
+        boolean storedAlike = StorageAssignment.isStoredAlike(oldColumn.type(), newColumn.type());
+        return newColumn.withSlot(oldColumn.slot(), storedAlike ? oldColumn.encodedMissingValue() : null);
+    }
+
+    private void updateReferences() {
+        for (Column column : source.getDeclaredColumns()) {
+            int position = findOriginalColumn(column.name());
+            if (position < 0 || !draft.columns.get(position).name().equalsIgnoreCase(column.name())) {
+                checkUnreferenced(column.name());
+            }
+        }
+        draft.constraints.renameColumns(
+                name -> draft.columns.get(findOriginalColumn(name)).name());
+        draft.replaceForeignKeys(key -> key.parentName().equals(draft.getName())
+                ? key.withParent(
+                        key.parentName(),
+                        key.parentColumnNames().stream()
+                                .map(name -> getParentColumnName(key, name))
+                                .toList())
+                : key);
+    }
+
+    private String getParentColumnName(ForeignKey selfReference, String oldName) {
+        int position = findOriginalColumn(oldName);
+        if (position < 0) {
+            throw new SqlException(
+                    ErrorCode.FK_COLUMN_CANNOT_DROP_CHILD, oldName, selfReference.name(), source.getName());
+        }
+        return draft.columns.get(position).name();
+    }
+
+    /** Expressions are stored as text, so the ones that the statement keeps must not refer to a name that it removes. */
+    private void checkUnreferenced(String name) {
+        for (Column column : draft.columns) {
+            String text = column.source().expression();
+            boolean kept = source.getColumns().stream()
+                    .anyMatch(old -> old.slot() == column.slot()
+                            && Objects.equals(old.source().expression(), text));
+            if (text != null && kept && TableExpressions.findColumnNames(text).contains(name)) {
+                throw new SqlException(ErrorCode.DEPENDENT_BY_GENERATED_COLUMN, name);
+            }
+        }
+        for (CheckConstraint check : draft.constraints.checks) {
+            if (TableExpressions.findColumnNames(check.expression()).contains(name)) {
+                throw new SqlException(ErrorCode.DEPENDENT_BY_CHECK_CONSTRAINT, check.name(), name);
+            }
+        }
+    }
+
+    /** Returns the position in the draft of the column that the source table calls {@code name}, or -1. */
+    private int findOriginalColumn(String name) {
+        int position = source.findColumnPosition(name);
+        return position < 0
+                ? -1
+                : Iterables.indexOf(
+                        draft.columns,
+                        column -> column.slot()
+                                == source.getColumns().get(position).slot());
+    }
+}

@@ -1,0 +1,138 @@
+package io.blipdb.sql.ddl.table;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.blipdb.sql.binder.DataTypes;
+import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.StoredValues;
+import io.blipdb.sql.catalog.ValueSource;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.EvaluationContext;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.StoredExpression;
+import io.blipdb.sql.parser.tree.TableElement.ColumnDefinition;
+import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.Values;
+import io.blipdb.sql.type.convert.ColumnAssigner;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Validates the definition of one column. */
+final class ColumnFactory {
+
+    private ColumnFactory() {}
+
+    /** Returns the column without a slot. */
+    static Column createColumn(ColumnDefinition definition, Collation tableCollation, EvaluationContext context) {
+        String name = definition.name();
+        SqlType type = DataTypes.resolve(definition.type(), tableCollation, name);
+        boolean nullable = requireNonNullElse(definition.nullable(), !definition.autoIncrement());
+        StoredExpression onUpdate = definition.onUpdate();
+        if (onUpdate != null && !matchesTimestampType(onUpdate, type)) {
+            throw new SqlException(ErrorCode.INVALID_ON_UPDATE, name);
+        }
+        String onUpdateText = onUpdate == null ? null : ValueSource.formatCurrentTimestamp(type);
+        Column column = new Column(
+                name,
+                Column.UNASSIGNED_SLOT,
+                type,
+                nullable,
+                ValueSource.NONE,
+                onUpdateText,
+                Column.Visibility.VISIBLE,
+                definition.comment(),
+                null);
+        return column.withSource(createSource(definition, column, context)).withVisibility(definition.visible());
+    }
+
+    /** Returns the source for {@code DEFAULT value}. A literal is converted now, in the session's time zone. */
+    static ValueSource createDefault(
+            Column column, StoredExpression value, boolean parenthesized, EvaluationContext context) {
+        SqlType type = column.type();
+        if (parenthesized) {
+            return ValueSource.ofExpression(ValueSource.Kind.EXPRESSION, value.text());
+        }
+        if (value.expression() instanceof ExpressionNode.FunctionCall) {
+            if (!matchesTimestampType(value, type)) {
+                throw new SqlException(ErrorCode.INVALID_DEFAULT, column.name());
+            }
+            return ValueSource.ofExpression(ValueSource.Kind.EXPRESSION, ValueSource.formatCurrentTimestamp(type));
+        }
+        Expression literal = TableExpressions.bindNode(value.expression(), List.of());
+        Object literalValue = literal.evaluate(new Object[0], context);
+        if (literalValue == null) {
+            if (!column.nullable()) {
+                throw new SqlException(ErrorCode.INVALID_DEFAULT, column.name());
+            }
+            return ValueSource.NONE;
+        }
+        if (type.isLargeObject() || type.kind() == TypeKind.JSON) {
+            throw new SqlException(ErrorCode.BLOB_CANT_HAVE_DEFAULT, column.name());
+        }
+        try {
+            var strictContext =
+                    new StrictEvaluationContext(context.getTimeZone(), context.getStatementTime(), context::hasSqlMode);
+            return ValueSource.ofConstant(
+                    type,
+                    requireNonNull(new ColumnAssigner(column.name(), type)
+                            .assign(literalValue, literal.type(), 1, strictContext)));
+        } catch (SqlException invalidValue) {
+            throw new SqlException(ErrorCode.INVALID_DEFAULT, column.name()).withCause(invalidValue);
+        }
+    }
+
+    /** Returns the encoded value that existing rows have in the added {@code column}, unless they are rebuilt. */
+    static byte @Nullable [] computeMissingValue(Column column, EvaluationContext context) {
+        SqlType type = column.type();
+        if (column.source().isCurrentTimestamp(type)) {
+            Expression now = TableExpressions.bindText(ValueSource.formatCurrentTimestamp(type), List.of());
+            return StoredValues.encodeValue(
+                    type,
+                    new ColumnAssigner(column.name(), type)
+                            .assign(now.evaluate(new Object[0], context), now.type(), 1, context));
+        }
+        if (column.source().kind() == ValueSource.Kind.NONE && !column.nullable()) {
+            return StoredValues.encodeValue(type, Values.getImplicitDefault(type));
+        }
+        return column.source().encodedConstant();
+    }
+
+    private static ValueSource createSource(ColumnDefinition definition, Column column, EvaluationContext context) {
+        StoredExpression defaultValue = definition.defaultValue();
+        if (definition.generatedAs() != null) {
+            if (defaultValue != null || definition.autoIncrement() || definition.onUpdate() != null) {
+                String attribute =
+                        defaultValue != null ? "DEFAULT" : definition.autoIncrement() ? "AUTO_INCREMENT" : "ON UPDATE";
+                throw new SqlException(ErrorCode.WRONG_USAGE, attribute, "generated column");
+            }
+            return ValueSource.ofExpression(
+                    definition.stored() ? ValueSource.Kind.GENERATED_STORED : ValueSource.Kind.GENERATED_VIRTUAL,
+                    definition.generatedAs().text());
+        }
+        if (definition.autoIncrement()) {
+            if (!column.type().isInteger()) {
+                throw new SqlException(ErrorCode.WRONG_FIELD_SPEC, column.name());
+            }
+            if (defaultValue != null && !defaultValue.expression().equals(ExpressionNode.Literal.NULL)) {
+                throw new SqlException(ErrorCode.INVALID_DEFAULT, column.name());
+            }
+            return ValueSource.AUTO_INCREMENT;
+        }
+        return defaultValue == null
+                ? ValueSource.NONE
+                : createDefault(column, defaultValue, definition.expressionDefault(), context);
+    }
+
+    private static boolean matchesTimestampType(StoredExpression currentTimestamp, SqlType type) {
+        return (type.kind() == TypeKind.DATETIME || type.kind() == TypeKind.TIMESTAMP)
+                && TableExpressions.bindNode(currentTimestamp.expression(), List.of())
+                                .type()
+                                .scale()
+                        == type.scale();
+    }
+}

@@ -1,0 +1,114 @@
+package io.blipdb.sql.ddl.table;
+
+import io.blipdb.sql.catalog.CheckConstraint;
+import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.Variability;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import java.util.List;
+
+/** Validates the expressions of generated columns, defaults and checks. */
+final class ExpressionRules {
+    /** The first construct that makes an expression depend on more than its row. */
+    private enum Dependency {
+        NONE,
+        VARIABLE,
+        OTHER_ROWS,
+        NONDETERMINISTIC_FUNCTION
+    }
+
+    private ExpressionRules() {}
+
+    static void checkExpressions(Table table) {
+        for (Column column : table.getColumns()) {
+            String text = column.source().expression();
+            if (text != null) {
+                checkColumnExpression(table, column, text);
+            }
+        }
+        table.getChecks().forEach(check -> checkCondition(table, check));
+    }
+
+    private static void checkColumnExpression(Table table, Column column, String text) {
+        for (String name : TableExpressions.findColumnNames(text)) {
+            int position = table.findColumnPosition(name);
+            if (position < 0) {
+                throw new SqlException(
+                        ErrorCode.BAD_FIELD_ERROR,
+                        name,
+                        column.isGenerated() ? "generated column function" : "default value expression");
+            }
+            Column operand = table.getColumns().get(position);
+            if (operand.isAutoIncrement()) {
+                throw new SqlException(ErrorCode.GENERATED_COLUMN_REF_AUTO_INC, column.name());
+            }
+            boolean computedLater = operand.isGenerated()
+                    || (!column.isGenerated()
+                            && operand.source().expression() != null
+                            && !operand.source().isCurrentTimestamp(operand.type()));
+            if (computedLater && position >= table.findColumnPosition(column.name())) {
+                throw new SqlException(ErrorCode.GENERATED_COLUMN_NON_PRIOR);
+            }
+        }
+        Dependency dependency = findDependency(table, text);
+        if (column.isGenerated() && dependency != Dependency.NONE) {
+            throw new SqlException(ErrorCode.GENERATED_COLUMN_FUNCTION_IS_NOT_ALLOWED, column.name());
+        }
+        if (dependency == Dependency.VARIABLE) {
+            throw new SqlException(ErrorCode.DEFAULT_VAL_GENERATED_VARIABLES, column.name());
+        }
+        if (dependency == Dependency.OTHER_ROWS) {
+            throw new SqlException(ErrorCode.DEFAULT_VAL_GENERATED_NAMED_FUNCTION_IS_NOT_ALLOWED, column.name(), text);
+        }
+    }
+
+    private static void checkCondition(Table table, CheckConstraint check) {
+        Identifiers.checkName(check.name(), ErrorCode.WRONG_NAME_FOR_INDEX);
+        for (String name : TableExpressions.findColumnNames(check.expression())) {
+            int position = table.findColumnPosition(name);
+            if (position < 0) {
+                throw new SqlException(ErrorCode.CHECK_CONSTRAINT_REFERS_UNKNOWN_COLUMN, check.name(), name);
+            }
+            if (table.getColumns().get(position).isAutoIncrement()) {
+                throw new SqlException(ErrorCode.CHECK_CONSTRAINT_REFERS_AUTO_INCREMENT_COLUMN, check.name());
+            }
+        }
+        Dependency dependency = findDependency(table, check.expression());
+        if (dependency != Dependency.NONE) {
+            throw new SqlException(
+                    dependency == Dependency.VARIABLE
+                            ? ErrorCode.CHECK_CONSTRAINT_VARIABLES
+                            : ErrorCode.CHECK_CONSTRAINT_FUNCTION_IS_NOT_ALLOWED,
+                    check.name());
+        }
+    }
+
+    /** Also binds the expression, so that an invalid one is refused now rather than by the first INSERT. */
+    private static Dependency findDependency(Table table, String text) {
+        List<ExpressionNode> nodes = TableExpressions.listNodes(text);
+        for (ExpressionNode node : nodes) {
+            switch (node) {
+                case ExpressionNode.UserVariable _,
+                        ExpressionNode.UserVariableAssignment _,
+                        ExpressionNode.SystemVariable _ -> {
+                    return Dependency.VARIABLE;
+                }
+                case ExpressionNode.ScalarSubquery _,
+                        ExpressionNode.Exists _,
+                        ExpressionNode.InSubquery _,
+                        ExpressionNode.QuantifiedComparison _ -> {
+                    return Dependency.OTHER_ROWS;
+                }
+                default -> {}
+            }
+        }
+        TableExpressions.bindNode(nodes.getFirst(), table.getColumns());
+        boolean nondeterministic = nodes.stream()
+                .filter(ExpressionNode.FunctionCall.class::isInstance)
+                .map(call -> TableExpressions.bindNode(call, table.getColumns()).variability())
+                .anyMatch(variability -> variability == Variability.STATEMENT || variability == Variability.VOLATILE);
+        return nondeterministic ? Dependency.NONDETERMINISTIC_FUNCTION : Dependency.NONE;
+    }
+}

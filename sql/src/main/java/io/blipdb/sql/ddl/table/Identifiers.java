@@ -1,0 +1,64 @@
+package io.blipdb.sql.ddl.table;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The rules for the names of schema objects. */
+public final class Identifiers {
+    private static final int MAX_LENGTH = 64;
+
+    private Identifiers() {}
+
+    /** Throws {@code invalidNameError} if {@code name} is malformed, and error 1059 if it is too long. */
+    public static void checkName(String name, ErrorCode invalidNameError) {
+        if (!isValidName(name)) {
+            throw new SqlException(name.length() > MAX_LENGTH ? ErrorCode.TOO_LONG_IDENT : invalidNameError, name);
+        }
+    }
+
+    public static boolean isValidName(String name) {
+        return !name.isEmpty()
+                && name.length() <= MAX_LENGTH
+                && !name.endsWith(" ")
+                && name.chars().noneMatch(unit -> unit == 0 || Character.isSurrogate((char) unit));
+    }
+
+    /** Throws {@code duplicateError} with the first name that repeats an earlier one in any letter case. */
+    public static void checkDistinct(List<String> names, ErrorCode duplicateError) {
+        Set<String> seenNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        for (String name : names) {
+            if (!seenNames.add(name)) {
+                throw new SqlException(duplicateError, name);
+            }
+        }
+    }
+
+    static boolean containsName(Collection<String> names, String name) {
+        return names.stream().anyMatch(name::equalsIgnoreCase);
+    }
+
+    /** Returns the index of the element whose name equals {@code name} in any letter case, or -1. */
+    static <T> int findByName(List<T> elements, Function<T, String> getName, String name) {
+        return Iterables.indexOf(elements, element -> getName.apply(element).equalsIgnoreCase(name));
+    }
+
+    /** Returns {@code prefix} followed by one more than the highest number that follows it in {@code existingNames}. */
+    static String generateName(String prefix, Stream<String> existingNames) {
+        long highestNumber = existingNames
+                .filter(name -> name.startsWith(prefix))
+                .mapToLong(name -> requireNonNullElse(Ints.tryParse(name.substring(prefix.length())), 0))
+                .max()
+                .orElse(0);
+        return prefix + (highestNumber + 1);
+    }
+}

@@ -1,0 +1,122 @@
+package io.blipdb.sql.ddl.table;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.Index;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.ValueSource;
+import io.blipdb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which stored data of an altered table stays valid. Whatever does not gets a new keyspace, to be filled. */
+final class StorageAssignment {
+    private final @Nullable Table source;
+    private final List<Column> columns;
+    private final List<Index> indexes;
+    private final IntSupplier idAllocator;
+
+    /** The properties that determine the bytes of an index's entries. */
+    private record EntryFormat(boolean primary, boolean unique, List<PartFormat> parts) {
+        static EntryFormat of(Index index, List<Column> columns) {
+            List<PartFormat> parts = index.parts().stream()
+                    .map(part -> new PartFormat(
+                            columns.get(part.columnPosition()).slot(), part.prefixLength(), part.descending()))
+                    .toList();
+            return new EntryFormat(index.isPrimary(), index.unique(), parts);
+        }
+    }
+
+    private record PartFormat(int slot, int prefixLength, boolean descending) {}
+
+    StorageAssignment(@Nullable Table source, List<Column> columns, List<Index> indexes, IntSupplier idAllocator) {
+        this.source = source;
+        this.columns = columns;
+        this.indexes = indexes;
+        this.idAllocator = idAllocator;
+    }
+
+    List<Index> assignKeyspaces() {
+        ListMultimap<EntryFormat, Integer> reusableIds = ArrayListMultimap.create();
+        if (source != null && !needsRebuild(source)) {
+            source.getIndexes()
+                    .forEach(index -> reusableIds.put(EntryFormat.of(index, source.getColumns()), index.keyspaceId()));
+        }
+        List<Index> assigned = new ArrayList<>();
+        for (Index index : indexes) {
+            List<Integer> candidates = reusableIds.get(EntryFormat.of(index, columns));
+            int keyspaceId = candidates.isEmpty() ? idAllocator.getAsInt() : candidates.removeFirst();
+            assigned.add(new Index(
+                    index.name(),
+                    keyspaceId,
+                    index.unique(),
+                    index.parts(),
+                    index.visible(),
+                    index.implicit(),
+                    index.comment()));
+        }
+        return assigned;
+    }
+
+    int assignAutoIncrementId(boolean reset) {
+        if (source == null || reset) {
+            return idAllocator.getAsInt();
+        }
+        boolean keepsCounter = getAutoIncrementSlots(source.getColumns()).containsAll(getAutoIncrementSlots(columns));
+        return keepsCounter ? source.getDefinition().autoIncrementId() : idAllocator.getAsInt();
+    }
+
+    private static List<Integer> getAutoIncrementSlots(List<Column> columns) {
+        return columns.stream()
+                .filter(Column::isAutoIncrement)
+                .map(Column::slot)
+                .toList();
+    }
+
+    private boolean needsRebuild(Table table) {
+        Map<Integer, Column> oldColumns = Maps.uniqueIndex(table.getColumns(), Column::slot);
+        return !EntryFormat.of(table.getPrimaryIndex(), table.getColumns())
+                        .equals(EntryFormat.of(indexes.getFirst(), columns))
+                || columns.stream().anyMatch(column -> needsNewValues(oldColumns.get(column.slot()), column));
+    }
+
+    private static boolean needsNewValues(@Nullable Column oldColumn, Column column) {
+        ValueSource valueSource = column.source();
+        if (oldColumn == null) {
+            return valueSource.kind() != ValueSource.Kind.NONE
+                    && valueSource.kind() != ValueSource.Kind.CONSTANT
+                    && !valueSource.isCurrentTimestamp(column.type());
+        }
+        boolean keepsGeneration =
+                oldColumn.isGenerated() && Objects.equals(oldColumn.source().expression(), valueSource.expression());
+        return !isStoredAlike(oldColumn.type(), column.type())
+                || (column.isAutoIncrement() && !oldColumn.isAutoIncrement())
+                || (column.isGenerated() && !keepsGeneration);
+    }
+
+    /** Returns whether every value of {@code oldType} is valid for {@code newType}, with the same row and key bytes. */
+    static boolean isStoredAlike(SqlType oldType, SqlType newType) {
+        if (oldType.isInteger() && newType.isInteger()) {
+            int widening = newType.kind().compareTo(oldType.kind());
+            return oldType.unsigned() == newType.unsigned() ? widening >= 0 : oldType.unsigned() && widening > 0;
+        }
+        if (oldType.kind() != newType.kind()
+                || oldType.collation() != newType.collation()
+                || oldType.scale() != newType.scale()
+                || oldType.unsigned() != newType.unsigned()) {
+            return false;
+        }
+        return switch (oldType.kind()) {
+            case VARCHAR, VARBINARY, TEXT, BLOB -> newType.length() >= oldType.length();
+            case ENUM, SET -> Collections.indexOfSubList(newType.members(), oldType.members()) == 0;
+            default -> oldType.equals(newType);
+        };
+    }
+}

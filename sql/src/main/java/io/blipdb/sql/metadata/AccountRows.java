@@ -1,0 +1,91 @@
+package io.blipdb.sql.metadata;
+
+import static io.blipdb.sql.metadata.MetadataSource.CATALOG_NAME;
+
+import io.blipdb.sql.account.AccessControl;
+import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.Grant;
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.account.PrivilegeScope;
+import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.catalog.Database;
+import io.blipdb.sql.catalog.SqlQuoting;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The rows about accounts and their privileges. Password digests are never shown. */
+final class AccountRows {
+    /** As in MySQL, the privilege to read the grant tables reveals other accounts. */
+    static final RequiredPrivilege READ_ACCOUNTS = RequiredPrivilege.ofDatabase(Privilege.SELECT, Database.MYSQL);
+
+    private AccountRows() {}
+
+    static void addUsers(MetadataSource source, RowList rows) {
+        AccessControl.checkPrivilege(
+                source.getAccount(), RequiredPrivilege.ofTable(Privilege.SELECT, Database.MYSQL, "user"));
+        for (Account account : source.catalog().getAccounts().getAll()) {
+            rows.addRow(
+                    account.name().host(),
+                    account.name().user(),
+                    account.credential().plugin().getPluginName(),
+                    account.tlsRequired() ? "ANY" : "",
+                    account.locked() ? "Y" : "N");
+        }
+    }
+
+    static void addPrivileges(MetadataSource source, Privilege.Level level, RowList rows) {
+        Account reader = source.getAccount();
+        boolean seesAll = reader.hasPrivilege(READ_ACCOUNTS.privilege(), READ_ACCOUNTS.scope());
+        for (Account account : seesAll ? source.catalog().getAccounts().getAll() : List.of(reader)) {
+            getGrantsWithUsage(account).stream()
+                    .filter(grant -> grant.scope().getLevel() == level)
+                    .forEach(grant -> addGrant(account.name().toString(), grant, rows));
+        }
+    }
+
+    /** Adds the rows of SHOW GRANTS. */
+    static void addGrantStatements(Account account, RowList rows) {
+        for (Grant grant : getGrantsWithUsage(account)) {
+            PrivilegeScope scope = grant.scope();
+            boolean abbreviated =
+                    scope.database() != null && grant.privileges().containsAll(Privilege.getAll(scope.getLevel()));
+            rows.addRow("GRANT " + (abbreviated ? "ALL PRIVILEGES" : String.join(", ", getPrivilegeNames(grant)))
+                    + " ON " + quoteScopePart(scope.database()) + "." + quoteScopePart(scope.table())
+                    + " TO " + SqlQuoting.quoteAccount(account.name())
+                    + (grant.privileges().contains(Privilege.GRANT_OPTION) ? " WITH GRANT OPTION" : ""));
+        }
+    }
+
+    private static void addGrant(String grantee, Grant grant, RowList rows) {
+        PrivilegeScope scope = grant.scope();
+        boolean grantable = grant.privileges().contains(Privilege.GRANT_OPTION);
+        for (String name : getPrivilegeNames(grant)) {
+            switch (scope.getLevel()) {
+                case GLOBAL -> rows.addRow(grantee, CATALOG_NAME, name, grantable);
+                case DATABASE -> rows.addRow(grantee, CATALOG_NAME, scope.database(), name, grantable);
+                case TABLE -> rows.addRow(grantee, CATALOG_NAME, scope.database(), scope.table(), name, grantable);
+            }
+        }
+    }
+
+    /** An account without global privileges is listed with an empty global grant, called USAGE. */
+    private static List<Grant> getGrantsWithUsage(Account account) {
+        Grant globalGrant = new Grant(PrivilegeScope.GLOBAL, account.getGrantedPrivileges(PrivilegeScope.GLOBAL));
+        return Stream.concat(Stream.of(globalGrant), account.grants().stream())
+                .distinct()
+                .toList();
+    }
+
+    private static List<String> getPrivilegeNames(Grant grant) {
+        List<String> names = grant.privileges().stream()
+                .filter(privilege -> privilege != Privilege.GRANT_OPTION)
+                .map(Privilege::getSqlName)
+                .toList();
+        return names.isEmpty() ? List.of("USAGE") : names;
+    }
+
+    private static String quoteScopePart(@Nullable String name) {
+        return name == null ? "*" : SqlQuoting.quoteIdentifier(name);
+    }
+}

@@ -1,0 +1,86 @@
+package io.blipdb.sql.metadata;
+
+import static java.util.stream.Collectors.joining;
+
+import io.blipdb.sql.catalog.CheckConstraint;
+import io.blipdb.sql.catalog.Database;
+import io.blipdb.sql.catalog.ForeignKey;
+import io.blipdb.sql.catalog.Index;
+import io.blipdb.sql.catalog.SqlQuoting;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.TableDefinition;
+import io.blipdb.sql.catalog.View;
+import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.Collation;
+import java.time.ZoneId;
+import java.util.Comparator;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/** Formats the statements of SHOW CREATE, in the layout that drivers and dump tools parse. */
+final class CreateStatementText {
+    private CreateStatementText() {}
+
+    static String formatDatabase(Database database, boolean ifNotExists) {
+        return "CREATE DATABASE " + (ifNotExists ? "/*!32312 IF NOT EXISTS*/ " : "")
+                + SqlQuoting.quoteIdentifier(database.name())
+                + " /*!40100 DEFAULT CHARACTER SET " + formatCharacterSet(database.collation(), " COLLATE ")
+                + " */ /*!80016 DEFAULT ENCRYPTION='N' */";
+    }
+
+    static String formatTable(Table table, @Nullable Long nextAutoIncrement, ZoneId timeZone) {
+        TableDefinition definition = table.getDefinition();
+        StringJoiner elements = new StringJoiner(",\n  ", " (\n  ", "\n)");
+        table.getDeclaredColumns()
+                .forEach(column -> elements.add(ColumnText.formatDefinition(column, definition.collation(), timeZone)));
+        table.getDeclaredIndexes().forEach(index -> elements.add(formatIndex(index, table)));
+        table.getForeignKeys().stream()
+                .sorted(Comparator.comparing(ForeignKey::name, String.CASE_INSENSITIVE_ORDER))
+                .forEach(key -> elements.add(key.formatClause(table.getDatabaseName())));
+        table.getChecks().stream()
+                .sorted(Comparator.comparing(CheckConstraint::name, String.CASE_INSENSITIVE_ORDER))
+                .forEach(check -> elements.add(formatCheck(check)));
+        return "CREATE TABLE " + SqlQuoting.quoteIdentifier(table.getName()) + elements
+                + " ENGINE=" + FeatureRows.ENGINE_NAME
+                + (nextAutoIncrement == null || nextAutoIncrement == 1
+                        ? ""
+                        : " AUTO_INCREMENT=" + Long.toUnsignedString(nextAutoIncrement))
+                + " DEFAULT CHARSET=" + formatCharacterSet(definition.collation(), " COLLATE=")
+                + ColumnText.formatComment(" COMMENT=", definition.comment());
+    }
+
+    static String formatView(View view, @Nullable String defaultDatabase) {
+        return "CREATE ALGORITHM=" + view.algorithm() + " DEFINER=" + SqlQuoting.quoteAccount(view.definer())
+                + " SQL SECURITY " + (view.invokerSecurity() ? "INVOKER" : "DEFINER")
+                + " VIEW " + SqlQuoting.quoteName(view.name(), defaultDatabase)
+                + (view.columnNames().equals(view.queryColumnNames())
+                        ? ""
+                        : " " + SqlQuoting.quoteIdentifiers(view.columnNames()))
+                + " AS " + view.queryText();
+    }
+
+    private static String formatCharacterSet(Collation collation, String collatePrefix) {
+        CharacterSet characterSet = collation.getCharacterSet();
+        boolean implied = collation == characterSet.getDefaultCollation() && characterSet != CharacterSet.UTF8MB4;
+        return characterSet.getName() + (implied ? "" : collatePrefix + collation.getName());
+    }
+
+    private static String formatIndex(Index index, Table table) {
+        String parts = index.parts().stream()
+                .map(part -> SqlQuoting.quoteIdentifier(
+                                table.getColumns().get(part.columnPosition()).name())
+                        + (part.prefixLength() == 0 ? "" : "(" + part.prefixLength() + ")")
+                        + (part.descending() ? " DESC" : ""))
+                .collect(joining(",", " (", ")"));
+        String kind = index.unique() ? "UNIQUE KEY " : "KEY ";
+        return (index.isPrimary() ? "PRIMARY KEY" : kind + SqlQuoting.quoteIdentifier(index.name()))
+                + parts
+                + ColumnText.formatComment(" COMMENT ", index.comment())
+                + (index.visible() ? "" : " /*!80000 INVISIBLE */");
+    }
+
+    private static String formatCheck(CheckConstraint check) {
+        return "CONSTRAINT " + SqlQuoting.quoteIdentifier(check.name()) + " CHECK (" + check.expression() + ")"
+                + (check.enforced() ? "" : " /*!80016 NOT ENFORCED */");
+    }
+}

@@ -1,0 +1,114 @@
+package io.blipdb.sql.metadata;
+
+import static io.blipdb.sql.metadata.MetadataSource.CATALOG_NAME;
+
+import io.blipdb.replication.RangeEstimate;
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.catalog.Database;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.TableDefinition;
+import io.blipdb.sql.catalog.View;
+import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.Collation;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The rows of SCHEMATA, TABLES and VIEWS. */
+final class TableRows {
+    /** MySQL reports this constant for every table. */
+    private static final int DEFINITION_VERSION = 10;
+
+    private TableRows() {}
+
+    static void addDatabases(MetadataSource source, RowList rows) {
+        for (Database database : source.catalog().getDatabases()) {
+            if (Database.isAccessible(database.name(), source.getAccount())) {
+                Collation collation = database.collation();
+                rows.addRow(
+                        CATALOG_NAME,
+                        database.name(),
+                        collation.getCharacterSet().getName(),
+                        collation.getName(),
+                        null,
+                        false);
+            }
+        }
+    }
+
+    static void addTables(MetadataSource source, RowList rows) {
+        Map<String, Runnable> additionsByName = new TreeMap<>();
+        source.getTables()
+                .forEach(table -> additionsByName.put(
+                        getSortKey(table.getQualifiedName()), () -> addBaseTable(source, table, rows)));
+        source.getViews()
+                .forEach(view ->
+                        additionsByName.put(getSortKey(view.name()), () -> addView(view.name(), "VIEW", "VIEW", rows)));
+        source.getSystemTableNames()
+                .forEach(name -> additionsByName.put(getSortKey(name), () -> addView(name, "SYSTEM VIEW", "", rows)));
+        additionsByName.values().forEach(Runnable::run);
+    }
+
+    static void addViews(MetadataSource source, RowList rows) {
+        for (View view : source.getViews()) {
+            QualifiedName name = view.name();
+            rows.addRow(
+                    CATALOG_NAME,
+                    name.database(),
+                    name.name(),
+                    source.hasPrivilege(Privilege.SHOW_VIEW, name) ? view.queryText() : "",
+                    "NONE",
+                    false,
+                    view.definer().user() + "@" + view.definer().host(),
+                    view.invokerSecurity() ? "INVOKER" : "DEFINER",
+                    CharacterSet.UTF8MB4.getName(),
+                    Collation.DEFAULT.getName());
+        }
+    }
+
+    private static String getSortKey(QualifiedName name) {
+        return name.database() + "\0" + name.name();
+    }
+
+    private static void addBaseTable(MetadataSource source, Table table, RowList rows) {
+        TableDefinition definition = table.getDefinition();
+        RangeEstimate data = source.estimateIndex(table.getPrimaryIndex());
+        long indexBytes = table.getIndexes().stream()
+                .skip(1)
+                .mapToLong(index -> source.estimateIndex(index).sizeBytes())
+                .sum();
+        rows.addRow(
+                CATALOG_NAME,
+                table.getDatabaseName(),
+                table.getName(),
+                "BASE TABLE",
+                FeatureRows.ENGINE_NAME,
+                DEFINITION_VERSION,
+                "Dynamic",
+                data.keyCount(),
+                data.sizeBytes() / Math.max(data.keyCount(), 1),
+                data.sizeBytes(),
+                0,
+                indexBytes,
+                0,
+                source.readAutoIncrement(table),
+                Instant.ofEpochSecond(definition.creationEpochSecond()),
+                null,
+                null,
+                definition.collation().getName(),
+                null,
+                "",
+                definition.comment());
+    }
+
+    /** All columns between the type and the comment describe storage, which a view does not have. */
+    private static void addView(QualifiedName name, String type, String comment, RowList rows) {
+        int columnCount = SystemTables.getColumns(new QualifiedName(Database.INFORMATION_SCHEMA, "TABLES"))
+                .size();
+        Object[] row = Arrays.copyOf(new Object[] {CATALOG_NAME, name.database(), name.name(), type}, columnCount);
+        row[columnCount - 1] = comment;
+        rows.addRow(row);
+    }
+}
