@@ -37,6 +37,9 @@ final class FunctionParser {
         if (!tokens.isAt("(")) {
             return new FunctionCall(name, List.of());
         }
+        if (name.startsWith("ST_")) {
+            throw SqlException.unsupported("the spatial function " + name);
+        }
         if (AggregateParser.isAggregate(name)) {
             return AggregateParser.parseAggregate(tokens, name);
         }

@@ -51,6 +51,7 @@ final class SchemaParser {
         "LOGFILE",
         "RESOURCE",
         "INSTANCE",
+        "SPATIAL",
         "TEMPORARY"
     };
 
@@ -82,7 +83,7 @@ final class SchemaParser {
             return AlterTableParser.parseAlterTable(tokens);
         }
         if (tokens.acceptAny("DATABASE", "SCHEMA")) {
-            String name = tokens.isAt("CHARSET") ? null : NameParser.parseOptionalIdentifier(tokens);
+            String name = NameParser.parseOptionalIdentifier(tokens);
             TableOptions options = TableOptionParser.parseDatabaseOptions(tokens);
             if (options == null) {
                 throw tokens.createError("expected a database option");

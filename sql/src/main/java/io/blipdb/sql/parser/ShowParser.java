@@ -41,6 +41,9 @@ final class ShowParser {
                 "PROFILE",
                 "PROFILES",
                 "EXTENDED");
+        if (tokens.isAt(1, "CODE")) {
+            tokens.rejectUnsupported("SHOW CODE of a ", "FUNCTION", "PROCEDURE");
+        }
         if (tokens.accept("CREATE")) {
             return parseShowCreate(tokens);
         }

@@ -3,6 +3,7 @@ package io.blipdb.sql.parser;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import io.blipdb.sql.error.ErrorCode;
@@ -60,7 +61,9 @@ class GrammarTest {
         for (int iteration = 0; iteration < MUTATION_COUNT; iteration++) {
             // Moving a select list into WHERE exposes all its syntax to lifting.
             String seed = corpus.get(random.nextInt(corpus.size())).replace(";", "");
-            String text = random.nextBoolean() ? seed : seed.replaceFirst("^SELECT (.*?)( FROM t)?$", "SELECT * FROM t WHERE 1 IN ($1)");
+            String text = random.nextBoolean()
+                    ? seed
+                    : seed.replaceFirst("^SELECT (.*?)( FROM t)?$", "SELECT * FROM t WHERE 1 IN ($1)");
             List<String> words = new ArrayList<>(splitter.splitToList(text));
             words.set(random.nextInt(words.size()), vocabulary.get(random.nextInt(vocabulary.size())));
             parsedCount += findError(String.join("", words)) == null ? 1 : 0;
@@ -72,15 +75,23 @@ class GrammarTest {
     private static ErrorCode findError(String sql) {
         String expectedTree;
         try {
-            expectedTree = SqlParser.parsePrepared(sql, ParserOptions.DEFAULT).statement().toString();
+            expectedTree = SqlParser.parsePrepared(sql, ParserOptions.DEFAULT)
+                    .statement()
+                    .toString();
         } catch (SqlException error) {
-            assertThatThrownBy(() -> StatementShape.scan(sql, 0, ParserOptions.DEFAULT).parse(), sql.replace("%", "%%")).isInstanceOf(SqlException.class);
+            assertThatThrownBy(
+                            () -> StatementShape.scan(sql, 0, ParserOptions.DEFAULT)
+                                    .parse(),
+                            sql.replace("%", "%%"))
+                    .isInstanceOf(SqlException.class);
             return error.getCode();
         }
         StatementShape shape = StatementShape.scan(sql, 0, ParserOptions.DEFAULT);
         String tree = shape.parse().toString();
         for (int index = 0; index < shape.getLiterals().size(); index++) {
-            tree = tree.replace(new ExpressionNode.Parameter(index).toString(), shape.getLiterals().get(index).toString());
+            tree = tree.replace(
+                    new ExpressionNode.Parameter(index).toString(),
+                    shape.getLiterals().get(index).toString());
         }
         assertThat(tree).isEqualTo(expectedTree);
         return null;

@@ -3,7 +3,7 @@ package io.blipdb.sql.parser;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.params.provider.ValueSource;
+
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.ExpressionNode.IntroducedLiteral;
 import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
@@ -15,6 +15,7 @@ import io.blipdb.sql.parser.tree.SelectItem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SqlParserTest {
     @ParameterizedTest
@@ -49,27 +50,34 @@ class SqlParserTest {
 
     @Test
     void selectItemsAreLabeledAsInMySql() {
-        var select = (QueryBody.Select) SqlParser.parseQuery("SELECT t.a, b  +1, 'x' 'y', count( * ), null, 1 AS `c`").body();
+        var select = (QueryBody.Select) SqlParser.parseQuery("SELECT t.a, b  +1, 'x' 'y', count( * ), null, 1 AS `c`")
+                .body();
 
-        assertThat(select.items()).extracting(item -> ((SelectItem.SingleColumn) item).label()).containsExactly("a", "b  +1", "x", "count( * )", "NULL", "c");
+        assertThat(select.items())
+                .extracting(item -> ((SelectItem.SingleColumn) item).label())
+                .containsExactly("a", "b  +1", "x", "count( * )", "NULL", "c");
     }
 
     @Test
     void escapeSequencesAreResolvedExceptBeforeWildcards() {
-        assertThat(SqlParser.parseExpression("'\\0\\n\\Z\\\\\\'''\\%\\_\\q'")).isEqualTo(Literal.ofString("\0\n\032\\''\\%\\_q"));
+        assertThat(SqlParser.parseExpression("'\\0\\n\\Z\\\\\\'''\\%\\_\\q'"))
+                .isEqualTo(Literal.ofString("\0\n\032\\''\\%\\_q"));
     }
 
     @Test
     void bytesThatAreNotUtf8SurviveInStringLiteral() {
         byte[] bytes = "'\377a\303\251\360\237\230\200\355\260\200'".getBytes(ISO_8859_1);
 
-        assertThat(SqlParser.parseExpression(SqlText.decode(bytes, 0, bytes.length))).isEqualTo(new IntroducedLiteral("binary", new Literal(LiteralKind.HEXADECIMAL, "ff61c3a9f09f9880edb080")));
+        assertThat(SqlParser.parseExpression(SqlText.decode(bytes, 0, bytes.length)))
+                .isEqualTo(new IntroducedLiteral(
+                        "binary", new Literal(LiteralKind.HEXADECIMAL, "ff61c3a9f09f9880edb080")));
     }
 
     @Test
     void storedTextMeansTheSameUnderDefaultSqlMode() {
         String sql = "CREATE VIEW v AS SELECT \"a`\" /*!50001 FROM t */ WHERE b = 'c:\\' -- comment";
-        var view = (SchemaStatement.CreateView) SqlParser.parsePrepared(sql, new ParserOptions(true, true, false)).statement();
+        var view = (SchemaStatement.CreateView) SqlParser.parsePrepared(sql, new ParserOptions(true, true, false))
+                .statement();
 
         assertThat(view.queryText()).isEqualTo("SELECT `a``` FROM t WHERE b = 'c:\\\\'");
         assertThat(SqlParser.parseQuery(view.queryText())).isEqualTo(view.query());
@@ -77,23 +85,45 @@ class SqlParserTest {
 
     @Test
     void syntaxErrorNamesExpectationAndPosition() {
-        assertThatThrownBy(() -> SqlParser.parseQuery("SELECT a\nFROM t ORDER a")).hasMessageEndingWith("expected BY near 'a' at line 2");
+        assertThatThrownBy(() -> SqlParser.parseQuery("SELECT a\nFROM t ORDER a"))
+                .hasMessageEndingWith("expected BY near 'a' at line 2");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"(", "NOT ", "- ", "1 + ", "f(", "(SELECT ", "@a := ", "1 BETWEEN 1 AND ", "INTERVAL ", "1 UNION SELECT ", "CASE ", "POSITION(", "* FROM (SELECT "})
+    @ValueSource(
+            strings = {
+                "(",
+                "NOT ",
+                "- ",
+                "1 + ",
+                "f(",
+                "(SELECT ",
+                "@a := ",
+                "1 BETWEEN 1 AND ",
+                "INTERVAL ",
+                "1 UNION SELECT ",
+                "CASE ",
+                "POSITION(",
+                "* FROM (SELECT "
+            })
     void excessiveNestingIsErrorInsteadOfStackOverflow(String prefix) {
-        assertThatThrownBy(() -> SqlParser.parseQuery("SELECT " + prefix.repeat(100_000))).isInstanceOf(SqlException.class).hasMessageContaining("exceeds the limit");
+        assertThatThrownBy(() -> SqlParser.parseQuery("SELECT " + prefix.repeat(100_000)))
+                .isInstanceOf(SqlException.class)
+                .hasMessageContaining("exceeds the limit");
     }
 
     @Test
     void longDisjunctionIsNotNesting() {
-        assertThat(((Logical) SqlParser.parseExpression("a = 0" + " OR a = 1 + 1".repeat(20_000))).operands()).hasSize(20_001);
+        assertThat(((Logical) SqlParser.parseExpression("a = 0" + " OR a = 1 + 1".repeat(20_000))).operands())
+                .hasSize(20_001);
     }
 
     @Test
     void preparedTextHasExactlyOneStatement() {
-        assertThat(SqlParser.parsePrepared("SELECT ?, '?' LIMIT ?;", ParserOptions.DEFAULT).parameterCount()).isEqualTo(2);
-        assertThatThrownBy(() -> SqlParser.parsePrepared("SELECT 1; SELECT 2", ParserOptions.DEFAULT)).hasMessageContaining("expected a single statement");
+        assertThat(SqlParser.parsePrepared("SELECT ?, '?' LIMIT ?;", ParserOptions.DEFAULT)
+                        .parameterCount())
+                .isEqualTo(2);
+        assertThatThrownBy(() -> SqlParser.parsePrepared("SELECT 1; SELECT 2", ParserOptions.DEFAULT))
+                .hasMessageContaining("expected a single statement");
     }
 }

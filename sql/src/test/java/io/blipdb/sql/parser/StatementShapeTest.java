@@ -1,7 +1,7 @@
 package io.blipdb.sql.parser;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
+
 import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.SessionStatement;
@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StatementShapeTest {
     @Test
@@ -19,28 +20,37 @@ class StatementShapeTest {
         StatementShape second = scan("UPDATE t SET a = 'it''s', b = b - 20 WHERE id IN (7, 8) AND c < 9.99 LIMIT 4");
 
         assertThat(second.getKey()).isNotNull().isEqualTo(first.getKey());
-        assertThat(second.getLiterals()).extracting(Literal::value).containsExactly("it's", 20L, 7L, 8L, new BigDecimal("9.99"), 4L);
+        assertThat(second.getLiterals())
+                .extracting(Literal::value)
+                .containsExactly("it's", 20L, 7L, 8L, new BigDecimal("9.99"), 4L);
     }
 
     @Test
     void literalsOfDifferentTypesHaveDifferentKeys() {
-        assertThat(Stream.of("1", "'1'", "1.0", "1.00", "1e0", "18446744073709551615", "0x01", "0x02", "NULL").map(literal -> scan("DELETE FROM t WHERE a = " + literal).getKey())).doesNotHaveDuplicates();
+        assertThat(Stream.of("1", "'1'", "1.0", "1.00", "1e0", "18446744073709551615", "0x01", "0x02", "NULL")
+                        .map(literal ->
+                                scan("DELETE FROM t WHERE a = " + literal).getKey()))
+                .doesNotHaveDuplicates();
     }
 
     @Test
     void parserOptionsArePartOfKey() {
         String sql = "SELECT \"a\" || b FROM t";
 
-        assertThat(StatementShape.scan(sql, 0, new ParserOptions(true, false, false)).getKey()).isNotEqualTo(scan(sql).getKey());
+        assertThat(StatementShape.scan(sql, 0, new ParserOptions(true, false, false))
+                        .getKey())
+                .isNotEqualTo(scan(sql).getKey());
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "SELECT 1, (SELECT a FROM t WHERE b = 2), EXTRACT(DAY FROM '2020-01-01')",
-        "SELECT a FROM t GROUP BY 1 HAVING a + 1 > 2 ORDER BY 1",
-        "SELECT a FROM t WHERE ROUND(a, 2) = CAST(b AS DECIMAL(5, 2)) AND c < NOW(3)",
-        "SELECT a FROM t WHERE d = DATE '2020-01-01' AND j->'$.a' = _latin1'x'",
-        "CREATE VIEW v AS SELECT a FROM t WHERE a = 1"})
+    @ValueSource(
+            strings = {
+                "SELECT 1, (SELECT a FROM t WHERE b = 2), EXTRACT(DAY FROM '2020-01-01')",
+                "SELECT a FROM t GROUP BY 1 HAVING a + 1 > 2 ORDER BY 1",
+                "SELECT a FROM t WHERE ROUND(a, 2) = CAST(b AS DECIMAL(5, 2)) AND c < NOW(3)",
+                "SELECT a FROM t WHERE d = DATE '2020-01-01' AND j->'$.a' = _latin1'x'",
+                "CREATE VIEW v AS SELECT a FROM t WHERE a = 1"
+            })
     void literalsThatAffectPlanningStay(String sql) {
         assertThat(scan(sql).getLiterals()).isEmpty();
     }
@@ -58,7 +68,9 @@ class StatementShapeTest {
 
         assertThat(shape.getKey()).isNull();
         assertThat(shape.hasNextStatement()).isTrue();
-        assertThat(((WriteStatement.Insert) shape.parse()).rows()).hasSize(10_001).startsWith(List.of(Literal.ofInteger(0)));
+        assertThat(((WriteStatement.Insert) shape.parse()).rows())
+                .hasSize(10_001)
+                .startsWith(List.of(Literal.ofInteger(0)));
     }
 
     @Test
