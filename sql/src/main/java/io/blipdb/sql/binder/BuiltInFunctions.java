@@ -3,9 +3,26 @@ package io.blipdb.sql.binder;
 import io.blipdb.sql.function.ControlFlowFunctions;
 import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.function.SessionFunctions;
+import io.blipdb.sql.function.json.JsonConstruction;
+import io.blipdb.sql.function.json.JsonInspection;
+import io.blipdb.sql.function.json.JsonModification;
+import io.blipdb.sql.function.json.JsonSearch;
+import io.blipdb.sql.function.numeric.MathFunctions;
+import io.blipdb.sql.function.numeric.RoundingFunctions;
+import io.blipdb.sql.function.string.AddressFunctions;
+import io.blipdb.sql.function.string.DigestFunctions;
+import io.blipdb.sql.function.string.EncodingFunctions;
+import io.blipdb.sql.function.string.RegularExpressionFunctions;
+import io.blipdb.sql.function.string.StringAssembly;
+import io.blipdb.sql.function.string.StringInspection;
+import io.blipdb.sql.function.string.StringSlicing;
+import io.blipdb.sql.function.string.UuidFunctions;
+import io.blipdb.sql.function.temporal.CalendarFunctions;
 import io.blipdb.sql.function.temporal.ClockFunctions;
 import io.blipdb.sql.function.temporal.DateFormatting;
+import io.blipdb.sql.function.temporal.FormattedDateParser;
 import io.blipdb.sql.function.temporal.TemporalFields;
+import io.blipdb.sql.function.temporal.TimeFunctions;
 
 /** The registry of all scalar functions. */
 final class BuiltInFunctions {
@@ -20,6 +37,23 @@ final class BuiltInFunctions {
         ClockFunctions.registerAll(registry);
         TemporalFields.registerAll(registry);
         DateFormatting.registerAll(registry);
+        FormattedDateParser.registerAll(registry);
+        CalendarFunctions.registerAll(registry);
+        TimeFunctions.registerAll(registry);
+        MathFunctions.registerAll(registry);
+        RoundingFunctions.registerAll(registry);
+        StringAssembly.registerAll(registry);
+        StringSlicing.registerAll(registry);
+        StringInspection.registerAll(registry);
+        EncodingFunctions.registerAll(registry);
+        RegularExpressionFunctions.registerAll(registry);
+        DigestFunctions.registerAll(registry);
+        UuidFunctions.registerAll(registry);
+        AddressFunctions.registerAll(registry);
+        JsonConstruction.registerAll(registry);
+        JsonInspection.registerAll(registry);
+        JsonSearch.registerAll(registry);
+        JsonModification.registerAll(registry);
         return registry;
     }
 }

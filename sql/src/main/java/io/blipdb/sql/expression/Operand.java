@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** An expression together with the conversion of its value to the Java type that a computation takes. */
@@ -108,6 +110,20 @@ public final class Operand<T> {
     /** Maps with a costly {@code converter}, which runs once per execution if the operand does not vary by row. */
     public <R> Operand<R> mapCached(Converter<T, R> converter) {
         return new Operand<>(CachedValue.cacheIfFixed(map(converter).expression));
+    }
+
+    /** Combines the values of two operands; the result is NULL if either is. */
+    public <U, R> Operand<R> combineWith(Operand<U> other, BiFunction<T, U, R> combiner) {
+        return new Operand<>(Derivation.of(SqlType.LONGTEXT)
+                .apply(this, other, (first, second, _) -> combiner.apply(first, second)));
+    }
+
+    /** Replaces NULL with {@code fallback}. */
+    public Operand<T> orElse(T fallback) {
+        return new Operand<>(Derivation.of(SqlType.LONGTEXT)
+                .build(
+                        List.of(expression),
+                        (row, context) -> Objects.requireNonNullElse(expression.evaluate(row, context), fallback)));
     }
 
     /** Returns the source of the operand's variability and nullability. Its value need not be a SQL value. */

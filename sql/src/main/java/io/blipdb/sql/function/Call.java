@@ -92,6 +92,10 @@ public record Call(String name, List<Expression> arguments, Collation connection
         return Operand.asString(get(index), collation);
     }
 
+    public List<Operand<String>> asStringsFrom(int firstIndex, Collation collation) {
+        return convertFrom(firstIndex, index -> asString(index, collation));
+    }
+
     public Operand<LocalDateTime> asDateTime(int index) {
         return Operand.asDateTime(get(index));
     }

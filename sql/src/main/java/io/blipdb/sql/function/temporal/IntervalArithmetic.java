@@ -11,12 +11,10 @@ import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeKind;
-import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.ZeroDates;
 import io.blipdb.sql.type.convert.Conversions;
 import io.blipdb.sql.type.convert.TemporalConversions;
 import io.blipdb.sql.type.convert.TemporalParser;
-import io.blipdb.sql.type.convert.TextFormat;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
@@ -103,10 +101,6 @@ public final class IntervalArithmetic {
             return null;
         }
         LocalDateTime sum = addToDateTime(start.value(), step, context);
-        if (sum == null) {
-            return null;
-        }
-        Object result = isWholeDays && !start.hasTime() ? sum.toLocalDate() : sum;
-        return TextFormat.formatValue(Values.inferType(result, Collation.DEFAULT), result, context.getTimeZone());
+        return TemporalOperands.formatResult(sum != null && isWholeDays && !start.hasTime() ? sum.toLocalDate() : sum);
     }
 }

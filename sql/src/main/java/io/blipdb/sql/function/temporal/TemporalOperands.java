@@ -3,15 +3,20 @@ package io.blipdb.sql.function.temporal;
 import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
+import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.ZeroDates;
 import io.blipdb.sql.type.convert.Conversions;
 import io.blipdb.sql.type.convert.TemporalParser;
+import io.blipdb.sql.type.convert.TextFormat;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
+import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
 
 /** Properties and conversions of the arguments of temporal functions. */
 final class TemporalOperands {
@@ -46,5 +51,12 @@ final class TemporalOperands {
                 .clamp(seconds.movePointRight(SqlType.MAX_TEMPORAL_SCALE))
                 .setScale(0, RoundingMode.HALF_UP)
                 .longValue();
+    }
+
+    /** Formats the result of arithmetic on a string, which shows a fraction only if it has one. */
+    static @Nullable String formatResult(@Nullable Object value) {
+        return value == null
+                ? null
+                : TextFormat.formatValue(Values.inferType(value, Collation.DEFAULT), value, ZoneOffset.UTC);
     }
 }

@@ -1,0 +1,116 @@
+package io.blipdb.sql.function.json;
+
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.JsonOperands;
+import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.operator.Logic;
+import io.blipdb.sql.function.Call;
+import io.blipdb.sql.function.FunctionRegistry;
+import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.NumericRange;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeFamily;
+import io.blipdb.sql.type.json.JsonReader;
+import io.blipdb.sql.type.json.JsonValue;
+import io.blipdb.sql.type.json.JsonWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Functions that extract from a document or describe it. */
+public final class JsonInspection {
+    private JsonInspection() {}
+
+    public static void registerAll(FunctionRegistry registry) {
+        registry.define("json_extract", 2, FunctionRegistry.UNLIMITED, JsonInspection::bindExtract);
+        registry.define(
+                "json_value",
+                2,
+                call -> Derivation.of(SqlType.ofVarchar(512, Collation.UTF8MB4_0900_BIN))
+                        .apply(
+                                JsonArguments.asSelection(call, 1),
+                                (value, _) ->
+                                        value == JsonValue.Literal.NULL ? null : JsonWriter.formatUnquoted(value)));
+        registry.define(
+                "json_keys",
+                1,
+                2,
+                call -> Derivation.of(SqlType.JSON)
+                        .apply(
+                                JsonArguments.asSelection(call, 1),
+                                (value, _) -> value instanceof JsonValue.Mapping object
+                                        ? new JsonValue.Array(object.members().keySet().stream()
+                                                .<JsonValue>map(JsonValue.Text::new)
+                                                .toList())
+                                        : null));
+        registry.define(
+                "json_length",
+                1,
+                2,
+                call -> Derivation.of(SqlType.BIGINT)
+                        .apply(
+                                JsonOperands.asScalar(bindExtract(call.withDefault(1, "$"))), (value, _) -> (long)
+                                        (value instanceof JsonValue.Mapping ? value.getChildren() : value.asElements())
+                                                .size()));
+        registry.define(
+                "json_depth",
+                1,
+                call -> Derivation.of(SqlType.BIGINT)
+                        .apply(JsonArguments.asDocument(call, 0), (document, _) -> (long) document.getDepth()));
+        registry.define(
+                "json_type",
+                1,
+                call -> Derivation.of(SqlType.ofVarchar(17, Collation.UTF8MB4_BIN))
+                        .apply(JsonArguments.asDocument(call, 0), (document, _) -> getTypeName(document)));
+        registry.define(
+                "json_valid",
+                1,
+                call -> Derivation.of(SqlType.PREDICATE)
+                        .apply(
+                                Operand.asValue(call.get(0)),
+                                (value, _) -> Logic.toValue(
+                                        value instanceof String text
+                                                ? isValidText(text)
+                                                : value instanceof JsonValue)));
+    }
+
+    private static Expression bindExtract(Call call) {
+        return Derivation.of(SqlType.JSON)
+                .apply(
+                        JsonArguments.asDocument(call, 0),
+                        Operand.ofAll(call.convertFrom(1, index -> JsonArguments.asPath(call, index))),
+                        (document, paths, _) -> {
+                            List<JsonValue> matches = new ArrayList<>();
+                            paths.forEach(path -> matches.addAll(path.selectValues(document)));
+                            if (matches.isEmpty()) {
+                                return null;
+                            }
+                            return paths.size() > 1 || paths.getFirst().hasWildcard()
+                                    ? new JsonValue.Array(matches)
+                                    : matches.getFirst();
+                        });
+    }
+
+    private static boolean isValidText(String text) {
+        try {
+            JsonReader.parseArgument(text, 1, "json_valid");
+            return true;
+        } catch (SqlException _) {
+            return false;
+        }
+    }
+
+    private static String getTypeName(JsonValue value) {
+        return switch (value) {
+            case JsonValue.Literal literal -> literal == JsonValue.Literal.NULL ? "NULL" : "BOOLEAN";
+            case JsonValue.Numeric number ->
+                number.family() == TypeFamily.INTEGER && !NumericRange.BIGINT.contains(number.value())
+                        ? "UNSIGNED INTEGER"
+                        : number.family().name();
+            case JsonValue.Text text -> text.typeName();
+            case JsonValue.Array _ -> "ARRAY";
+            case JsonValue.Mapping _ -> "OBJECT";
+        };
+    }
+}

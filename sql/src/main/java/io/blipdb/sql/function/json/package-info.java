@@ -1,0 +1,2 @@
+/** Functions that build, search and modify JSON documents. */
+package io.blipdb.sql.function.json;

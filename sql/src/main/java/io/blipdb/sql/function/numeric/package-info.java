@@ -1,0 +1,2 @@
+/** Mathematical functions. */
+package io.blipdb.sql.function.numeric;

@@ -1,0 +1,82 @@
+package io.blipdb.sql.function.string;
+
+import com.google.common.net.InetAddresses;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.operator.Logic;
+import io.blipdb.sql.function.Call;
+import io.blipdb.sql.function.FunctionRegistry;
+import io.blipdb.sql.type.SqlType;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import org.jspecify.annotations.Nullable;
+
+/** Conversions between the text and binary forms of IP addresses. None resolves a name. */
+public final class AddressFunctions {
+    private static final int IPV4_BYTES = 4;
+    private static final int IPV6_BYTES = 16;
+    private static final byte[] IPV4_MAPPED_PREFIX = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, -1, -1};
+
+    private AddressFunctions() {}
+
+    public static void registerAll(FunctionRegistry registry) {
+        registry.define(
+                "inet_aton",
+                1,
+                call -> Derivation.of(SqlType.BIGINT_UNSIGNED).apply(call.asText(0), (text, _) -> {
+                    byte[] address = parseAddress(text);
+                    return address.length == IPV4_BYTES ? Integer.toUnsignedLong(Ints.fromByteArray(address)) : null;
+                }));
+        registry.define(
+                "inet_ntoa",
+                1,
+                call -> call.deriveText(15)
+                        .apply(
+                                call.asLong(0),
+                                (number, _) -> number >>> Integer.SIZE == 0
+                                        ? formatAddress(Ints.toByteArray(number.intValue()))
+                                        : null));
+        registry.define(
+                "inet6_aton",
+                1,
+                call -> EncodingFunctions.deriveBytes(IPV6_BYTES).apply(call.asText(0), (text, _) -> {
+                    byte[] address = parseAddress(text);
+                    return address.length == 0 ? null : address;
+                }));
+        registry.define(
+                "inet6_ntoa",
+                1,
+                call -> call.deriveText(39)
+                        .apply(
+                                Operand.asValue(call.get(0)),
+                                (value, _) -> value instanceof byte[] address ? formatAddress(address) : null));
+        registry.define("is_ipv4", 1, call -> bindVersionTest(call, IPV4_BYTES));
+        registry.define("is_ipv6", 1, call -> bindVersionTest(call, IPV6_BYTES));
+    }
+
+    private static Expression bindVersionTest(Call call, int lengthBytes) {
+        return Derivation.of(SqlType.PREDICATE)
+                .apply(call.asText(0), (text, _) -> Logic.toValue(parseAddress(text).length == lengthBytes));
+    }
+
+    /** Returns no bytes if {@code text} is not an address literal. */
+    private static byte[] parseAddress(String text) {
+        if (text.contains("%") || !InetAddresses.isInetAddress(text)) {
+            return new byte[0];
+        }
+        byte[] address = InetAddresses.forString(text).getAddress();
+        return address.length == IPV4_BYTES && text.contains(":") ? Bytes.concat(IPV4_MAPPED_PREFIX, address) : address;
+    }
+
+    private static @Nullable String formatAddress(byte[] bytes) {
+        try {
+            InetAddress address = InetAddress.getByAddress(bytes);
+            return (address.getAddress().length < bytes.length ? "::ffff:" : "") + InetAddresses.toAddrString(address);
+        } catch (UnknownHostException _) {
+            return null; // The length is neither 4 nor 16.
+        }
+    }
+}

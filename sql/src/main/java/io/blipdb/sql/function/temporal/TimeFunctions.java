@@ -1,0 +1,122 @@
+package io.blipdb.sql.function.temporal;
+
+import com.google.common.primitives.Ints;
+import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.EvaluationContext;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.operator.Casts;
+import io.blipdb.sql.function.Call;
+import io.blipdb.sql.function.FunctionRegistry;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.Temporals;
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.convert.TemporalConversions;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.temporal.ChronoUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Functions that build, add or subtract TIME values. */
+public final class TimeFunctions {
+    private static final int MAX_TEXT_LENGTH = 29;
+    private static final BigDecimal SECONDS_PER_MINUTE = BigDecimal.valueOf(60);
+
+    private TimeFunctions() {}
+
+    public static void registerAll(FunctionRegistry registry) {
+        registry.define("time", 1, call -> Casts.createCast(call.get(0), SqlType.ofTime(getMaxScale(call)), false));
+        registry.define(
+                "timestamp",
+                1,
+                2,
+                call -> Derivation.of(SqlType.ofDateTime(getMaxScale(call)))
+                        .apply(
+                                call.asDateTime(0),
+                                call.withDefault(1, Duration.ZERO).asTime(1),
+                                TimeFunctions::addTime));
+        registry.define("addtime", 2, call -> bindAddition(call, call.asTime(1)));
+        registry.define("subtime", 2, call -> bindAddition(call, call.asTime(1).map((time, _) -> time.negated())));
+        registry.define(
+                "timediff",
+                2,
+                call -> Derivation.of(SqlType.ofTime(getMaxScale(call)))
+                        .apply(
+                                TemporalOperands.asDateTimeOrTime(call.get(0)),
+                                TemporalOperands.asDateTimeOrTime(call.get(1)),
+                                TimeFunctions::subtractTimes));
+        registry.define(
+                "time_to_sec",
+                1,
+                call -> Derivation.of(SqlType.BIGINT)
+                        .apply(call.asTime(0), (time, _) -> Temporals.toMicros(time) / Temporals.MICROS_PER_SECOND));
+        registry.define(
+                "sec_to_time",
+                1,
+                call -> deriveTime(call, 0)
+                        .apply(
+                                call.asDecimal(0),
+                                (seconds, context) -> TemporalConversions.clampTime(
+                                        Temporals.toTime(TemporalOperands.toMicros(seconds)), context)));
+        registry.define(
+                "maketime",
+                3,
+                call -> deriveTime(call, 2)
+                        .apply(call.asLong(0), call.asLong(1), call.asDecimal(2), TimeFunctions::createTime));
+    }
+
+    private static Expression bindAddition(Call call, Operand<Duration> amount) {
+        Operand<Object> start = TemporalOperands.asDateTimeOrTime(call.get(0));
+        if (call.getType(0).isTemporal()) {
+            return Derivation.of(SqlType.of(
+                            call.getType(0).hasDate() ? TypeKind.DATETIME : TypeKind.TIME, 0, getMaxScale(call)))
+                    .apply(start, amount, TimeFunctions::addTime);
+        }
+        return call.deriveText(MAX_TEXT_LENGTH)
+                .apply(
+                        start,
+                        amount,
+                        (value, time, context) -> TemporalOperands.formatResult(addTime(value, time, context)));
+    }
+
+    private static @Nullable Object addTime(Object start, Duration amount, EvaluationContext context) {
+        if (start instanceof LocalDateTime dateTime) {
+            return IntervalArithmetic.addToDateTime(
+                    dateTime, new Interval(Temporals.toMicros(amount), ChronoUnit.MICROS), context);
+        }
+        return TemporalConversions.clampTime(amount.plus((Duration) start), context);
+    }
+
+    private static @Nullable Duration subtractTimes(Object end, Object start, EvaluationContext context) {
+        if (end instanceof LocalDateTime to && start instanceof LocalDateTime from) {
+            return TemporalConversions.clampTime(Temporals.toTime(ChronoUnit.MICROS.between(from, to)), context);
+        }
+        return end instanceof Duration to && start instanceof Duration from
+                ? TemporalConversions.clampTime(to.minus(from), context)
+                : null;
+    }
+
+    private static @Nullable Duration createTime(
+            long hours, long minutes, BigDecimal seconds, EvaluationContext context) {
+        if (minutes < 0 || minutes > 59 || seconds.signum() < 0 || seconds.compareTo(SECONDS_PER_MINUTE) >= 0) {
+            return null;
+        }
+        Duration magnitude = Duration.ofHours(Ints.saturatedCast(hours))
+                .abs()
+                .plusMinutes(minutes)
+                .plus(Temporals.toTime(TemporalOperands.toMicros(seconds)));
+        return TemporalConversions.clampTime(hours < 0 ? magnitude.negated() : magnitude, context);
+    }
+
+    private static Derivation deriveTime(Call call, int secondsIndex) {
+        return Derivation.of(SqlType.ofTime(Temporals.getFractionScale(call.getType(secondsIndex))));
+    }
+
+    private static int getMaxScale(Call call) {
+        return call.arguments().stream()
+                .mapToInt(TemporalOperands::getScale)
+                .max()
+                .orElse(0);
+    }
+}

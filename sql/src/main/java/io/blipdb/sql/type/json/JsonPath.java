@@ -1,0 +1,101 @@
+package io.blipdb.sql.type.json;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** A JSON path such as {@code $.seats[0].row}, which selects or changes parts of a document. */
+public record JsonPath(List<Step> steps) {
+    /** One step from a value to some of its children. */
+    public sealed interface Step {}
+
+    /** {@code .key}, or {@code .*} if {@code key} is null. */
+    public record Member(@Nullable String key) implements Step {}
+
+    /** {@code [index]}. A negative index counts from the end: {@code last} is -1. */
+    public record Element(int index) implements Step {
+        public int resolveIndex(int size) {
+            return index < 0 ? size + index : index;
+        }
+    }
+
+    /** {@code [first to last]}, or {@code [*]}, which unlike a range does not treat a scalar as an array of one. */
+    record Range(Element first, Element last, boolean isWildcard) implements Step {}
+
+    /** {@code **}: the value and all its descendants. */
+    record Descendants() implements Step {}
+
+    /** Returns whether the path can select more than one value. */
+    public boolean hasWildcard() {
+        return !steps.stream()
+                .allMatch(step -> step instanceof Element || (step instanceof Member member && member.key() != null));
+    }
+
+    public JsonPath getParent() {
+        return new JsonPath(steps.subList(0, steps.size() - 1));
+    }
+
+    /** Returns the values that the path selects. */
+    public List<JsonValue> selectValues(JsonValue document) {
+        List<JsonValue> current = List.of(document);
+        for (Step step : steps) {
+            List<JsonValue> next = new ArrayList<>();
+            current.forEach(value -> collectChildren(value, step, next));
+            current = next;
+        }
+        return current;
+    }
+
+    /** Returns {@code document} with the value at this wildcard-free path, if there is one, changed by {@code change}. */
+    public JsonValue replaceValue(JsonValue document, UnaryOperator<JsonValue> change) {
+        return replaceFrom(0, document, change);
+    }
+
+    private JsonValue replaceFrom(int stepIndex, JsonValue value, UnaryOperator<JsonValue> change) {
+        if (stepIndex == steps.size()) {
+            return change.apply(value);
+        }
+        if (steps.get(stepIndex) instanceof Member member && value instanceof JsonValue.Mapping object) {
+            SortedMap<String, JsonValue> members = new TreeMap<>(object.members());
+            members.computeIfPresent(member.key(), (_, child) -> replaceFrom(stepIndex + 1, child, change));
+            return new JsonValue.Mapping(members);
+        }
+        List<JsonValue> elements = new ArrayList<>(value.asElements());
+        int index = steps.get(stepIndex) instanceof Element element ? element.resolveIndex(elements.size()) : -1;
+        if (index < 0 || index >= elements.size()) {
+            return value;
+        }
+        elements.set(index, replaceFrom(stepIndex + 1, elements.get(index), change));
+        return value instanceof JsonValue.Array ? new JsonValue.Array(elements) : elements.getFirst();
+    }
+
+    private static void collectChildren(JsonValue value, Step step, List<JsonValue> output) {
+        switch (step) {
+            case Member member -> {
+                if (value instanceof JsonValue.Mapping object) {
+                    if (member.key() == null) {
+                        output.addAll(object.getChildren());
+                    } else if (object.members().containsKey(member.key())) {
+                        output.add(object.members().get(member.key()));
+                    }
+                }
+            }
+            case Element element -> collectChildren(value, new Range(element, element, false), output);
+            case Range range -> {
+                List<JsonValue> elements =
+                        range.isWildcard() && !(value instanceof JsonValue.Array) ? List.of() : value.asElements();
+                int last = Math.min(range.last().resolveIndex(elements.size()), elements.size() - 1);
+                for (int i = Math.max(0, range.first().resolveIndex(elements.size())); i <= last; i++) {
+                    output.add(elements.get(i));
+                }
+            }
+            case Descendants _ -> {
+                output.add(value);
+                value.getChildren().forEach(child -> collectChildren(child, step, output));
+            }
+        }
+    }
+}
