@@ -7,7 +7,7 @@ final class UnsupportedFunctions {
     private static final Pattern NAMES = Pattern.compile("""
             (st_|mbr|gtid_|ps_|json_|aes_|is_ipv4_|statement_digest|uncompress|format_).*|point|linestring|polygon
             |multi(point|linestring|polygon)|geom(etry)?collection|compress|benchmark|load_file|extractvalue|updatexml
-            |soundex|export_set|weight_string|name_const|uuid_short|validate_password_strength|icu_version|roles_graphml
+            |soundex|weight_string|name_const|uuid_short|validate_password_strength|icu_version|roles_graphml
             |(source|master)_pos_wait|wait_for_executed_gtid_set
             """, Pattern.COMMENTS);
 

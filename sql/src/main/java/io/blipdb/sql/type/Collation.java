@@ -35,11 +35,12 @@ public enum Collation {
     private final boolean caseInsensitive;
 
     Collation(int id, CharacterSet characterSet, StringOrder order) {
-        this.order = order;
+
         this.id = id;
         this.caseInsensitive = name().endsWith("_CI");
         this.characterSet = characterSet;
         this.padSpace = characterSet != CharacterSet.BINARY && !name().contains("_0900_");
+        this.order = padSpace ? new SpacePadding(order) : order;
     }
 
     /** Returns the collation called {@code name}, or throws error 1273. */
@@ -75,17 +76,17 @@ public enum Collation {
     }
 
     public int compare(String left, String right) {
-        return left.equals(right) ? 0 : order.compare(removePadding(left), removePadding(right));
+        return left.equals(right) ? 0 : order.compare(foldSupplementary(left), foldSupplementary(right));
     }
 
     /** Returns bytes whose unsigned order is that of {@link #compare}. They are stored in indexes. */
     public byte[] createSortKey(String text) {
-        return order.createSortKey(removePadding(text));
+        return order.createSortKey(foldSupplementary(text));
     }
 
     /** Returns bytes with which the sort key of every string that matches {@code LIKE 'prefix%'} starts. */
     public byte[] createSortKeyPrefix(String prefix) {
-        return order.createSortKeyPrefix(removePadding(prefix));
+        return order.createSortKeyPrefix(foldSupplementary(prefix));
     }
 
     /** Returns whether two single characters are equal, which is how LIKE and LOCATE match. */
@@ -97,14 +98,17 @@ public enum Collation {
             return caseInsensitive
                     && Ascii.toLowerCase((char) leftCodePoint) == Ascii.toLowerCase((char) rightCodePoint);
         }
-        return order.compare(Character.toString(leftCodePoint), Character.toString(rightCodePoint)) == 0;
+        return compare(Character.toString(leftCodePoint), Character.toString(rightCodePoint)) == 0;
     }
 
     public boolean isCaseInsensitive() {
         return caseInsensitive;
     }
 
-    private String removePadding(String text) {
-        return padSpace ? Values.trimTrailingSpaces(text) : text;
+    /** {@code utf8mb4_unicode_ci} predates the characters above U+FFFF and treats them all as equal. */
+    private String foldSupplementary(String text) {
+        return this == UTF8MB4_UNICODE_CI && Values.countCharacters(text) < text.length()
+                ? text.replaceAll("[^\\x00-\\uFFFF]", "\uFFFD")
+                : text;
     }
 }

@@ -31,6 +31,11 @@ public final class StringAssembly {
         registry.define("insert", 4, StringAssembly::bindInsert);
         registry.define("elt", 2, FunctionRegistry.UNLIMITED, StringAssembly::bindElement);
         registry.define("make_set", 2, FunctionRegistry.UNLIMITED, StringAssembly::bindMakeSet);
+        registry.define(
+                "export_set",
+                3,
+                5,
+                call -> bindExportSet(call.withDefault(3, ",").withDefault(4, -1L)));
     }
 
     private static Expression bindConcat(Call call) {
@@ -155,6 +160,22 @@ public final class StringAssembly {
             }
             return joinParts(call, ",", members, context);
         });
+    }
+
+    private static Expression bindExportSet(Call call) {
+        Collation collation = call.resolveCollation(1, 2, 3);
+        return deriveString(sumLengths(call) * Long.SIZE, collation)
+                .apply(
+                        Operand.asBits(call.get(0)),
+                        Operand.ofAll(call.asStringsFrom(1, collation).subList(0, 3)),
+                        call.asLong(4),
+                        (bits, onOffSeparator, count, context) -> {
+                            List<String> parts = IntStream.range(
+                                            0, count < 0 || count > Long.SIZE ? Long.SIZE : count.intValue())
+                                    .mapToObj(bit -> onOffSeparator.get((bits & (1L << bit)) == 0 ? 1 : 0))
+                                    .toList();
+                            return joinParts(call, onOffSeparator.getLast(), parts, context);
+                        });
     }
 
     private static @Nullable String joinParts(

@@ -1,6 +1,5 @@
 package io.blipdb.sql.function.temporal;
 
-import com.google.common.primitives.Ints;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
@@ -102,7 +101,7 @@ public final class TimeFunctions {
         if (minutes < 0 || minutes > 59 || seconds.signum() < 0 || seconds.compareTo(SECONDS_PER_MINUTE) >= 0) {
             return null;
         }
-        Duration magnitude = Duration.ofHours(Ints.saturatedCast(hours))
+        Duration magnitude = Duration.ofHours(Math.clamp(hours, Integer.MIN_VALUE, Integer.MAX_VALUE))
                 .abs()
                 .plusMinutes(minutes)
                 .plus(Temporals.toTime(TemporalOperands.toMicros(seconds)));

@@ -3,11 +3,10 @@ package io.blipdb.sql.type.codec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.blipdb.sql.type.SqlType;
-import io.blipdb.sql.type.json.JsonReader;
 import io.blipdb.sql.type.json.JsonValue;
-import io.blipdb.sql.type.json.JsonWriter;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -108,7 +107,7 @@ public final class RowCodec {
                         .scaleByPowerOfTen(type.scale())
                         .toBigIntegerExact()
                         .toByteArray();
-            case JSON -> JsonWriter.formatDocument((JsonValue) value).getBytes(UTF_8);
+            case JSON -> JsonCodec.encodeDocument((JsonValue) value);
             default -> (byte[]) value;
         };
     }
@@ -146,7 +145,7 @@ public final class RowCodec {
         return switch (type.family()) {
             case STRING -> new String(encoded, offset, length, UTF_8);
             case DECIMAL -> new BigDecimal(new BigInteger(encoded, offset, length), type.scale());
-            case JSON -> JsonReader.parseArgument(new String(encoded, offset, length, UTF_8), 1, "decodeRow");
+            case JSON -> JsonCodec.readValue(ByteBuffer.wrap(encoded, offset, length));
             default -> Arrays.copyOfRange(encoded, offset, offset + length);
         };
     }

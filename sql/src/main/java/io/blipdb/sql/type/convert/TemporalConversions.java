@@ -77,10 +77,10 @@ public final class TemporalConversions {
             return new TemporalParser.Result<>(
                     convertTemporal(value, context), source.kind() != TypeKind.DATE, source.scale(), false);
         }
-        return TemporalParser.parseDateTime(
-                source.isNumeric()
-                        ? formatNumericDate(NumericConversions.toDecimal(value, source, context))
-                        : Conversions.toUnquotedText(value, source, context));
+        String text = source.isNumeric()
+                ? formatNumericDate(NumericConversions.toDecimal(value, source, context))
+                : Conversions.toUnquotedText(value, source, context);
+        return TemporalParser.parseZonedDateTime(text, context.getTimeZone());
     }
 
     static TemporalParser.@Nullable Result<Duration> parseTime(

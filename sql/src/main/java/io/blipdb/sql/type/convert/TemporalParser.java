@@ -3,10 +3,13 @@ package io.blipdb.sql.type.convert;
 import com.google.common.base.CharMatcher;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
+import io.blipdb.sql.type.TimeZones;
 import io.blipdb.sql.type.ZeroDates;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the many spellings of dates and times that MySQL accepts. */
@@ -23,6 +26,7 @@ public final class TemporalParser {
     private static final int DATE_FIELD_COUNT = 3;
     private static final int DATETIME_FIELD_COUNT = 6;
     private static final int MIN_DATETIME_LENGTH = "YYMMDDhhmmss".length();
+    private static final Pattern OFFSET = Pattern.compile("[+-]\\d\\d:\\d\\d");
     private static final CharMatcher PUNCTUATION =
             CharMatcher.anyOf("!\"#$%&'()*+,-./:;<=>?@[\\]^_`{|}~").precomputed();
 
@@ -37,6 +41,28 @@ public final class TemporalParser {
     /** Returns null if {@code text} is not a valid date. All zeros give {@link ZeroDates#DATETIME}. */
     public static @Nullable Result<LocalDateTime> parseDateTime(String text) {
         return new TemporalParser(text).readDateTime();
+    }
+
+    /** Also accepts a trailing UTC offset such as {@code +05:30}, and then converts the value to {@code timeZone}. */
+    public static @Nullable Result<LocalDateTime> parseZonedDateTime(String text, ZoneId timeZone) {
+        TemporalParser parser = new TemporalParser(text);
+        Result<LocalDateTime> local = parser.readDateTime();
+        if (local == null
+                || !local.isTruncated()
+                || !OFFSET.matcher(parser.text)
+                        .region(parser.position, parser.text.length())
+                        .matches()) {
+            return local;
+        }
+        ZoneId offset = TimeZones.findZone(parser.text.substring(parser.position));
+        if (offset == null || ZeroDates.isZero(local.value())) {
+            return null;
+        }
+        return new Result<>(
+                LocalDateTime.ofInstant(Temporals.toInstant(local.value(), offset), timeZone),
+                true,
+                local.scale(),
+                false);
     }
 
     /** Returns null if {@code text} is not a valid time. The result can exceed the range of TIME. */
