@@ -24,6 +24,11 @@ public interface TransactionManager {
     /** Returns the catalog version of the latest local snapshot. */
     long getLocalCatalogVersion();
 
+    int getLocalMemberId();
+
+    /** Returns whether the member is in the latest applied view, which is at or after the latest snapshot. */
+    boolean isMemberInView(int memberId);
+
     /** Estimates the contents from {@code from} (inclusive) to {@code to} (exclusive). It may read the disk. */
     RangeEstimate estimateRange(byte[] from, byte[] to);
 

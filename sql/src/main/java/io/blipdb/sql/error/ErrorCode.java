@@ -13,6 +13,7 @@ public enum ErrorCode {
     GET_ERRNO(1030, "HY000", "Storage engine error: %s"),
     OUT_OF_SORTMEMORY(1038, "HY001", "Out of sort memory, consider increasing server sort buffer size"),
     CON_COUNT_ERROR(1040, "08004", "Too many connections"),
+    OUT_OF_RESOURCES(1041, "HY000", "Out of resources: %s"),
     HANDSHAKE_ERROR(1043, "08S01", "Bad handshake"),
     DBACCESS_DENIED_ERROR(1044, "42000", "Access denied for user '%s'@'%s' to database '%s'"),
     ACCESS_DENIED_ERROR(1045, "28000", "Access denied for user '%s'@'%s' (using password: %s)"),
@@ -281,6 +282,8 @@ public enum ErrorCode {
     INVALID_JSON_VALUE_FOR_CAST(3156, "22018", "Invalid JSON value for CAST to %s%s from column %s at row %s"),
     JSON_DOCUMENT_TOO_DEEP(3157, "22032", "The JSON document exceeds the maximum depth."),
     JSON_DOCUMENT_NULL_KEY(3158, "22032", "JSON documents may not contain NULL member names."),
+    SECURE_TRANSPORT_REQUIRED(
+            3159, "HY000", "Connections using insecure transport are prohibited: this server requires TLS."),
     USER_DOES_NOT_EXIST(3162, "HY000", "Authorization ID %s does not exist."),
     USER_ALREADY_EXISTS(3163, "HY000", "Authorization ID %s already exists."),
     INVALID_JSON_PATH_ARRAY_CELL(3165, "42000", "A path expression is not a path to a cell in an array."),

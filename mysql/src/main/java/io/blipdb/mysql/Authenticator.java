@@ -1,0 +1,108 @@
+package io.blipdb.mysql;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Strings;
+import io.blipdb.mysql.authentication.Challenge;
+import io.blipdb.mysql.authentication.LoginRequest;
+import io.blipdb.mysql.packet.Capabilities;
+import io.blipdb.mysql.packet.PayloadReader;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.Login;
+import io.blipdb.sql.session.PasswordProof;
+import io.blipdb.sql.type.Collation;
+
+/** Runs the connection phase: greeting, optional TLS upgrade, login and plugin switch. Any failure closes the connection. */
+final class Authenticator {
+    private final Connection connection;
+    private final ConnectionOutput output;
+    private final MySqlServerOptions options;
+    private final Challenge challenge = new Challenge();
+    private boolean isEncrypted;
+    private boolean isAuthenticated;
+
+    Authenticator(Connection connection, ConnectionOutput output, MySqlServerOptions options) {
+        this.connection = connection;
+        this.output = output;
+        this.options = options;
+    }
+
+    boolean isAuthenticated() {
+        return isAuthenticated;
+    }
+
+    void sendGreeting() {
+        challenge.writeGreeting(output.getPackets(), output.getSession().getId(), getServerCapabilityFlags());
+        output.sendPackets();
+        connection.expectPayload(this::readHandshakeResponse);
+    }
+
+    /** Handles COM_CHANGE_USER, which answers the challenge of the greeting again. */
+    void changeUser(PayloadReader reader) {
+        LoginRequest request = LoginRequest.readChangeUser(reader, getCapabilities());
+        isAuthenticated = false;
+        logIn(request, getCapabilities().contains(Capabilities.PLUGIN_AUTH));
+    }
+
+    private void readHandshakeResponse(byte[] payload) {
+        PayloadReader reader = new PayloadReader(payload);
+        Capabilities capabilities = new Capabilities((int) reader.readInteger(4) & getServerCapabilityFlags());
+        output.getResponses().setCapabilities(capabilities);
+        if (!capabilities.contains(Capabilities.PROTOCOL_41)) {
+            throw new SqlException(ErrorCode.HANDSHAKE_ERROR);
+        }
+        if (capabilities.contains(Capabilities.SSL) && !isEncrypted) {
+            isEncrypted = true;
+            connection.expectPayload(this::readHandshakeResponse);
+            connection.startTls(requireNonNull(options.tlsContext()));
+        } else if (options.requireTls() && !isEncrypted) {
+            throw new SqlException(ErrorCode.SECURE_TRANSPORT_REQUIRED);
+        } else {
+            output.getSession().setMultiStatementsAllowed(capabilities.contains(Capabilities.MULTI_STATEMENTS));
+            logIn(
+                    LoginRequest.readHandshakeResponse(reader, capabilities),
+                    capabilities.contains(Capabilities.PLUGIN_AUTH));
+        }
+    }
+
+    private void logIn(LoginRequest request, boolean canSwitchPlugin) {
+        PasswordProof proof = challenge.createProof(request.pluginName(), request.response());
+        Login login = new Login(
+                request.user(),
+                proof,
+                Strings.emptyToNull(request.database()),
+                Collation.findById(request.collationId()).orElse(Collation.DEFAULT),
+                getCapabilities().contains(Capabilities.INTERACTIVE),
+                isEncrypted);
+        output.getSession()
+                .logIn(
+                        login,
+                        result -> {
+                            if (!(result instanceof Login.PluginMismatch(String requiredPluginName))) {
+                                isAuthenticated = true;
+                                Challenge.writeAcceptance(output.getPackets(), proof);
+                                output.finishWithOk();
+                            } else if (canSwitchPlugin) {
+                                switchPlugin(request, requiredPluginName);
+                            } else {
+                                connection.closeWithError(new SqlException(ErrorCode.NOT_SUPPORTED_AUTH_MODE));
+                            }
+                        },
+                        connection::closeWithError);
+    }
+
+    private void switchPlugin(LoginRequest request, String pluginName) {
+        challenge.writePluginSwitch(output.getPackets(), pluginName);
+        output.sendPackets();
+        connection.expectPayload(response -> logIn(request.withResponse(pluginName, response), false));
+    }
+
+    private Capabilities getCapabilities() {
+        return output.getResponses().getCapabilities();
+    }
+
+    private int getServerCapabilityFlags() {
+        return Capabilities.SUPPORTED | (options.tlsContext() == null ? 0 : Capabilities.SSL);
+    }
+}

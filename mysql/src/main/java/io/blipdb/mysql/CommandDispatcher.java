@@ -1,0 +1,174 @@
+package io.blipdb.mysql;
+
+import io.blipdb.mysql.packet.PayloadReader;
+import io.blipdb.mysql.result.ResponseWriter;
+import io.blipdb.mysql.result.RowFormat;
+import io.blipdb.mysql.statement.StatementHandle;
+import io.blipdb.mysql.statement.StatementHandles;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.SqlText;
+import io.blipdb.sql.session.Session;
+import io.blipdb.sql.session.SqlEngine;
+import io.blipdb.sql.session.variable.SystemVariable;
+import io.blipdb.sql.type.CharacterSet;
+import java.util.Arrays;
+import java.util.Map;
+
+/** Decodes the commands of an authenticated connection and passes them to its session. */
+final class CommandDispatcher {
+    private static final int COM_QUIT = 0x01;
+    private static final int COM_INIT_DB = 0x02;
+    private static final int COM_QUERY = 0x03;
+    private static final int COM_FIELD_LIST = 0x04;
+    private static final int COM_STATISTICS = 0x09;
+    private static final int COM_PROCESS_KILL = 0x0C;
+    private static final int COM_PING = 0x0E;
+    private static final int COM_CHANGE_USER = 0x11;
+    private static final int COM_STMT_PREPARE = 0x16;
+    private static final int COM_STMT_EXECUTE = 0x17;
+    private static final int COM_STMT_SEND_LONG_DATA = 0x18;
+    private static final int COM_STMT_CLOSE = 0x19;
+    private static final int COM_STMT_RESET = 0x1A;
+    private static final int COM_SET_OPTION = 0x1B;
+    private static final int COM_STMT_FETCH = 0x1C;
+    private static final int COM_RESET_CONNECTION = 0x1F;
+    private static final int OPTION_MULTI_STATEMENTS_ON = 0;
+
+    private final ConnectionOutput output;
+    private final ResponseWriter responses;
+    private final Session session;
+    private final Authenticator authenticator;
+    private final SqlEngine engine;
+    private final StatementHandles statements;
+
+    CommandDispatcher(
+            ConnectionOutput output, Authenticator authenticator, SqlEngine engine, StatementHandles statements) {
+        this.output = output;
+        this.responses = output.getResponses();
+        this.session = output.getSession();
+        this.authenticator = authenticator;
+        this.engine = engine;
+        this.statements = statements;
+    }
+
+    void dispatchCommand(byte[] payload) {
+        PayloadReader reader = new PayloadReader(payload);
+        try {
+            switch (reader.readByte()) {
+                case COM_QUERY -> executeText(decodeArgument(payload));
+                case COM_STMT_EXECUTE -> executePrepared(reader);
+                case COM_STMT_PREPARE -> prepareStatement(decodeArgument(payload));
+                case COM_STMT_SEND_LONG_DATA -> appendLongData(reader);
+                case COM_STMT_CLOSE -> {
+                    statements.closeHandle(readStatementId(reader));
+                    output.finishRequest();
+                }
+                case COM_STMT_RESET -> {
+                    statements
+                            .getHandle(readStatementId(reader), "mysqld_stmt_reset")
+                            .clearLongData();
+                    output.finishWithOk();
+                }
+                case COM_STMT_FETCH ->
+                    throw new SqlException(ErrorCode.STMT_HAS_NO_OPEN_CURSOR, readStatementId(reader));
+                case COM_PING -> output.finishWithOk();
+                case COM_QUIT -> output.disconnect();
+                case COM_INIT_DB -> executeText("USE " + quoteIdentifier(decodeArgument(payload)));
+                case COM_PROCESS_KILL -> executeText("KILL " + reader.readInteger(4));
+                case COM_FIELD_LIST -> listFields(getCharacterSet().decode(reader.readTerminatedBytes()));
+                case COM_STATISTICS -> sendStatistics();
+                case COM_SET_OPTION -> {
+                    session.setMultiStatementsAllowed(reader.readInteger(2) == OPTION_MULTI_STATEMENTS_ON);
+                    responses.writeEndOfResult(false);
+                    output.finishRequest();
+                }
+                case COM_RESET_CONNECTION -> {
+                    closeStatements();
+                    session.reset();
+                    output.finishWithOk();
+                }
+                case COM_CHANGE_USER -> {
+                    closeStatements();
+                    authenticator.changeUser(reader);
+                }
+                default -> throw new SqlException(ErrorCode.UNKNOWN_COM_ERROR, "Unknown command");
+            }
+        } catch (SqlException error) {
+            output.finishWithError(error);
+        }
+    }
+
+    void closeStatements() {
+        statements.closeAll();
+    }
+
+    private void executeText(String sql) {
+        responses.setRowFormat(RowFormat.TEXT);
+        session.executeText(sql);
+    }
+
+    private void executePrepared(PayloadReader reader) {
+        StatementHandle handle = statements.getHandle(readStatementId(reader), "mysqld_stmt_execute");
+        responses.setRowFormat(RowFormat.BINARY);
+        session.executePrepared(handle.getStatement(), handle.readParameters(reader, getCharacterSet()));
+    }
+
+    private void prepareStatement(String sql) {
+        session.prepareStatement(
+                sql,
+                statement -> {
+                    responses.writePrepareOk(statements.addStatement(statement), statement);
+                    output.finishRequest();
+                },
+                output::finishWithError);
+    }
+
+    private void appendLongData(PayloadReader reader) {
+        StatementHandle handle = statements.findHandle(readStatementId(reader));
+        if (handle != null) {
+            handle.appendLongData(reader, (int) session.getVariables().getInteger(SystemVariable.MAX_ALLOWED_PACKET));
+        }
+        output.finishRequest();
+    }
+
+    private void listFields(String tableName) {
+        session.prepareStatement(
+                "SELECT * FROM " + quoteIdentifier(tableName),
+                statement -> {
+                    responses.writeFieldList(statement.getResultDescription().getColumns());
+                    statement.close();
+                    output.finishRequest();
+                },
+                output::finishWithError);
+    }
+
+    private void sendStatistics() {
+        Map<String, String> status = engine.getStatusVariables();
+        responses.writePlainText("Uptime: %s  Threads: %s  Questions: %s  Slow queries: %s"
+                .formatted(
+                        status.get("Uptime"),
+                        status.get("Threads_connected"),
+                        status.get("Questions"),
+                        status.get("Slow_queries")));
+        output.finishRequest();
+    }
+
+    private String decodeArgument(byte[] payload) {
+        return getCharacterSet() == CharacterSet.LATIN1
+                ? CharacterSet.LATIN1.decode(Arrays.copyOfRange(payload, 1, payload.length))
+                : SqlText.decode(payload, 1, payload.length - 1);
+    }
+
+    private CharacterSet getCharacterSet() {
+        return session.getVariables().getCharacterSet(SystemVariable.CHARACTER_SET_CLIENT);
+    }
+
+    private static int readStatementId(PayloadReader reader) {
+        return (int) reader.readInteger(4);
+    }
+
+    private static String quoteIdentifier(String name) {
+        return "`" + name.replace("`", "``") + "`";
+    }
+}

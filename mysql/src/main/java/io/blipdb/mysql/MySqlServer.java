@@ -1,0 +1,142 @@
+package io.blipdb.mysql;
+
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.SqlEngine;
+import io.blipdb.sql.session.variable.SystemVariable;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Accepts MySQL client connections and gives each a session of a {@link SqlEngine}. */
+public final class MySqlServer implements AutoCloseable {
+    /** Large enough for all clients to reconnect at once; the kernel caps it at net.core.somaxconn. */
+    private static final int ACCEPT_BACKLOG = 16_384;
+    /** A read that fills its buffer costs a second system call, so the buffer never shrinks below usual requests. */
+    private static final int MIN_READ_BUFFER_BYTES = 4096;
+
+    private static final int MAX_READ_BUFFER_BYTES = 256 * 1024;
+    private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+    private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final AtomicLong availableInputBytes =
+            new AtomicLong(Runtime.getRuntime().maxMemory() / 6);
+    private final SqlEngine engine;
+    private final MySqlServerOptions options;
+    private final EventLoopGroup eventLoops;
+    private final Channel listener;
+
+    private MySqlServer(SqlEngine engine, MySqlServerOptions options) throws IOException {
+        this.engine = engine;
+        this.options = options;
+        engine.getGlobalVariables().setValue(SystemVariable.MAX_CONNECTIONS, (long) options.maxConnections());
+        engine.getGlobalVariables().setValue(SystemVariable.REQUIRE_SECURE_TRANSPORT, options.requireTls());
+        eventLoops = new MultiThreadIoEventLoopGroup(
+                options.eventLoopThreadCount(),
+                new DefaultThreadFactory("sql-event-loop"),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        ChannelFuture binding = createBootstrap().bind(options.address()).awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            stopEventLoops();
+            throw new IOException(
+                    "Cannot listen for SQL clients on " + options.address() + ": "
+                            + binding.cause().getMessage(),
+                    binding.cause());
+        }
+        listener = binding.channel();
+        engine.getGlobalVariables().setValue(SystemVariable.PORT, (long) getPort());
+    }
+
+    public static MySqlServer start(SqlEngine engine, MySqlServerOptions options) throws IOException {
+        return new MySqlServer(engine, options);
+    }
+
+    public int getPort() {
+        return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    /**
+     * Stops accepting connections, and closes each one as soon as it has no request or transaction in progress.
+     * Returns when all are closed or {@code timeout} has passed.
+     */
+    public void drain(Duration timeout) {
+        listener.close().awaitUninterruptibly();
+        connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(Connection.Event.DRAIN));
+        connections.newCloseFuture().awaitUninterruptibly(timeout.toMillis());
+    }
+
+    /** Closes all connections at once, which rolls back their open transactions. */
+    @Override
+    public void close() {
+        if (!eventLoops.isShuttingDown()) {
+            listener.close().awaitUninterruptibly();
+            connections.close().awaitUninterruptibly();
+            // A statement that is still on a worker needs its event loop to release its transaction.
+            engine.awaitIdleWorkers(Duration.ofSeconds(SHUTDOWN_TIMEOUT_SECONDS));
+            stopEventLoops();
+        }
+    }
+
+    private ServerBootstrap createBootstrap() {
+        return new ServerBootstrap()
+                .group(eventLoops)
+                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
+                .childOption(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new AdaptiveRecvByteBufAllocator(
+                                MIN_READ_BUFFER_BYTES, MIN_READ_BUFFER_BYTES, MAX_READ_BUFFER_BYTES))
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        acceptConnection(channel);
+                    }
+                });
+    }
+
+    private void acceptConnection(SocketChannel channel) {
+        boolean isAdmitted = connectionCount.incrementAndGet() <= options.maxConnections();
+        channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+        connections.add(channel);
+        Connection connection = new Connection(channel, engine, options, availableInputBytes);
+        channel.pipeline().addLast(connection);
+        if (isAdmitted) {
+            connection.startHandshake();
+        } else {
+            connection.closeWithError(new SqlException(ErrorCode.CON_COUNT_ERROR));
+        }
+    }
+
+    private void stopEventLoops() {
+        eventLoops
+                .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .awaitUninterruptibly();
+    }
+}

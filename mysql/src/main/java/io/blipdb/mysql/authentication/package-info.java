@@ -1,0 +1,2 @@
+/** The packets and challenge-response algorithms of the connection phase. */
+package io.blipdb.mysql.authentication;

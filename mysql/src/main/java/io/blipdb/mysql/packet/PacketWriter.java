@@ -1,0 +1,170 @@
+package io.blipdb.mysql.packet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Ints;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+
+/**
+ * Builds consecutive packets in one heap array, so that a whole response reaches the socket in one write. It numbers
+ * the packets and splits payloads of 16 MiB or more.
+ */
+public final class PacketWriter {
+    public static final int HEADER_BYTES = 4;
+    public static final int MAX_PAYLOAD_BYTES = 0xFF_FFFF;
+
+    private static final int INITIAL_CAPACITY_BYTES = 256;
+    private static final int RETAINED_CAPACITY_BYTES = 16 * 1024;
+
+    private byte[] buffer = new byte[INITIAL_CAPACITY_BYTES];
+    private int sizeBytes;
+    private int packetOffset;
+    private int sequenceId;
+
+    public int getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Returns the id of the next packet in either direction. */
+    public int getSequenceId() {
+        return sequenceId & 0xFF;
+    }
+
+    public void setSequenceId(int nextSequenceId) {
+        sequenceId = nextSequenceId;
+    }
+
+    public void startPacket() {
+        packetOffset = reserveBytes(HEADER_BYTES);
+    }
+
+    public void endPacket() {
+        int payloadBytes = sizeBytes - packetOffset - HEADER_BYTES;
+        if (payloadBytes < MAX_PAYLOAD_BYTES) {
+            setHeader(packetOffset, payloadBytes, sequenceId++);
+        } else {
+            splitPacket(payloadBytes);
+        }
+    }
+
+    public void writeByte(int value) {
+        int offset = reserveBytes(1);
+        buffer[offset] = (byte) value;
+    }
+
+    /** Writes the low {@code byteCount} bytes of {@code value} in little-endian order. */
+    public void writeInteger(long value, int byteCount) {
+        setInteger(reserveBytes(byteCount), value, byteCount);
+    }
+
+    public void writeLengthEncodedInteger(long value) {
+        if (value >= 0 && value < 0xFB) {
+            writeByte((int) value);
+        } else if (value >>> 16 == 0) {
+            writeByte(0xFC);
+            writeInteger(value, 2);
+        } else if (value >>> 24 == 0) {
+            writeByte(0xFD);
+            writeInteger(value, 3);
+        } else {
+            writeByte(0xFE);
+            writeInteger(value, 8);
+        }
+    }
+
+    public void writeBytes(byte[] bytes) {
+        int offset = reserveBytes(bytes.length);
+        System.arraycopy(bytes, 0, buffer, offset, bytes.length);
+    }
+
+    public void writeLengthEncodedBytes(byte[] bytes) {
+        writeLengthEncodedInteger(bytes.length);
+        writeBytes(bytes);
+    }
+
+    /** Writes the decimal digits of a non-negative {@code value} as a length-encoded string, without allocating. */
+    public void writeLengthEncodedDigits(long value) {
+        int digitCount = 1;
+        for (long rest = value; rest >= 10; rest /= 10) {
+            digitCount++;
+        }
+        int offset = reserveBytes(1 + digitCount);
+        buffer[offset] = (byte) digitCount;
+        long rest = value;
+        for (int i = digitCount; i > 0; i--, rest /= 10) {
+            buffer[offset + i] = (byte) ('0' + rest % 10);
+        }
+    }
+
+    public void writeTerminatedString(String text) {
+        writeBytes(text.getBytes(UTF_8));
+        writeByte(0);
+    }
+
+    /** Appends complete {@code packets} that another writer built, and renumbers them. */
+    public void writePackets(byte[] packets) {
+        int offset = sizeBytes;
+        writeBytes(packets);
+        while (offset < sizeBytes) {
+            buffer[offset + 3] = (byte) sequenceId++;
+            offset += HEADER_BYTES + Ints.fromBytes((byte) 0, buffer[offset + 2], buffer[offset + 1], buffer[offset]);
+        }
+    }
+
+    /** Discards everything after the first {@code newSizeBytes}. */
+    public void truncate(int newSizeBytes) {
+        sizeBytes = newSizeBytes;
+    }
+
+    public byte[] toByteArray() {
+        return Arrays.copyOf(buffer, sizeBytes);
+    }
+
+    /** Moves the contents to {@code target}. */
+    public void drainTo(ByteBuf target) {
+        target.writeBytes(buffer, 0, sizeBytes);
+        sizeBytes = 0;
+    }
+
+    /** Releases the array of an empty writer if it is large, so that idle connections hold little memory. */
+    public void trimCapacity() {
+        if (sizeBytes == 0 && buffer.length > RETAINED_CAPACITY_BYTES) {
+            buffer = new byte[RETAINED_CAPACITY_BYTES];
+        }
+    }
+
+    private void splitPacket(int payloadBytes) {
+        int lastIndex = payloadBytes / MAX_PAYLOAD_BYTES;
+        reserveBytes(lastIndex * HEADER_BYTES);
+        for (int index = lastIndex; index >= 0; index--) {
+            int partBytes = index == lastIndex ? payloadBytes % MAX_PAYLOAD_BYTES : MAX_PAYLOAD_BYTES;
+            int sourceOffset = packetOffset + HEADER_BYTES + index * MAX_PAYLOAD_BYTES;
+            int targetOffset = sourceOffset + index * HEADER_BYTES;
+            System.arraycopy(buffer, sourceOffset, buffer, targetOffset, partBytes);
+            setHeader(targetOffset - HEADER_BYTES, partBytes, sequenceId + index);
+        }
+        sequenceId += lastIndex + 1;
+    }
+
+    private void setHeader(int offset, int payloadBytes, int packetSequenceId) {
+        setInteger(offset, payloadBytes, 3);
+        buffer[offset + 3] = (byte) packetSequenceId;
+    }
+
+    private void setInteger(int offset, long value, int byteCount) {
+        for (int i = 0; i < byteCount; i++) {
+            buffer[offset + i] = (byte) (value >>> (Byte.SIZE * i));
+        }
+    }
+
+    private int reserveBytes(int byteCount) {
+        int offset = sizeBytes;
+        int newSizeBytes = Math.addExact(offset, byteCount);
+        if (newSizeBytes > buffer.length) {
+            buffer = Arrays.copyOf(buffer, Math.max(newSizeBytes, buffer.length * 2));
+        }
+        sizeBytes = newSizeBytes;
+        return offset;
+    }
+}

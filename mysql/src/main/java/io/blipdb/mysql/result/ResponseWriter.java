@@ -1,0 +1,204 @@
+package io.blipdb.mysql.result;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
+import io.blipdb.mysql.packet.Capabilities;
+import io.blipdb.mysql.packet.PacketWriter;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.ResultColumn;
+import io.blipdb.sql.session.ResultDescription;
+import io.blipdb.sql.session.Session;
+import io.blipdb.sql.session.UpdateResult;
+import io.blipdb.sql.session.plan.PreparedStatement;
+import io.blipdb.sql.session.variable.SystemVariable;
+import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.SqlType;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the responses of one connection, following its capabilities and the state of its session. */
+public final class ResponseWriter {
+    private static final int OK_HEADER = 0x00;
+    private static final int LOCAL_FILE_HEADER = 0xFB;
+    private static final int EOF_HEADER = 0xFE;
+    private static final int ERROR_HEADER = 0xFF;
+    private static final int STATUS_IN_TRANSACTION = 1;
+    private static final int STATUS_AUTOCOMMIT = 1 << 1;
+    private static final int STATUS_MORE_RESULTS = 1 << 3;
+    private static final int STATUS_NO_BACKSLASH_ESCAPES = 1 << 9;
+    private static final int MAX_WARNING_COUNT = 0xFFFF;
+    private static final int MAX_MESSAGE_LENGTH = 512;
+    private static final ResultColumn PARAMETER = new ResultColumn("?", SqlType.ofVarbinary(0));
+
+    private final PacketWriter writer;
+    private final Session session;
+    private Capabilities capabilities = new Capabilities(0);
+    private RowFormat rowFormat = RowFormat.TEXT;
+    private @Nullable RowEncoder rowEncoder;
+    private int discardOffset;
+    private int discardSequenceId;
+
+    public ResponseWriter(PacketWriter writer, Session session) {
+        this.writer = writer;
+        this.session = session;
+    }
+
+    public Capabilities getCapabilities() {
+        return capabilities;
+    }
+
+    public void setCapabilities(Capabilities negotiatedCapabilities) {
+        capabilities = negotiatedCapabilities;
+    }
+
+    public void setRowFormat(RowFormat format) {
+        rowFormat = format;
+    }
+
+    public void writeOk(UpdateResult result, boolean hasMoreResults) {
+        writeOkPacket(OK_HEADER, result, hasMoreResults);
+    }
+
+    public void writeError(SqlException error) {
+        writer.startPacket();
+        writer.writeByte(ERROR_HEADER);
+        writer.writeInteger(error.getCode().getNumber(), 2);
+        if (capabilities.contains(Capabilities.PROTOCOL_41)) {
+            writer.writeBytes(("#" + error.getCode().getSqlState()).getBytes(US_ASCII));
+        }
+        String message = Ascii.truncate(Strings.nullToEmpty(error.getMessage()), MAX_MESSAGE_LENGTH, "...");
+        writer.writeBytes(getResultCharacterSet().encode(message));
+        writer.endPacket();
+    }
+
+    public void startResultSet(ResultDescription description) {
+        markDiscardOffset();
+        ColumnDefinitions columns = ColumnDefinitions.of(description, getResultCharacterSet());
+        rowEncoder = new RowEncoder(
+                writer, rowFormat, columns, session.getVariables().getTimeZone());
+        writer.startPacket();
+        writer.writeLengthEncodedInteger(columns.types().length);
+        writer.endPacket();
+        writeDefinitions(columns);
+    }
+
+    public void writeRow(@Nullable Object[] values) {
+        requireNonNull(rowEncoder).writeRow(values);
+    }
+
+    /** Makes the output so far permanent: {@link #discardResultSet} removes only what follows. */
+    public void markDiscardOffset() {
+        discardOffset = writer.getSizeBytes();
+        discardSequenceId = writer.getSequenceId();
+    }
+
+    /** Removes the unsent part of an unfinished result set, if there is one. */
+    public void discardResultSet() {
+        if (rowEncoder != null) {
+            rowEncoder = null;
+            writer.truncate(discardOffset);
+            writer.setSequenceId(discardSequenceId);
+        }
+    }
+
+    /** Ends a result set or a field list. */
+    public void writeEndOfResult(boolean hasMoreResults) {
+        rowEncoder = null;
+        if (capabilities.contains(Capabilities.DEPRECATE_EOF)) {
+            writeOkPacket(EOF_HEADER, UpdateResult.EMPTY, hasMoreResults);
+        } else {
+            writeEofPacket(hasMoreResults);
+        }
+    }
+
+    public void writePrepareOk(int statementId, PreparedStatement statement) {
+        ResultDescription result = statement.getResultDescription();
+        writer.startPacket();
+        writer.writeByte(OK_HEADER);
+        writer.writeInteger(statementId, 4);
+        writer.writeInteger(result.getColumns().size(), 2);
+        writer.writeInteger(statement.getParameterCount(), 2);
+        writer.writeInteger(0, 3);
+        writer.endPacket();
+        ResultDescription parameters =
+                new ResultDescription(Collections.nCopies(statement.getParameterCount(), PARAMETER));
+        writeDefinitions(ColumnDefinitions.of(parameters, getResultCharacterSet()));
+        writeDefinitions(ColumnDefinitions.of(result, getResultCharacterSet()));
+    }
+
+    public void writeFieldList(List<ResultColumn> columns) {
+        for (ResultColumn column : columns) {
+            writer.startPacket();
+            ColumnDefinitions.writeDefinition(writer, column, getResultCharacterSet());
+            writer.writeLengthEncodedInteger(0); // The length of the default value, which is not reported.
+            writer.endPacket();
+        }
+        writeEndOfResult(false);
+    }
+
+    public void writeLocalFileRequest(String fileName) {
+        writer.startPacket();
+        writer.writeByte(LOCAL_FILE_HEADER);
+        writer.writeBytes(session.getVariables()
+                .getCharacterSet(SystemVariable.CHARACTER_SET_CLIENT)
+                .encode(fileName));
+        writer.endPacket();
+    }
+
+    public void writePlainText(String text) {
+        writer.startPacket();
+        writer.writeBytes(text.getBytes(UTF_8));
+        writer.endPacket();
+    }
+
+    private void writeDefinitions(ColumnDefinitions columns) {
+        writer.writePackets(columns.packets());
+        if (columns.types().length > 0 && !capabilities.contains(Capabilities.DEPRECATE_EOF)) {
+            writeEofPacket(false);
+        }
+    }
+
+    private void writeOkPacket(int header, UpdateResult result, boolean hasMoreResults) {
+        writer.startPacket();
+        writer.writeByte(header);
+        writer.writeLengthEncodedInteger(
+                capabilities.contains(Capabilities.FOUND_ROWS) ? result.foundRowCount() : result.affectedRowCount());
+        writer.writeLengthEncodedInteger(result.insertId());
+        writer.writeInteger(getStatusFlags(hasMoreResults), 2);
+        writeWarningCount();
+        if (!result.information().isEmpty()) {
+            writer.writeLengthEncodedBytes(result.information().getBytes(UTF_8));
+        }
+        writer.endPacket();
+    }
+
+    private void writeEofPacket(boolean hasMoreResults) {
+        writer.startPacket();
+        writer.writeByte(EOF_HEADER);
+        writeWarningCount();
+        writer.writeInteger(getStatusFlags(hasMoreResults), 2);
+        writer.endPacket();
+    }
+
+    private void writeWarningCount() {
+        writer.writeInteger(Math.min(session.getState().getDiagnostics().getTotalCount(), MAX_WARNING_COUNT), 2);
+    }
+
+    private int getStatusFlags(boolean hasMoreResults) {
+        return (session.getState().getTransaction().isOpen() ? STATUS_IN_TRANSACTION : 0)
+                | (session.getVariables().isEnabled(SystemVariable.AUTOCOMMIT) ? STATUS_AUTOCOMMIT : 0)
+                | (hasMoreResults ? STATUS_MORE_RESULTS : 0)
+                | (session.getState().getPlanningSettings().parserOptions().noBackslashEscapes()
+                        ? STATUS_NO_BACKSLASH_ESCAPES
+                        : 0);
+    }
+
+    private CharacterSet getResultCharacterSet() {
+        return session.getVariables().getCharacterSet(SystemVariable.CHARACTER_SET_RESULTS);
+    }
+}

@@ -1,0 +1,101 @@
+package io.blipdb.mysql.statement;
+
+import io.blipdb.mysql.packet.FieldType;
+import io.blipdb.mysql.packet.InputBudget;
+import io.blipdb.mysql.packet.PayloadReader;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.plan.PreparedStatement;
+import io.blipdb.sql.type.CharacterSet;
+import java.io.ByteArrayOutputStream;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A prepared statement with the protocol state that outlives one execution: parameter types and long data. */
+public final class StatementHandle {
+    private static final int UNSIGNED_FLAG = 0x80;
+    private static final int FLAGS_AND_ITERATION_COUNT_BYTES = 5;
+
+    private final PreparedStatement statement;
+    private final InputBudget longDataBudget;
+    private final Map<Integer, ByteArrayOutputStream> longData = new HashMap<>();
+    /** A type code and a flag byte per parameter. Clients send them only when they change. */
+    private byte[] parameterTypes = new byte[0];
+    /** COM_STMT_SEND_LONG_DATA has no response, so its failure is reported by the next execution. */
+    private @Nullable SqlException longDataError;
+
+    StatementHandle(PreparedStatement statement, InputBudget longDataBudget) {
+        this.statement = statement;
+        this.longDataBudget = longDataBudget;
+    }
+
+    public PreparedStatement getStatement() {
+        return statement;
+    }
+
+    /** Reads COM_STMT_SEND_LONG_DATA from after its statement id. */
+    public void appendLongData(PayloadReader reader, int maxValueBytes) {
+        try {
+            int index = (int) reader.readInteger(2);
+            if (index >= statement.getParameterCount()) {
+                throw new SqlException(ErrorCode.WRONG_ARGUMENTS, "mysqld_stmt_send_long_data");
+            }
+            byte[] chunk = reader.readRemainingBytes();
+            ByteArrayOutputStream value = longData.computeIfAbsent(index, _ -> new ByteArrayOutputStream());
+            if (chunk.length > maxValueBytes - value.size()) {
+                throw new SqlException(ErrorCode.NET_PACKET_TOO_LARGE);
+            }
+            longDataBudget.reserveBytes(chunk.length);
+            value.writeBytes(chunk);
+        } catch (SqlException error) {
+            clearLongData();
+            longDataError = error;
+        }
+    }
+
+    public void clearLongData() {
+        longData.clear();
+        longDataBudget.releaseAll();
+        longDataError = null;
+    }
+
+    /**
+     * Reads COM_STMT_EXECUTE from after its statement id. A request for a cursor is declined, as the protocol allows:
+     * the rows follow at once.
+     */
+    public @Nullable Object[] readParameters(PayloadReader reader, CharacterSet characterSet) {
+        try {
+            if (longDataError != null) {
+                throw longDataError;
+            }
+            reader.skipBytes(FLAGS_AND_ITERATION_COUNT_BYTES);
+            @Nullable Object[] values = new Object[statement.getParameterCount()];
+            if (values.length > 0) {
+                readValues(reader, characterSet, values);
+            }
+            return values;
+        } finally {
+            clearLongData();
+        }
+    }
+
+    private void readValues(PayloadReader reader, CharacterSet characterSet, @Nullable Object[] values) {
+        byte[] nullBitmap = reader.readBytes(Math.ceilDiv(values.length, Byte.SIZE));
+        if (reader.readByte() != 0) {
+            parameterTypes = reader.readBytes(2L * values.length);
+        } else if (parameterTypes.length == 0) {
+            throw new SqlException(ErrorCode.WRONG_ARGUMENTS, "mysqld_stmt_execute");
+        }
+        for (int i = 0; i < values.length; i++) {
+            FieldType type = FieldType.forCode(Byte.toUnsignedInt(parameterTypes[2 * i]));
+            ByteArrayOutputStream longValue = longData.isEmpty() ? null : longData.get(i);
+            if (longValue != null) {
+                values[i] = ParameterDecoder.decodeString(longValue.toByteArray(), type, characterSet);
+            } else if ((nullBitmap[i / Byte.SIZE] & (1 << (i % Byte.SIZE))) == 0) {
+                boolean unsigned = (parameterTypes[2 * i + 1] & UNSIGNED_FLAG) != 0;
+                values[i] = ParameterDecoder.readValue(reader, type, unsigned, characterSet);
+            }
+        }
+    }
+}

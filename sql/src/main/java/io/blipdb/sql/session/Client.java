@@ -1,0 +1,52 @@
+package io.blipdb.sql.session;
+
+import io.blipdb.sql.error.SqlException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connection of a session, as the session sees it. The protocol layer implements it.
+ *
+ * <p>The session calls it from one thread at a time: the event loop or, while the event loop leaves the connection's
+ * output alone, a worker. Each statement ends on the event loop with one call of {@link #finishResultSet}, {@link
+ * #finishUpdate}, {@link #finishWithError} or {@link #disconnect}.
+ */
+public interface Client {
+    /** Returns the single thread that owns the connection and its session. */
+    ScheduledExecutorService getEventLoop();
+
+    /** Runs {@code task} at once if the caller is the event loop, and queues it there otherwise. */
+    void runOnEventLoop(Runnable task);
+
+    InetSocketAddress getAddress();
+
+    void startResultSet(ResultDescription description);
+
+    /** Buffers a row. The caller reuses {@code values}. */
+    void addRow(@Nullable Object[] values);
+
+    /** Returns whether {@link #flushOutput} has to complete before more rows are added. */
+    boolean isOutputFull();
+
+    /** Sends the buffered output, which can then no longer be discarded. The future completes once it is written. */
+    CompletableFuture<?> flushOutput();
+
+    /** Discards the buffered output of the current statement. */
+    void discardResultSet();
+
+    void finishResultSet(boolean hasMoreResults);
+
+    void finishUpdate(UpdateResult result, boolean hasMoreResults);
+
+    /** Ends the whole request: the statements after a failed one are not executed. */
+    void finishWithError(SqlException error);
+
+    /** Asks the client for the contents of a file, for LOAD DATA LOCAL. Call it on the event loop. */
+    CompletableFuture<List<byte[]>> requestLocalFile(String fileName);
+
+    /** Closes the connection without a reply. */
+    void disconnect();
+}

@@ -1,0 +1,320 @@
+package io.blipdb.sql.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.replication.BlockingTransactions;
+import io.blipdb.replication.Transaction;
+import io.blipdb.sql.account.AccessControl;
+import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.account.PrivilegeScope;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.MemoryAccount;
+import io.blipdb.sql.executor.ResultSink;
+import io.blipdb.sql.executor.write.AutoIncrementAllocator;
+import io.blipdb.sql.expression.SessionAccess;
+import io.blipdb.sql.metadata.SessionMetadata;
+import io.blipdb.sql.parser.tree.WriteStatement;
+import io.blipdb.sql.session.command.CommandContext;
+import io.blipdb.sql.session.lock.SessionLocks;
+import io.blipdb.sql.session.plan.Plan;
+import io.blipdb.sql.session.plan.PreparedStatement;
+import io.blipdb.sql.session.state.SessionState;
+import io.blipdb.sql.session.variable.SystemVariable;
+import io.blipdb.sql.session.variable.SystemVariables;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The services of a session for one statement. It outlives the statement's restarts and retries. */
+final class ExecutionContext implements CommandContext {
+    private static final double MICROS_PER_SECOND = 1e6;
+    private static final @Nullable Object[] NO_PARAMETERS = {};
+
+    private final Session session;
+    private final SessionState state;
+    private final ExecutionControl control;
+    private final MemoryAccount memoryAccount = new MemoryAccount();
+
+    private @Nullable Object[] parameters = NO_PARAMETERS;
+    private @Nullable Transaction transaction;
+    private @Nullable Account account;
+    private @Nullable Instant statementTime;
+    private @Nullable List<byte[]> localFileChunks;
+    private @Nullable IdentityHashMap<Object, Object> executionCache;
+    private long assignedInsertId;
+    private long generatedId;
+    private boolean isStrict;
+    private boolean isRepeatable = true;
+    private boolean isDisconnectRequested;
+
+    ExecutionContext(Session session, ExecutionControl control) {
+        this.session = session;
+        this.state = session.getState();
+        this.control = control;
+    }
+
+    /** Checks that the session may execute {@code plan}, and executes it. */
+    void executePlan(
+            Plan plan, @Nullable Object[] planParameters, @Nullable Transaction planTransaction, ResultSink sink) {
+        // Privileges come from the latest catalog, so a REVOKE also reaches transactions with an older snapshot.
+        account = session.getAccount(session.getEngine().getLocalCatalog().getLatest(control.canBlock()));
+        AccessControl.checkPrivileges(account, plan.requiredPrivileges());
+        if (plan.changesData()) {
+            checkWritable();
+        }
+        parameters = planParameters;
+        transaction = planTransaction;
+        isStrict = plan.strict();
+        assignedInsertId = 0;
+        generatedId = 0;
+        executionCache = null;
+        try {
+            plan.executable().execute(this, sink);
+            if (generatedId != 0) {
+                state.getVariables().setValue(SystemVariable.LAST_INSERT_ID, generatedId);
+            }
+        } finally {
+            memoryAccount.reset();
+        }
+    }
+
+    /** Precedes an effect that cannot be undone, such as sending rows. The statement then runs only once. */
+    void preventRepetition() {
+        control.requireWorkerThread();
+        isRepeatable = false;
+        if (transaction != null) {
+            transaction.disableStatementRestart();
+        }
+    }
+
+    boolean isRepeatable() {
+        return isRepeatable;
+    }
+
+    boolean isDisconnectRequested() {
+        return isDisconnectRequested;
+    }
+
+    long getAssignedInsertId() {
+        return assignedInsertId;
+    }
+
+    void assignInsertId(long value) {
+        assignedInsertId = value;
+        state.getVariables().setValue(SystemVariable.LAST_INSERT_ID, value);
+    }
+
+    @Override
+    public @Nullable Object getParameter(int index) {
+        return parameters[index];
+    }
+
+    @Override
+    public Transaction getTransaction() {
+        return requireNonNull(transaction, "the statement was not planned to read or write data");
+    }
+
+    @Override
+    public void countExaminedRow() {
+        control.countExaminedRow();
+    }
+
+    @Override
+    public void requireWorkerThread() {
+        control.requireWorkerThread();
+    }
+
+    @Override
+    public boolean isWorkerThread() {
+        return control.canBlock();
+    }
+
+    @Override
+    public Map<Object, Object> getExecutionCache() {
+        if (executionCache == null) {
+            executionCache = new IdentityHashMap<>(4);
+        }
+        return executionCache;
+    }
+
+    @Override
+    public void disableStrictMode() {
+        isStrict = false;
+    }
+
+    @Override
+    public long getWarningCount() {
+        return state.getDiagnostics().getTotalCount();
+    }
+
+    @Override
+    public void setGeneratedId(long id) {
+        generatedId = id;
+    }
+
+    @Override
+    public MemoryAccount getMemoryAccount() {
+        return memoryAccount;
+    }
+
+    @Override
+    public long getSelectLimit() {
+        return state.getVariables().getInteger(SystemVariable.SQL_SELECT_LIMIT);
+    }
+
+    @Override
+    public void setFoundRows(long rowCount) {
+        state.setFoundRowCount(rowCount);
+    }
+
+    @Override
+    public SessionAccess getSession() {
+        return new SessionView(session, this, control);
+    }
+
+    @Override
+    public SessionMetadata getSessionMetadata() {
+        return new SessionView(session, this, control);
+    }
+
+    @Override
+    public AutoIncrementAllocator getAutoIncrementAllocator() {
+        return session.getEngine().getAutoIncrementAllocator();
+    }
+
+    @Override
+    public InputStream openLocalFile(String name) {
+        control.requireWorkerThread();
+        if (localFileChunks == null) {
+            if (!state.getVariables().isEnabled(SystemVariable.LOCAL_INFILE)) {
+                throw new SqlException(ErrorCode.CLIENT_LOCAL_FILES_DISABLED);
+            }
+            // KILL QUERY does not end this wait: the client reads no reply before it has sent the whole file.
+            Client client = session.getClient();
+            CompletableFuture<List<byte[]>> file = CompletableFuture.completedFuture(name)
+                    .thenComposeAsync(client::requestLocalFile, client.getEventLoop());
+            BlockingTransactions.awaitCompletion(file);
+            localFileChunks = file.join();
+        }
+        return new SequenceInputStream(Collections.enumeration(
+                localFileChunks.stream().map(ByteArrayInputStream::new).toList()));
+    }
+
+    @Override
+    public long executeNested(WriteStatement statement) {
+        return new NestedWrite(session, control).executeAndCommit(statement);
+    }
+
+    @Override
+    public ZoneId getTimeZone() {
+        return state.getVariables().getTimeZone();
+    }
+
+    @Override
+    public Instant getStatementTime() {
+        if (statementTime == null) {
+            double fixedSeconds = state.getVariables().getSeconds(SystemVariable.TIMESTAMP);
+            statementTime = fixedSeconds > 0
+                    ? Instant.EPOCH.plus(Math.round(fixedSeconds * MICROS_PER_SECOND), ChronoUnit.MICROS)
+                    : Instant.now().truncatedTo(ChronoUnit.MICROS);
+        }
+        return statementTime;
+    }
+
+    @Override
+    public boolean hasSqlMode(String name) {
+        return state.getVariables().getSqlMode().contains(name);
+    }
+
+    @Override
+    public boolean isStrict() {
+        return isStrict;
+    }
+
+    @Override
+    public void addWarning(ErrorCode code, String message) {
+        state.getDiagnostics().addWarning(code, message);
+    }
+
+    @Override
+    public void addNote(ErrorCode code, String message) {
+        if (state.getVariables().isEnabled(SystemVariable.SQL_NOTES)) {
+            state.getDiagnostics().addNote(code, message);
+        }
+    }
+
+    @Override
+    public SessionState getState() {
+        return state;
+    }
+
+    @Override
+    public SystemVariables getGlobalVariables() {
+        return session.getEngine().getGlobalVariables();
+    }
+
+    @Override
+    public Account getAccount() {
+        return requireNonNull(account);
+    }
+
+    @Override
+    public SessionLocks getTableLocks() {
+        return session.getTableLocks();
+    }
+
+    @Override
+    public void sleepInterruptibly(Duration duration) {
+        control.sleep(duration);
+        control.checkInterruption();
+    }
+
+    @Override
+    public void killConnection(long connectionId, boolean queryOnly) {
+        session.getEngine().getSessions().killSession(connectionId, queryOnly, getAccount());
+    }
+
+    @Override
+    public void disconnectAfterReply() {
+        isDisconnectRequested = true;
+    }
+
+    @Override
+    public void prepareNamedStatement(String name, String sql) {
+        control.requireWorkerThread();
+        CompletableFuture<PreparedStatement> statement =
+                session.getPreparedStatements().prepareStatement(sql, state);
+        BlockingTransactions.awaitCompletion(statement);
+        session.getPreparedStatements().addNamedStatement(name, statement.join());
+    }
+
+    @Override
+    public void closeNamedStatement(String name) {
+        session.getPreparedStatements().closeNamedStatement(name);
+    }
+
+    private void checkWritable() {
+        if (state.getTransaction().getCharacteristics().readOnly()) {
+            throw new SqlException(ErrorCode.CANT_EXECUTE_IN_READ_ONLY_TRANSACTION);
+        }
+        if (state.getVariables().isEnabled(SystemVariable.SUPER_READ_ONLY)) {
+            throw new SqlException(ErrorCode.OPTION_PREVENTS_STATEMENT, "--super-read-only");
+        }
+        if (state.getVariables().isEnabled(SystemVariable.READ_ONLY)
+                && !getAccount().hasPrivilege(Privilege.SUPER, PrivilegeScope.GLOBAL)) {
+            throw new SqlException(ErrorCode.OPTION_PREVENTS_STATEMENT, "--read-only");
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package io.blipdb.sql.session;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Strings;
+import io.blipdb.replication.TransactionException;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Maps the failures of the lower layers to what clients are told. */
+final class Failures {
+    private static final Logger LOG = LoggerFactory.getLogger(Failures.class);
+
+    private Failures() {}
+
+    static Throwable unwrap(Throwable failure) {
+        return failure instanceof CompletionException ? requireNonNullElse(failure.getCause(), failure) : failure;
+    }
+
+    /** Returns whether the transaction is certainly aborted and may succeed if it is executed again. */
+    static boolean isConflict(Throwable failure) {
+        return hasReason(failure, TransactionException.Reason.CONFLICT)
+                || hasReason(failure, TransactionException.Reason.DEADLOCK);
+    }
+
+    static boolean hasReason(Throwable failure, TransactionException.Reason reason) {
+        return failure instanceof TransactionException exception && exception.getReason() == reason;
+    }
+
+    /** Returns whether planning might not have failed with a more recent catalog. */
+    static boolean mayDependOnCatalog(Throwable failure) {
+        return failure instanceof SqlException error
+                && switch (error.getCode()) {
+                    case PARSE_ERROR,
+                            EMPTY_QUERY,
+                            UNKNOWN_SYSTEM_VARIABLE,
+                            INCORRECT_GLOBAL_LOCAL_VAR,
+                            NO_DB_ERROR,
+                            QUERY_INTERRUPTED -> false;
+                    default -> true;
+                };
+    }
+
+    static boolean isAccessDenied(Throwable failure) {
+        return failure instanceof SqlException error
+                && switch (error.getCode()) {
+                    case DBACCESS_DENIED_ERROR, TABLEACCESS_DENIED_ERROR, SPECIFIC_ACCESS_DENIED_ERROR -> true;
+                    default -> false;
+                };
+    }
+
+    static SqlException toSqlException(Throwable failure) {
+        return switch (unwrap(failure)) {
+            case SqlException error -> error;
+            case TransactionException exception ->
+                toSqlException(exception.getReason(), Strings.nullToEmpty(exception.getMessage()));
+            case StackOverflowError _ ->
+                SqlException.withMessage(ErrorCode.STACK_OVERRUN_NEED_MORE, "The statement is nested too deeply");
+            case RejectedExecutionException _ -> new SqlException(ErrorCode.SERVER_SHUTDOWN);
+            case Throwable unexpected -> {
+                LOG.error("A statement failed with an internal error", unexpected);
+                yield new SqlException(ErrorCode.UNKNOWN_ERROR, "Internal error: " + unexpected).withCause(unexpected);
+            }
+        };
+    }
+
+    private static SqlException toSqlException(TransactionException.Reason reason, String message) {
+        return switch (reason) {
+            case CONFLICT, DEADLOCK -> new SqlException(ErrorCode.LOCK_DEADLOCK);
+            case LOCK_WAIT_TIMEOUT -> new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
+            case LOCK_NOT_AVAILABLE -> new SqlException(ErrorCode.LOCK_NOWAIT);
+            case NOT_PRIMARY ->
+                new SqlException(
+                        ErrorCode.UNKNOWN_COM_ERROR,
+                        "WSREP has not yet prepared node for application use: the node is outside the primary component");
+            case TOO_LARGE -> SqlException.withMessage(ErrorCode.TRANS_CACHE_FULL, message);
+            case OUTCOME_UNKNOWN -> throw new IllegalArgumentException("An unknown commit outcome has no error code");
+        };
+    }
+}

@@ -1,0 +1,46 @@
+package io.blipdb.sql.session;
+
+import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.Transaction;
+import io.blipdb.replication.TransactionManager;
+import io.blipdb.replication.WouldBlockException;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.CatalogCache;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog as this node has applied it. Reading it costs no barrier, so it may miss the latest schema changes. */
+final class LocalCatalog {
+    private final TransactionManager transactionManager;
+    private final CatalogCache cache;
+    private volatile @Nullable Catalog latestCatalog;
+
+    LocalCatalog(TransactionManager transactionManager, CatalogCache cache) {
+        this.transactionManager = transactionManager;
+        this.cache = cache;
+    }
+
+    /** Without {@code canBlock}, throws {@link WouldBlockException} if a new version has to be loaded. */
+    Catalog getLatest(boolean canBlock) {
+        Catalog catalog = latestCatalog;
+        if (catalog == null || catalog.getVersion() != transactionManager.getLocalCatalogVersion()) {
+            if (!canBlock) {
+                throw new WouldBlockException();
+            }
+            catalog = cache.getLocalCatalog();
+            latestCatalog = catalog;
+        }
+        return catalog;
+    }
+
+    Catalog getAtSnapshot(Transaction transaction) {
+        return cache.getCatalog(transaction);
+    }
+
+    /** Returns a future that completes on {@code executor} once the catalog has every change committed before now. */
+    CompletableFuture<?> refresh(Executor executor) {
+        Transaction barrier = transactionManager.begin(IsolationLevel.READ_COMMITTED, executor);
+        return barrier.beginStatement().whenComplete((_, _) -> barrier.close());
+    }
+}

@@ -1,0 +1,42 @@
+package io.blipdb.sql.session;
+
+import io.blipdb.sql.executor.ResultSink;
+import io.blipdb.sql.parser.tree.WriteStatement;
+import io.blipdb.sql.session.plan.Plan;
+import io.blipdb.sql.session.plan.PlanRequest;
+import org.jspecify.annotations.Nullable;
+
+/** Executes a write statement in a transaction of its own on the current worker, as CREATE TABLE ... SELECT needs. */
+final class NestedWrite implements ResultSink {
+    private final Session session;
+    private final ExecutionControl control;
+    private long rowCount;
+
+    NestedWrite(Session session, ExecutionControl control) {
+        this.session = session;
+        this.control = control;
+    }
+
+    /** Returns the number of affected rows. */
+    long executeAndCommit(WriteStatement statement) {
+        SqlEngine engine = session.getEngine();
+        return engine.getTransactionManager().executeBlocking(transaction -> {
+            PlanRequest request = new PlanRequest(
+                    engine.getLocalCatalog().getAtSnapshot(transaction), session.getState(), true, System.nanoTime());
+            Plan plan = engine.getPlanCache().createUncachedPlan(statement, request);
+            session.getState().getUserVariables().undoAssignments();
+            new ExecutionContext(session, control).executePlan(plan, new Object[0], transaction, this);
+            return rowCount;
+        });
+    }
+
+    @Override
+    public void addRow(@Nullable Object[] values) {
+        throw new IllegalStateException("A write statement has no result set");
+    }
+
+    @Override
+    public void setUpdateResult(long affectedRowCount, long foundRowCount, long insertId, String information) {
+        rowCount = affectedRowCount;
+    }
+}

@@ -1,0 +1,277 @@
+package io.blipdb.sql.session;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.account.AuthenticationPlugin;
+import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.Database;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.metadata.SessionMetadata;
+import io.blipdb.sql.session.lock.SessionLocks;
+import io.blipdb.sql.session.plan.PreparedStatement;
+import io.blipdb.sql.session.state.SessionState;
+import io.blipdb.sql.session.variable.SystemVariable;
+import io.blipdb.sql.session.variable.SystemVariables;
+import io.blipdb.sql.type.Collation;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The SQL side of one client connection. Its public methods run on the client's event loop and never block. The client
+ * starts no request until the previous one is answered.
+ */
+public final class Session implements AutoCloseable {
+    /**
+     * A login first waits this long for a read barrier, so that a password that was just changed on another node is
+     * refused. After that the local catalog decides, so monitors can log in during a blip or a partition.
+     */
+    private static final int LOGIN_BARRIER_TIMEOUT_MILLIS = 100;
+
+    private static final AccountName UNAUTHENTICATED = new AccountName("unauthenticated user", "");
+
+    private final long id;
+    private final SqlEngine engine;
+    private final Client client;
+    private final SessionLocks userLocks;
+    private final SessionLocks tableLocks;
+    private final PreparedStatements preparedStatements;
+
+    private volatile SessionState state;
+    private volatile AccountName accountName = UNAUTHENTICATED;
+    private volatile @Nullable StatementExecution execution;
+    private Collation loginCollation = Collation.DEFAULT;
+    private @Nullable Account account;
+    private long accountCatalogVersion;
+    private long idleSinceNanos = System.nanoTime();
+    private boolean isMultiStatementsAllowed;
+    private boolean isClosed;
+
+    Session(long id, SqlEngine engine, Client client) {
+        this.id = id;
+        this.engine = engine;
+        this.client = client;
+        userLocks = new SessionLocks(engine.getNamedLocks(), "user", id, client::disconnect);
+        tableLocks = new SessionLocks(engine.getNamedLocks(), "table", id, client::disconnect);
+        preparedStatements = new PreparedStatements(engine, client.getEventLoop());
+        state = new SessionState(engine.getGlobalVariables(), engine.getTransactionManager(), client.getEventLoop());
+    }
+
+    /** Verifies {@code login}. If it is accepted, the session starts afresh as that user. */
+    public void logIn(Login login, Consumer<Login.Result> resultHandler, Consumer<SqlException> errorHandler) {
+        ScheduledExecutorService eventLoop = client.getEventLoop();
+        CompletableFuture<Boolean> barrier =
+                engine.getLocalCatalog().refresh(eventLoop).handle((_, failure) -> failure == null);
+        eventLoop.schedule(() -> barrier.complete(false), LOGIN_BARRIER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        CatalogTask<Login.Result> verification = new CatalogTask<>(
+                engine,
+                eventLoop,
+                (catalog, _) -> login.verify(catalog, client.getAddress().getAddress()));
+        deliverOutcome(
+                barrier.thenCompose(_ -> verification.start()),
+                result -> {
+                    if (result instanceof Login.Accepted accepted) {
+                        acceptLogin(login, accepted);
+                    }
+                    resultHandler.accept(result);
+                },
+                error -> {
+                    engine.getCounter(StatusCounter.ABORTED_CONNECTS).increment();
+                    errorHandler.accept(error);
+                });
+    }
+
+    /** Executes the statements of {@code sql}, and reports each result to the client. */
+    public void executeText(String sql) {
+        startStatement(StatementRequest.ofText(sql, 0));
+    }
+
+    public void executePrepared(PreparedStatement statement, @Nullable Object[] parameters) {
+        startStatement(StatementRequest.ofPrepared(statement, parameters));
+    }
+
+    /** Prepares {@code sql} without touching the open transaction, so it never reports a lost certification. */
+    public void prepareStatement(
+            String sql, Consumer<PreparedStatement> resultHandler, Consumer<SqlException> errorHandler) {
+        deliverOutcome(
+                preparedStatements.prepareStatement(sql, state),
+                statement -> {
+                    if (isClosed) {
+                        statement.close();
+                    } else {
+                        resultHandler.accept(statement);
+                    }
+                },
+                errorHandler);
+    }
+
+    /** Returns the session to its state after login, but keeps the default database. */
+    public void reset() {
+        String database = state.getDatabase();
+        Collation databaseCollation = state.getVariables().getCollation(SystemVariable.COLLATION_DATABASE);
+        replaceState(database == null ? null : new Database(database, databaseCollation));
+    }
+
+    /** Interrupts the current statement, then rolls back and releases all locks. A commit in progress completes. */
+    @Override
+    public void close() {
+        isClosed = true;
+        if (isExecuting()) {
+            interruptStatement();
+        } else {
+            releaseResources();
+            engine.getSessions().unregister(this);
+        }
+    }
+
+    public long getId() {
+        return id;
+    }
+
+    public SessionState getState() {
+        return state;
+    }
+
+    public SystemVariables getVariables() {
+        return state.getVariables();
+    }
+
+    public void setMultiStatementsAllowed(boolean allowed) {
+        isMultiStatementsAllowed = allowed;
+    }
+
+    boolean isMultiStatementsAllowed() {
+        return isMultiStatementsAllowed;
+    }
+
+    boolean isExecuting() {
+        return execution != null;
+    }
+
+    SqlEngine getEngine() {
+        return engine;
+    }
+
+    Client getClient() {
+        return client;
+    }
+
+    SessionLocks getUserLocks() {
+        return userLocks;
+    }
+
+    SessionLocks getTableLocks() {
+        return tableLocks;
+    }
+
+    PreparedStatements getPreparedStatements() {
+        return preparedStatements;
+    }
+
+    String getUserName() {
+        return accountName.user();
+    }
+
+    /** Returns the session's account in {@code catalog}. A dropped account has no privileges. */
+    Account getAccount(Catalog catalog) {
+        if (account == null || accountCatalogVersion != catalog.getVersion()) {
+            Credential noCredential = Credential.ofPassword(AuthenticationPlugin.CACHING_SHA2_PASSWORD, "");
+            account = requireNonNullElse(
+                    catalog.getAccounts().findAccount(accountName),
+                    new Account(accountName, noCredential, true, false, List.of()));
+            accountCatalogVersion = catalog.getVersion();
+        }
+        return account;
+    }
+
+    /** Executes KILL QUERY. Any thread may call it. */
+    void interruptStatement() {
+        StatementExecution current = execution;
+        if (current != null) {
+            client.getEventLoop().execute(() -> current.interrupt(ErrorCode.QUERY_INTERRUPTED));
+        }
+    }
+
+    /** Returns the session's row of the process list. Any thread may call it. */
+    SessionMetadata.Connection describeConnection() {
+        StatementExecution current = execution;
+        InetSocketAddress address = client.getAddress();
+        return new SessionMetadata.Connection(
+                id,
+                getUserName(),
+                address.getAddress().getHostAddress() + ":" + address.getPort(),
+                state.getDatabase(),
+                current == null ? "Sleep" : "Query",
+                TimeUnit.NANOSECONDS.toSeconds(System.nanoTime()
+                        - (current == null
+                                ? idleSinceNanos
+                                : current.getRequest().getStartNanos())),
+                current == null ? "" : current.describeState(),
+                current == null ? null : current.getRequest().getDisplayText());
+    }
+
+    void startStatement(StatementRequest request) {
+        if (!isClosed) {
+            engine.getCounter(StatusCounter.STATEMENTS).increment();
+            StatementExecution newExecution = new StatementExecution(this, request);
+            execution = newExecution;
+            newExecution.start();
+        }
+    }
+
+    /** Ends the current statement, and returns whether the client is still there to be answered. */
+    boolean endStatement(StatementRequest request) {
+        execution = null;
+        idleSinceNanos = System.nanoTime();
+        SlowQueryLog.recordStatement(this, request, idleSinceNanos - request.getStartNanos());
+        if (isClosed) {
+            close();
+        }
+        return !isClosed;
+    }
+
+    private void acceptLogin(Login login, Login.Accepted accepted) {
+        accountName = accepted.accountName();
+        account = null;
+        loginCollation = login.collation();
+        replaceState(accepted.database());
+        if (login.interactive()) {
+            getVariables()
+                    .setValue(
+                            SystemVariable.WAIT_TIMEOUT, getVariables().getInteger(SystemVariable.INTERACTIVE_TIMEOUT));
+        }
+    }
+
+    private void replaceState(@Nullable Database database) {
+        releaseResources();
+        state = new SessionState(engine.getGlobalVariables(), engine.getTransactionManager(), client.getEventLoop());
+        getVariables().setNames(loginCollation);
+        state.setDatabase(database);
+    }
+
+    private void releaseResources() {
+        state.getTransaction().rollback();
+        userLocks.abandonLocks();
+        tableLocks.abandonLocks();
+        preparedStatements.closeNamedStatements();
+    }
+
+    private <T> void deliverOutcome(
+            CompletableFuture<T> future, Consumer<T> resultHandler, Consumer<SqlException> errorHandler) {
+        future.whenComplete((result, failure) -> client.getEventLoop().execute(() -> {
+            if (failure == null) {
+                resultHandler.accept(result);
+            } else {
+                errorHandler.accept(Failures.toSqlException(failure));
+            }
+        }));
+    }
+}

@@ -1,0 +1,154 @@
+package io.blipdb.sql.session;
+
+import io.blipdb.sql.account.Account;
+import io.blipdb.sql.expression.SessionAccess;
+import io.blipdb.sql.metadata.SessionMetadata;
+import io.blipdb.sql.parser.tree.VariableScope;
+import io.blipdb.sql.session.state.Diagnostics;
+import io.blipdb.sql.session.variable.SystemVariable;
+import io.blipdb.sql.session.variable.SystemVariables;
+import io.blipdb.sql.type.TypedValue;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A session as the functions, variables and system tables of one statement see it. */
+record SessionView(Session session, ExecutionContext context, ExecutionControl control)
+        implements SessionAccess, SessionMetadata {
+    @Override
+    public TypedValue getUserVariable(String name) {
+        return context.getState().getUserVariables().getValue(name);
+    }
+
+    @Override
+    public void setUserVariable(String name, TypedValue value) {
+        context.getState().getUserVariables().setValue(name, value);
+    }
+
+    @Override
+    public TypedValue getSystemVariable(VariableScope scope, String name) {
+        SystemVariable variable = SystemVariable.forName(name);
+        TypedValue stored = getVariables(scope == VariableScope.GLOBAL).getTypedValue(variable);
+        Diagnostics diagnostics = context.getState().getPreviousDiagnostics();
+        return switch (variable) {
+            case WARNING_COUNT -> new TypedValue(stored.type(), diagnostics.getTotalCount());
+            case ERROR_COUNT -> new TypedValue(stored.type(), diagnostics.getErrorCount());
+            case TIMESTAMP ->
+                new TypedValue(stored.type(), Instant.EPOCH.until(context.getStatementTime(), ChronoUnit.MICROS) / 1e6);
+            default -> stored;
+        };
+    }
+
+    @Override
+    public @Nullable String getDatabase() {
+        return context.getState().getDatabase();
+    }
+
+    @Override
+    public String getUser() {
+        return session.getUserName() + "@"
+                + session.getClient().getAddress().getAddress().getHostAddress();
+    }
+
+    @Override
+    public String getCurrentUser() {
+        return session.getUserName() + "@" + getAccount().name().host();
+    }
+
+    @Override
+    public long getConnectionId() {
+        return session.getId();
+    }
+
+    @Override
+    public long getLastInsertId() {
+        return session.getVariables().getInteger(SystemVariable.LAST_INSERT_ID);
+    }
+
+    @Override
+    public void setLastInsertId(long value) {
+        context.assignInsertId(value);
+    }
+
+    @Override
+    public long getRowCount() {
+        return context.getState().getRowCount();
+    }
+
+    @Override
+    public long getFoundRows() {
+        return context.getState().getFoundRowCount();
+    }
+
+    @Override
+    public boolean sleep(Duration duration) {
+        // NOW() is read lazily, and must not depend on whether it stands before or after SLEEP().
+        context.getStatementTime();
+        return control.sleep(duration);
+    }
+
+    @Override
+    public boolean acquireNamedLock(String name, Duration timeout) {
+        context.preventRepetition();
+        return session.getUserLocks().acquireLock(name, timeout, context::sleepInterruptibly);
+    }
+
+    @Override
+    public boolean releaseNamedLock(String name) {
+        context.preventRepetition();
+        return session.getUserLocks().releaseLock(name);
+    }
+
+    @Override
+    public long releaseAllNamedLocks() {
+        context.preventRepetition();
+        return session.getUserLocks().releaseAllLocks();
+    }
+
+    @Override
+    public @Nullable Long findNamedLockOwner(String name) {
+        control.requireWorkerThread();
+        return session.getUserLocks().findOwner(name);
+    }
+
+    @Override
+    public Account getAccount() {
+        return context.getAccount();
+    }
+
+    @Override
+    public Map<String, String> getSystemVariables(boolean global) {
+        return getVariables(global).listValues();
+    }
+
+    @Override
+    public Map<String, String> getStatusVariables(boolean global) {
+        return session.getEngine().getStatusVariables();
+    }
+
+    @Override
+    public Map<String, String> getUserVariables() {
+        return context.getState().getUserVariables().listValues(context.getTimeZone());
+    }
+
+    @Override
+    public List<SessionMetadata.Diagnostic> getDiagnostics() {
+        return context.getState().getPreviousDiagnostics().getEntries();
+    }
+
+    @Override
+    public List<SessionMetadata.Connection> getConnections() {
+        return session.getEngine().getSessions().getAll().stream()
+                .map(Session::describeConnection)
+                .sorted(Comparator.comparingLong(SessionMetadata.Connection::id))
+                .toList();
+    }
+
+    private SystemVariables getVariables(boolean global) {
+        return global ? context.getGlobalVariables() : session.getVariables();
+    }
+}

@@ -1,0 +1,36 @@
+package io.blipdb.sql.session;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.util.concurrent.RateLimiter;
+import io.blipdb.sql.session.variable.SystemVariable;
+import io.blipdb.sql.session.variable.SystemVariables;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs the statements that take longer than {@code long_query_time}, waits and commit included. */
+final class SlowQueryLog {
+    private static final Logger LOG = LoggerFactory.getLogger(SlowQueryLog.class);
+    private static final double NANOS_PER_SECOND = 1e9;
+    /** A blip makes thousands of statements slow at once. All are counted, but the log must stay readable. */
+    private static final RateLimiter LINES_PER_SECOND = RateLimiter.create(20);
+
+    private SlowQueryLog() {}
+
+    static void recordStatement(Session session, StatementRequest request, long elapsedNanos) {
+        SystemVariables variables = session.getVariables();
+        if (elapsedNanos <= variables.getSeconds(SystemVariable.LONG_QUERY_TIME) * NANOS_PER_SECOND) {
+            return;
+        }
+        session.getEngine().getCounter(StatusCounter.SLOW_STATEMENTS).increment();
+        if (variables.isEnabled(SystemVariable.SLOW_QUERY_LOG) && LINES_PER_SECOND.tryAcquire()) {
+            LOG.info(
+                    "Slow statement: {} ms, connection {}, user {}, database {}: {}",
+                    TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
+                    session.getId(),
+                    session.getUserName(),
+                    session.getState().getDatabase(),
+                    CharMatcher.whitespace().trimAndCollapseFrom(request.getDisplayText(), ' '));
+        }
+    }
+}

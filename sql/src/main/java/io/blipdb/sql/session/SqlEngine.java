@@ -1,0 +1,141 @@
+package io.blipdb.sql.session;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import io.blipdb.replication.TransactionManager;
+import io.blipdb.sql.account.AuthenticationPlugin;
+import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.catalog.CatalogCache;
+import io.blipdb.sql.ddl.CatalogService;
+import io.blipdb.sql.executor.write.AutoIncrementAllocator;
+import io.blipdb.sql.session.lock.NamedLockService;
+import io.blipdb.sql.session.plan.PlanCache;
+import io.blipdb.sql.session.plan.StatementPlanner;
+import io.blipdb.sql.session.variable.SystemVariable;
+import io.blipdb.sql.session.variable.SystemVariables;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The SQL layer of one node: everything that its sessions share. Thread-safe. */
+public final class SqlEngine implements AutoCloseable {
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
+
+    private final TransactionManager transactionManager;
+    private final Supplier<Map<String, String>> nodeStatus;
+    private final LocalCatalog localCatalog;
+    private final CatalogService catalogService;
+    private final PlanCache planCache;
+    private final AutoIncrementAllocator autoIncrementAllocator;
+    private final NamedLockService namedLocks;
+    private final ForkJoinPool workers;
+    private final SessionRegistry sessions = new SessionRegistry();
+    private final SystemVariables globalVariables = SystemVariables.createGlobalScope();
+    private final LongAdder[] counters =
+            Stream.generate(LongAdder::new).limit(StatusCounter.values().length).toArray(LongAdder[]::new);
+    private final long startNanos = System.nanoTime();
+
+    /** {@code nodeStatus} supplies further status variables, and must not wait for the group. */
+    public SqlEngine(
+            TransactionManager transactionManager, SqlEngineOptions options, Supplier<Map<String, String>> nodeStatus) {
+        this.transactionManager = transactionManager;
+        this.nodeStatus = nodeStatus;
+        CatalogCache catalogCache = new CatalogCache(
+                transactionManager,
+                Credential.ofPassword(AuthenticationPlugin.CACHING_SHA2_PASSWORD, options.rootPassword()));
+        localCatalog = new LocalCatalog(transactionManager, catalogCache);
+        catalogService = new CatalogService(transactionManager, catalogCache);
+        planCache = new PlanCache(new StatementPlanner(transactionManager, catalogService));
+        autoIncrementAllocator = new AutoIncrementAllocator(transactionManager);
+        namedLocks = new NamedLockService(transactionManager);
+        // A ForkJoinPool replaces a thread that waits for a future, so sleeping statements and slow readers starve
+        // nobody.
+        workers = new ForkJoinPool(options.workerThreadCount(), SqlEngine::createWorkerThread, null, true);
+        globalVariables.setValue(SystemVariable.HOSTNAME, options.nodeName());
+        globalVariables.setValue(SystemVariable.WSREP_NODE_NAME, options.nodeName());
+        globalVariables.setValue(
+                SystemVariable.LONG_QUERY_TIME, options.slowQueryThreshold().toMillis() / 1000.0);
+    }
+
+    /** Creates a session that is not logged in. Call it on the event loop of {@code client}. */
+    public Session openSession(Client client) {
+        getCounter(StatusCounter.CONNECTIONS).increment();
+        return sessions.register(id -> new Session(id, this, client));
+    }
+
+    public SystemVariables getGlobalVariables() {
+        return globalVariables;
+    }
+
+    /** Returns the rows of SHOW STATUS without waiting for the group. */
+    public Map<String, String> getStatusVariables() {
+        Map<String, String> status = new TreeMap<>(nodeStatus.get());
+        for (StatusCounter counter : StatusCounter.values()) {
+            status.put(counter.getVariableName(), getCounter(counter).toString());
+        }
+        status.put("Threads_connected", Integer.toString(sessions.getAll().size()));
+        status.put(
+                "Threads_running",
+                Long.toString(
+                        sessions.getAll().stream().filter(Session::isExecuting).count()));
+        status.put("Uptime", Long.toString(TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos)));
+        return status;
+    }
+
+    /** Waits until no statement runs on a worker thread, or until {@code timeout} has passed. */
+    public void awaitIdleWorkers(Duration timeout) {
+        workers.awaitQuiescence(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Stops the engine's threads. Close the sessions first and the transaction manager afterwards. */
+    @Override
+    public void close() {
+        catalogService.close();
+        namedLocks.close();
+        MoreExecutors.shutdownAndAwaitTermination(workers, SHUTDOWN_TIMEOUT);
+    }
+
+    void executeOnWorker(Runnable task) {
+        getCounter(StatusCounter.WORKER_TASKS).increment();
+        workers.execute(task);
+    }
+
+    LongAdder getCounter(StatusCounter counter) {
+        return counters[counter.ordinal()];
+    }
+
+    TransactionManager getTransactionManager() {
+        return transactionManager;
+    }
+
+    LocalCatalog getLocalCatalog() {
+        return localCatalog;
+    }
+
+    PlanCache getPlanCache() {
+        return planCache;
+    }
+
+    AutoIncrementAllocator getAutoIncrementAllocator() {
+        return autoIncrementAllocator;
+    }
+
+    NamedLockService getNamedLocks() {
+        return namedLocks;
+    }
+
+    SessionRegistry getSessions() {
+        return sessions;
+    }
+
+    private static ForkJoinWorkerThread createWorkerThread(ForkJoinPool pool) {
+        ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+        thread.setName("sql-worker-" + thread.threadId());
+        return thread;
+    }
+}

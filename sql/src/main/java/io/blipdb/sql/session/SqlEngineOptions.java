@@ -1,0 +1,19 @@
+package io.blipdb.sql.session;
+
+import java.time.Duration;
+
+/**
+ * The settings of a {@link SqlEngine}.
+ *
+ * @param rootPassword the password of {@code root@%} until an account statement changes that account
+ * @param workerThreadCount how many long or disk-bound statements run at once; waiting ones do not count
+ * @param slowQueryThreshold the initial {@code long_query_time}
+ */
+public record SqlEngineOptions(
+        String nodeName, String rootPassword, int workerThreadCount, Duration slowQueryThreshold) {
+    @Override
+    public String toString() {
+        return "SqlEngineOptions[nodeName=%s, workerThreadCount=%d, slowQueryThreshold=%s]"
+                .formatted(nodeName, workerThreadCount, slowQueryThreshold);
+    }
+}

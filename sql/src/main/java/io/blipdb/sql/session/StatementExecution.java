@@ -1,0 +1,276 @@
+package io.blipdb.sql.session;
+
+import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.WouldBlockException;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.session.plan.Plan;
+import io.blipdb.sql.session.state.SessionTransaction;
+import io.blipdb.sql.session.variable.SystemVariable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives one statement from its request to its reply. The state machine lives on the connection's event loop: it holds
+ * no thread while it waits for a barrier, a row lock or a commit, and it lends a phase to a worker thread only if that
+ * phase would block.
+ */
+final class StatementExecution {
+    private static final Logger LOG = LoggerFactory.getLogger(StatementExecution.class);
+
+    /** The step that runs next, with the process list's description of the wait that may precede it. */
+    private enum Phase {
+        PLAN("waiting for read barrier"),
+        COMMIT_PREVIOUS(""),
+        BEGIN("waiting for commit"),
+        EXECUTE("waiting for read barrier"),
+        RESTART("waiting for row lock"),
+        AUTOCOMMIT(""),
+        REPLY("waiting for commit");
+        private final String waitDescription;
+
+        Phase(String waitDescription) {
+            this.waitDescription = waitDescription;
+        }
+    }
+
+    private final Session session;
+    private final SqlEngine engine;
+    private final Client client;
+    private final SessionTransaction transaction;
+    private final StatementRequest request;
+    private final ExecutionControl control = new ExecutionControl();
+    private final StatementAttempt attempt;
+
+    private Phase phase = Phase.PLAN;
+    private @Nullable CompletableFuture<?> awaitedFuture;
+    private @Nullable Throwable failure;
+    private @Nullable Future<?> timeout;
+    private boolean needsWorker;
+    private boolean isOnWorker;
+    private boolean isCommitting;
+    private boolean isCatalogCurrent;
+    /** Whether the transaction consists of this statement alone, so that executing it again loses nothing. */
+    private boolean ownsTransaction;
+
+    private int retryCount;
+
+    StatementExecution(Session session, StatementRequest request) {
+        this.session = session;
+        this.engine = session.getEngine();
+        this.client = session.getClient();
+        this.transaction = session.getState().getTransaction();
+        this.request = request;
+        attempt = new StatementAttempt(session, request, control);
+    }
+
+    StatementRequest getRequest() {
+        return request;
+    }
+
+    String describeState() {
+        return awaitedFuture == null ? "executing" : phase.waitDescription;
+    }
+
+    void start() {
+        session.getState().swapDiagnostics();
+        session.getState().getDiagnostics().clear();
+        resume(null);
+    }
+
+    /** Fails the statement with {@code reason}, unless its commit has started. */
+    void interrupt(ErrorCode reason) {
+        control.interrupt(reason);
+        if (!isOnWorker && !isCommitting && awaitedFuture != null) {
+            awaitedFuture = null;
+            resume(new SqlException(reason));
+        }
+    }
+
+    private void resume(@Nullable Throwable previousFailure) {
+        Throwable phaseFailure = previousFailure;
+        isOnWorker = false;
+        while (true) {
+            if (phaseFailure != null) {
+                recover(Failures.unwrap(phaseFailure));
+            }
+            CompletableFuture<?> future = awaitedFuture;
+            if (future != null && future.state() != Future.State.SUCCESS) {
+                future.whenComplete((_, futureFailure) -> client.runOnEventLoop(() -> endWait(future, futureFailure)));
+                return;
+            }
+            awaitedFuture = null;
+            if (phase == Phase.REPLY) {
+                reply();
+                return;
+            }
+            isCommitting = false;
+            if (needsWorker) {
+                needsWorker = false;
+                isOnWorker = true;
+                engine.executeOnWorker(() -> {
+                    Throwable workerFailure = runPhase();
+                    client.getEventLoop().execute(() -> resume(workerFailure));
+                });
+                return;
+            }
+            phaseFailure = runPhase();
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void endWait(CompletableFuture<?> future, @Nullable Throwable futureFailure) {
+        // An interruption may have ended the wait already.
+        if (future == awaitedFuture) {
+            awaitedFuture = null;
+            resume(futureFailure);
+        }
+    }
+
+    /** Runs the current phase and advances to the next, or returns the failure. */
+    private @Nullable Throwable runPhase() {
+        control.startPhase(isOnWorker);
+        try {
+            phase = switch (phase) {
+                case PLAN -> plan();
+                case COMMIT_PREVIOUS -> commit(Phase.BEGIN);
+                case BEGIN -> begin();
+                case EXECUTE -> execute();
+                case RESTART -> restart();
+                case AUTOCOMMIT -> commit(Phase.REPLY);
+                case REPLY -> throw new IllegalStateException("The statement is complete");
+            };
+            return null;
+        } catch (Throwable phaseFailure) {
+            return phaseFailure;
+        }
+    }
+
+    /** Plans on the local catalog to learn what the statement needs. Execution plans again if its snapshot differs. */
+    private Phase plan() {
+        if (request.isLarge()) {
+            control.requireWorkerThread();
+        }
+        Plan plan = request.resolvePlan(
+                session, engine.getLocalCatalog().getLatest(control.canBlock()), control.canBlock());
+        long timeoutMillis = session.getVariables().getInteger(SystemVariable.MAX_EXECUTION_TIME);
+        if (timeoutMillis > 0 && timeout == null && plan.syntax() instanceof Query) {
+            timeout = client.getEventLoop()
+                    .schedule(() -> interrupt(ErrorCode.QUERY_TIMEOUT), timeoutMillis, TimeUnit.MILLISECONDS);
+        }
+        return plan.commitsFirst() && transaction.isOpen() ? Phase.COMMIT_PREVIOUS : Phase.BEGIN;
+    }
+
+    private Phase begin() {
+        Plan plan = request.getPlan();
+        if (plan.usesTransaction()) {
+            ownsTransaction = transaction.isAutocommitted();
+            awaitedFuture = transaction.beginStatement();
+        } else if (plan.isDefinition() && !isCatalogCurrent) {
+            refreshCatalog();
+        }
+        needsWorker = plan.isDefinition() || request.isLarge();
+        return Phase.EXECUTE;
+    }
+
+    private Phase execute() {
+        attempt.execute();
+        return transaction.isOpen() && transaction.isAutocommitted() ? Phase.AUTOCOMMIT : Phase.REPLY;
+    }
+
+    private Phase restart() {
+        transaction.getTransaction().restartStatement();
+        needsWorker = request.isLarge();
+        return Phase.EXECUTE;
+    }
+
+    private Phase commit(Phase nextPhase) {
+        if (transaction.hasBulkWrites()) {
+            control.requireWorkerThread();
+        }
+        isCommitting = true;
+        awaitedFuture = transaction.commit();
+        return nextPhase;
+    }
+
+    private void refreshCatalog() {
+        isCatalogCurrent = true;
+        awaitedFuture = engine.getLocalCatalog().refresh(client.getEventLoop());
+    }
+
+    /** Chooses how to continue after the current phase, or the wait before it, failed with {@code cause}. */
+    private void recover(Throwable cause) {
+        if (cause instanceof WouldBlockException && !control.canBlock() && !isCommitting) {
+            needsWorker = true;
+        } else if (cause instanceof RestartStatementException restart && attempt.isRepeatable()) {
+            engine.getCounter(StatusCounter.STATEMENT_RESTARTS).increment();
+            awaitedFuture = control.isInterrupted() ? null : restart.getReadyFuture();
+            phase = Phase.RESTART;
+        } else if (!isCatalogCurrent && mayStemFromStaleCatalog(cause)) {
+            refreshCatalog();
+            phase = Phase.PLAN;
+        } else if (Failures.isConflict(cause) && canRetry()) {
+            engine.getCounter(StatusCounter.AUTOCOMMIT_RETRIES).increment();
+            retryCount++;
+            transaction.rollback();
+            attempt.discardEffects();
+            phase = Phase.BEGIN;
+        } else {
+            failure = cause;
+            phase = Phase.REPLY;
+        }
+    }
+
+    private boolean mayStemFromStaleCatalog(Throwable cause) {
+        return phase == Phase.PLAN
+                ? Failures.mayDependOnCatalog(cause)
+                : Failures.isAccessDenied(cause) && !request.getPlan().usesTransaction();
+    }
+
+    private boolean canRetry() {
+        return ownsTransaction
+                && attempt.isRepeatable()
+                && retryCount < session.getVariables().getInteger(SystemVariable.WSREP_RETRY_AUTOCOMMIT);
+    }
+
+    private void reply() {
+        if (timeout != null) {
+            timeout.cancel(false);
+        }
+        session.getState().getUserVariables().commitAssignments();
+        if (!session.endStatement(request)) {
+            return;
+        }
+        if (failure == null) {
+            attempt.sendResult();
+        } else if (Failures.hasReason(failure, TransactionException.Reason.OUTCOME_UNKNOWN)
+                || (isCommitting && !(failure instanceof TransactionException))) {
+            // Any error code would tell the client that the transaction failed, and invite it to book a second time.
+            LOG.info(
+                    "Closing connection {}: the outcome of its commit is unknown ({})",
+                    session.getId(),
+                    failure.toString());
+            client.disconnect();
+        } else {
+            sendError(failure);
+        }
+    }
+
+    private void sendError(Throwable cause) {
+        if (Failures.isConflict(cause) || (transaction.isOpen() && transaction.isAutocommitted())) {
+            transaction.rollback();
+        } else if (!transaction.hasSnapshot()) {
+            transaction.discardSnapshot();
+        }
+        SqlException error = Failures.toSqlException(cause);
+        session.getState().setRowCount(-1);
+        session.getState().getDiagnostics().addError(error);
+        client.finishWithError(error);
+    }
+}

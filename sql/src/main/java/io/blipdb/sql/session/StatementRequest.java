@@ -1,0 +1,142 @@
+package io.blipdb.sql.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.StatementShape;
+import io.blipdb.sql.parser.tree.AccountStatement;
+import io.blipdb.sql.parser.tree.SessionStatement;
+import io.blipdb.sql.session.plan.Plan;
+import io.blipdb.sql.session.plan.PlanCache;
+import io.blipdb.sql.session.plan.PlanRequest;
+import io.blipdb.sql.session.plan.PreparedStatement;
+import io.blipdb.sql.session.plan.StatementSource;
+import io.blipdb.sql.session.plan.TextStatement;
+import io.blipdb.sql.session.state.PlanningSettings;
+import io.blipdb.sql.type.TypedValue;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
+/** One statement of a client's request, on its way from text or a prepared statement to a plan. */
+final class StatementRequest {
+    /** Longer text is scanned, parsed and executed on a worker thread. */
+    static final int MAX_EVENT_LOOP_TEXT_LENGTH = 32 * 1024;
+
+    private static final int MAX_DISPLAY_LENGTH = 2000;
+    private static final int ERROR_EXCERPT_LENGTH = 80;
+
+    private final String sql;
+    private final int offset;
+    private final long startNanos = System.nanoTime();
+    private int endOffset;
+    private boolean hasNextStatement;
+    private @Nullable StatementSource source;
+    private @Nullable Plan plan;
+
+    private StatementRequest(String sql, int offset, @Nullable StatementSource source) {
+        this.sql = sql;
+        this.offset = offset;
+        this.endOffset = sql.length();
+        this.source = source;
+    }
+
+    static StatementRequest ofText(String sql, int offset) {
+        return new StatementRequest(sql, offset, null);
+    }
+
+    static StatementRequest ofPrepared(PreparedStatement statement, @Nullable Object[] parameters) {
+        return new StatementRequest(statement.getSql(), 0, statement.bindParameters(parameters));
+    }
+
+    /** Makes {@link #getPlan} return a plan for {@code catalog}. */
+    Plan resolvePlan(Session session, Catalog catalog, boolean canBlock) {
+        if (plan == null || plan.catalogVersion() != catalog.getVersion()) {
+            PlanRequest request = new PlanRequest(catalog, session.getState(), canBlock, startNanos);
+            PlanCache cache = session.getEngine().getPlanCache();
+            plan = source == null ? planText(session, cache, request) : source.getPlan(cache, request);
+        }
+        return plan;
+    }
+
+    Plan getPlan() {
+        return requireNonNull(plan);
+    }
+
+    @Nullable
+    Object[] getParameters() {
+        return requireNonNull(source).getParameters();
+    }
+
+    long getStartNanos() {
+        return startNanos;
+    }
+
+    boolean isLarge() {
+        return endOffset - offset > MAX_EVENT_LOOP_TEXT_LENGTH;
+    }
+
+    boolean hasNextStatement() {
+        return hasNextStatement;
+    }
+
+    StatementRequest createNextRequest() {
+        return ofText(sql, endOffset);
+    }
+
+    /** Returns the text for the process list and the slow-query log, unless it may contain a password. */
+    String getDisplayText() {
+        Plan currentPlan = plan;
+        if (currentPlan == null
+                || currentPlan.syntax() instanceof AccountStatement
+                || currentPlan.syntax() instanceof SessionStatement.Prepare) {
+            return "<redacted>";
+        }
+        return sql.substring(offset, Math.min(endOffset, offset + MAX_DISPLAY_LENGTH));
+    }
+
+    private Plan planText(Session session, PlanCache cache, PlanRequest request) {
+        PlanningSettings settings = request.state().getPlanningSettings();
+        StatementShape shape = StatementShape.scan(sql, offset, settings.parserOptions());
+        endOffset = shape.getEndOffset();
+        hasNextStatement = shape.hasNextStatement();
+        if (hasNextStatement && !session.isMultiStatementsAllowed()) {
+            String excerpt = sql.substring(endOffset, Math.min(sql.length(), endOffset + ERROR_EXCERPT_LENGTH));
+            throw new SqlException(
+                    ErrorCode.PARSE_ERROR,
+                    "You have an error in your SQL syntax; the connection does not allow multiple statements",
+                    excerpt.strip(),
+                    1);
+        }
+        TextStatement text = new TextStatement(shape, settings);
+        Plan cachedPlan = text.findCachedPlan(cache, request);
+        if (cachedPlan != null) {
+            source = text;
+            return cachedPlan;
+        }
+        source = text.getSyntax() instanceof SessionStatement.Execute execute
+                ? bindNamedStatement(execute, session)
+                : text;
+        return source.getPlan(cache, request);
+    }
+
+    private static StatementSource bindNamedStatement(SessionStatement.Execute execute, Session session) {
+        PreparedStatement statement = session.getPreparedStatements().getNamedStatement(execute.name(), "EXECUTE");
+        if (execute.variableNames().size() != statement.getParameterCount()) {
+            throw new SqlException(ErrorCode.WRONG_ARGUMENTS, "EXECUTE");
+        }
+        @Nullable Object[] parameters = new Object[statement.getParameterCount()];
+        for (int i = 0; i < parameters.length; i++) {
+            TypedValue variable = session.getState()
+                    .getUserVariables()
+                    .getValue(execute.variableNames().get(i));
+            parameters[i] = variable.value() instanceof Long bits
+                            && bits < 0
+                            && variable.type().unsigned()
+                    ? new BigDecimal(Long.toUnsignedString(bits))
+                    : variable.value();
+        }
+        return statement.bindParameters(parameters);
+    }
+}

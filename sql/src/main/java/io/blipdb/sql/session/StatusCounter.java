@@ -1,0 +1,23 @@
+package io.blipdb.sql.session;
+
+/** The counters and gauges that the SQL layer adds to SHOW STATUS. */
+enum StatusCounter {
+    ABORTED_CONNECTS("Aborted_connects"),
+    CONNECTIONS("Connections"),
+    PREPARED_STATEMENTS("Prepared_stmt_count"),
+    STATEMENTS("Questions"),
+    SLOW_STATEMENTS("Slow_queries"),
+    AUTOCOMMIT_RETRIES("blipdb_autocommit_retries"),
+    STATEMENT_RESTARTS("blipdb_statement_restarts"),
+    WORKER_TASKS("blipdb_worker_tasks");
+
+    private final String variableName;
+
+    StatusCounter(String variableName) {
+        this.variableName = variableName;
+    }
+
+    String getVariableName() {
+        return variableName;
+    }
+}

@@ -1,0 +1,31 @@
+package io.blipdb.sql.session.command;
+
+import io.blipdb.sql.account.Account;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.session.lock.SessionLocks;
+import io.blipdb.sql.session.state.SessionState;
+import io.blipdb.sql.session.variable.SystemVariables;
+import java.time.Duration;
+
+/** What a {@link SessionCommand} may do beyond what any statement may. */
+public interface CommandContext extends StatementContext {
+    SessionState getState();
+
+    SystemVariables getGlobalVariables();
+
+    Account getAccount();
+
+    SessionLocks getTableLocks();
+
+    /** Blocks for {@code duration}, or throws if the statement is killed. */
+    void sleepInterruptibly(Duration duration);
+
+    void killConnection(long connectionId, boolean queryOnly);
+
+    /** Closes the connection once the statement is answered. */
+    void disconnectAfterReply();
+
+    void prepareNamedStatement(String name, String sql);
+
+    void closeNamedStatement(String name);
+}

@@ -1,0 +1,104 @@
+package io.blipdb.sql.session.command;
+
+import io.blipdb.sql.account.AccessControl;
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.catalog.Database;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.parser.tree.SessionStatement;
+import io.blipdb.sql.parser.tree.SessionStatement.Begin;
+import io.blipdb.sql.parser.tree.SessionStatement.Commit;
+import io.blipdb.sql.parser.tree.SessionStatement.CreateSavepoint;
+import io.blipdb.sql.parser.tree.SessionStatement.Deallocate;
+import io.blipdb.sql.parser.tree.SessionStatement.Do;
+import io.blipdb.sql.parser.tree.SessionStatement.Execute;
+import io.blipdb.sql.parser.tree.SessionStatement.Flush;
+import io.blipdb.sql.parser.tree.SessionStatement.Kill;
+import io.blipdb.sql.parser.tree.SessionStatement.LockTables;
+import io.blipdb.sql.parser.tree.SessionStatement.Prepare;
+import io.blipdb.sql.parser.tree.SessionStatement.ReleaseSavepoint;
+import io.blipdb.sql.parser.tree.SessionStatement.Rollback;
+import io.blipdb.sql.parser.tree.SessionStatement.RollbackToSavepoint;
+import io.blipdb.sql.parser.tree.SessionStatement.SetTransaction;
+import io.blipdb.sql.parser.tree.SessionStatement.SetVariables;
+import io.blipdb.sql.parser.tree.SessionStatement.UnlockTables;
+import io.blipdb.sql.parser.tree.SessionStatement.Use;
+import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.session.state.SessionTransaction;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypedValue;
+import io.blipdb.sql.type.convert.Conversions;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Plans the statements that act on a session. */
+public final class SessionCommandPlanner {
+    private SessionCommandPlanner() {}
+
+    public static SessionCommand planCommand(SessionStatement statement, PlanningContext planning) {
+        return switch (statement) {
+            case SetVariables set -> SetPlanner.planAssignments(set.items(), planning);
+            case SetTransaction set -> TransactionCommands.planSetTransaction(set, planning);
+            case Begin begin -> TransactionCommands.planBegin(begin);
+            case Commit commit -> TransactionCommands.planCommit(commit);
+            case Rollback rollback -> TransactionCommands.planRollback(rollback);
+            case CreateSavepoint(String name) -> ofTransaction(transaction -> transaction.createSavepoint(name));
+            case RollbackToSavepoint(String name) ->
+                ofTransaction(transaction -> transaction.rollbackToSavepoint(name));
+            case ReleaseSavepoint(String name) -> ofTransaction(transaction -> transaction.releaseSavepoint(name));
+            case Use(String database) -> planUse(database, planning);
+            case Kill kill -> planKill(kill, planning);
+            case LockTables lock -> TableLockCommands.planLock(lock.locks(), planning);
+            case UnlockTables _ -> SessionCommand.ofLocal(TableLockCommands::unlockTables);
+            case Flush _ -> planFlush(planning);
+            case Prepare prepare -> planPrepare(prepare, planning);
+            case Deallocate(String name) -> SessionCommand.ofLocal(context -> context.closeNamedStatement(name));
+            // The session replaces EXECUTE with the statement that it names, unless EXECUTE itself is being prepared.
+            case Execute _ -> throw new SqlException(ErrorCode.UNSUPPORTED_PS);
+            case Do(Query query) -> {
+                ValueList values = ValueList.planQuery(query, planning);
+                yield new SessionCommand(values.getKind(), false, values::evaluate);
+            }
+        };
+    }
+
+    private static SessionCommand ofTransaction(Consumer<SessionTransaction> action) {
+        return SessionCommand.ofLocal(
+                context -> action.accept(context.getState().getTransaction()));
+    }
+
+    private static SessionCommand planUse(String name, PlanningContext planning) {
+        Database database = planning.getCatalog().getDatabase(Database.normalizeName(name));
+        return SessionCommand.ofLocal(context -> {
+            if (!Database.isAccessible(database.name(), context.getAccount())) {
+                throw AccessControl.createDatabaseAccessError(context.getAccount(), name);
+            }
+            context.getState().setDatabase(database);
+        });
+    }
+
+    private static SessionCommand planKill(Kill kill, PlanningContext planning) {
+        ValueList argument = ValueList.planExpressions(List.of(kill.connectionId()), planning);
+        return new SessionCommand(argument.getKind(), false, context -> {
+            TypedValue id = argument.evaluate(context).getFirst();
+            Object connectionId = Conversions.convert(id.value(), id.type(), SqlType.BIGINT, context);
+            context.killConnection(connectionId == null ? 0 : (Long) connectionId, kill.queryOnly());
+        });
+    }
+
+    /** Privileges and tables are never cached beyond their catalog version, so only the implicit commit remains. */
+    private static SessionCommand planFlush(PlanningContext planning) {
+        planning.requirePrivilege(RequiredPrivilege.ofGlobal(Privilege.RELOAD));
+        return SessionCommand.afterCommit(_ -> {});
+    }
+
+    private static SessionCommand planPrepare(Prepare prepare, PlanningContext planning) {
+        ValueList source = ValueList.planExpressions(List.of(prepare.source()), planning);
+        return SessionCommand.ofLocal(context -> {
+            Object sql = ValueList.toNumberOrText(source.evaluate(context).getFirst(), context);
+            context.prepareNamedStatement(prepare.name(), String.valueOf(sql));
+        });
+    }
+}

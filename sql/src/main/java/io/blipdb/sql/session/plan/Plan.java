@@ -1,0 +1,53 @@
+package io.blipdb.sql.session.plan;
+
+import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.parser.tree.Statement;
+import io.blipdb.sql.session.ResultDescription;
+import io.blipdb.sql.session.command.SessionCommand;
+import java.util.List;
+
+/**
+ * An executable statement with the conditions under which it may be reused. Sessions share it.
+ *
+ * @param strict whether invalid data is an error rather than a warning
+ * @param expiryNanos the {@link System#nanoTime} from which the statement is planned again, with current table sizes
+ */
+public record Plan(
+        Statement syntax,
+        ExecutableStatement executable,
+        ResultDescription description,
+        List<RequiredPrivilege> requiredPrivileges,
+        boolean strict,
+        long catalogVersion,
+        long expiryNanos) {
+
+    public boolean isReusable(Catalog catalog, long nowNanos) {
+        return catalogVersion == catalog.getVersion() && nowNanos - expiryNanos < 0;
+    }
+
+    public ExecutableStatement.Kind getKind() {
+        return executable.getKind();
+    }
+
+    public boolean usesTransaction() {
+        return getKind() == ExecutableStatement.Kind.READ || getKind() == ExecutableStatement.Kind.WRITE;
+    }
+
+    public boolean changesData() {
+        return getKind() == ExecutableStatement.Kind.WRITE || isDefinition();
+    }
+
+    public boolean isDefinition() {
+        return getKind() == ExecutableStatement.Kind.DEFINITION;
+    }
+
+    public boolean commitsFirst() {
+        return executable instanceof SessionCommand command ? command.commitsFirst() : isDefinition();
+    }
+
+    public boolean hasResultSet() {
+        return !description.getColumns().isEmpty();
+    }
+}

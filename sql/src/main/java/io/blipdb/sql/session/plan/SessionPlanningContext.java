@@ -1,0 +1,108 @@
+package io.blipdb.sql.session.plan;
+
+import io.blipdb.replication.TransactionManager;
+import io.blipdb.replication.WouldBlockException;
+import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.metadata.SystemTables;
+import io.blipdb.sql.metadata.VirtualTable;
+import io.blipdb.sql.parser.tree.VariableScope;
+import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.session.state.PlanningSettings;
+import io.blipdb.sql.session.variable.SystemVariable;
+import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.SqlType;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the planning of one statement, and records what the plan depends on. */
+final class SessionPlanningContext implements PlanningContext {
+    private final TransactionManager transactionManager;
+    private final PlanningSettings settings;
+    private final List<SqlType> parameterTypes;
+    private final PlanRequest request;
+    private final Set<RequiredPrivilege> requiredPrivileges = new LinkedHashSet<>();
+    private boolean dependsOnUserVariables;
+
+    SessionPlanningContext(
+            TransactionManager transactionManager,
+            PlanningSettings settings,
+            List<SqlType> parameterTypes,
+            PlanRequest request) {
+        this.transactionManager = transactionManager;
+        this.settings = settings;
+        this.parameterTypes = parameterTypes;
+        this.request = request;
+    }
+
+    List<RequiredPrivilege> getRequiredPrivileges() {
+        return List.copyOf(requiredPrivileges);
+    }
+
+    boolean dependsOnUserVariables() {
+        return dependsOnUserVariables;
+    }
+
+    @Override
+    public Catalog getCatalog() {
+        return request.catalog();
+    }
+
+    @Override
+    public @Nullable String getDefaultDatabase() {
+        return settings.database();
+    }
+
+    @Override
+    public TransactionManager getTransactionManager() {
+        if (!request.canBlock()) {
+            throw new WouldBlockException();
+        }
+        return transactionManager;
+    }
+
+    @Override
+    public boolean hasSqlMode(String name) {
+        return settings.sqlMode().contains(name);
+    }
+
+    @Override
+    public void requirePrivilege(RequiredPrivilege privilege) {
+        requiredPrivileges.add(privilege);
+    }
+
+    @Override
+    public SqlType getParameterType(int index) {
+        return parameterTypes.get(index);
+    }
+
+    @Override
+    public Collation getConnectionCollation() {
+        return settings.collation();
+    }
+
+    @Override
+    public SqlType getUserVariableType(String name) {
+        dependsOnUserVariables = true;
+        return request.state().getUserVariables().getValue(name).type();
+    }
+
+    @Override
+    public SqlType getSystemVariableType(VariableScope scope, String name) {
+        SystemVariable variable = SystemVariable.forName(name);
+        if (scope == VariableScope.GLOBAL && !variable.hasGlobalValue()) {
+            throw new SqlException(ErrorCode.INCORRECT_GLOBAL_LOCAL_VAR, variable.getName(), VariableScope.SESSION);
+        }
+        return request.state().getVariables().getTypedValue(variable).type();
+    }
+
+    @Override
+    public @Nullable VirtualTable findVirtualTable(String databaseName, String tableName) {
+        return SystemTables.findTable(new QualifiedName(databaseName, tableName), this);
+    }
+}

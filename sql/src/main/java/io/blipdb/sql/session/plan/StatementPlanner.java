@@ -1,0 +1,66 @@
+package io.blipdb.sql.session.plan;
+
+import io.blipdb.replication.TransactionManager;
+import io.blipdb.sql.ddl.CatalogService;
+import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.metadata.ShowPlanner;
+import io.blipdb.sql.parser.tree.AccountStatement;
+import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.parser.tree.SessionStatement;
+import io.blipdb.sql.parser.tree.ShowStatement;
+import io.blipdb.sql.parser.tree.Statement;
+import io.blipdb.sql.parser.tree.WriteStatement;
+import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.QueryPlanner;
+import io.blipdb.sql.session.ResultDescription;
+import io.blipdb.sql.session.command.SessionCommandPlanner;
+import io.blipdb.sql.session.pending.WritePlanner;
+import io.blipdb.sql.session.state.PlanningSettings;
+import io.blipdb.sql.type.SqlType;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Passes each kind of statement to its planner. */
+public final class StatementPlanner {
+    /** Access paths and join orders depend on table sizes, which change without a new catalog version. */
+    private static final long PLAN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private final TransactionManager transactionManager;
+    private final CatalogService catalogService;
+
+    public StatementPlanner(TransactionManager transactionManager, CatalogService catalogService) {
+        this.transactionManager = transactionManager;
+        this.catalogService = catalogService;
+    }
+
+    Plan planStatement(Statement syntax, PlanningSettings settings, List<SqlType> parameterTypes, PlanRequest request) {
+        SessionPlanningContext context =
+                new SessionPlanningContext(transactionManager, settings, parameterTypes, request);
+        ExecutableStatement executable = createExecutable(syntax, context);
+        boolean isDefinition = executable.getKind() == ExecutableStatement.Kind.DEFINITION;
+        boolean isReusable = !isDefinition && !context.dependsOnUserVariables();
+        return new Plan(
+                syntax,
+                executable,
+                new ResultDescription(executable.getResultColumns()),
+                context.getRequiredPrivileges(),
+                settings.sqlMode().isStrict()
+                        && (isDefinition || executable.getKind() == ExecutableStatement.Kind.WRITE),
+                request.catalog().getVersion(),
+                request.nowNanos() + (isReusable ? PLAN_LIFETIME_NANOS : 0));
+    }
+
+    private ExecutableStatement createExecutable(Statement syntax, PlanningContext context) {
+        return switch (syntax) {
+            case Query query -> QueryPlanner.planSelect(query, context);
+            case Statement.SelectInto selectInto -> QueryPlanner.planSelectInto(selectInto, context);
+            case Statement.Explain explain -> QueryPlanner.planExplain(explain, context);
+            case WriteStatement write -> WritePlanner.plan(write, context);
+            case SchemaStatement schema -> catalogService.plan(schema, context);
+            case AccountStatement account -> catalogService.plan(account, context);
+            case ShowStatement show -> ShowPlanner.plan(show, context);
+            case SessionStatement command -> SessionCommandPlanner.planCommand(command, context);
+        };
+    }
+}

@@ -1,0 +1,16 @@
+package io.blipdb.sql.session.plan;
+
+import io.blipdb.sql.parser.tree.Statement;
+import org.jspecify.annotations.Nullable;
+
+/** One statement with the values of its parameters, as text or as a prepared statement. */
+public interface StatementSource {
+    /** Returns the syntax tree, which may require parsing. */
+    Statement getSyntax();
+
+    @Nullable
+    Object[] getParameters();
+
+    /** Returns a plan for the catalog of {@code request}, from a cache if possible. */
+    Plan getPlan(PlanCache cache, PlanRequest request);
+}

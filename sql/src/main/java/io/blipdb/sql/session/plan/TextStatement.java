@@ -1,0 +1,62 @@
+package io.blipdb.sql.session.plan;
+
+import io.blipdb.sql.binder.Literals;
+import io.blipdb.sql.parser.StatementShape;
+import io.blipdb.sql.parser.tree.Statement;
+import io.blipdb.sql.session.state.PlanningSettings;
+import io.blipdb.sql.type.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that arrived as text. Its literals are the parameters of a plan that is cached by shape. */
+public final class TextStatement implements StatementSource {
+    private final StatementShape shape;
+    private final PlanningSettings settings;
+    private final @Nullable Object[] parameters;
+    private @Nullable Statement syntax;
+
+    public TextStatement(StatementShape shape, PlanningSettings settings) {
+        this.shape = shape;
+        this.settings = settings;
+        parameters = new Object[shape.getLiterals().size()];
+        for (int i = 0; i < parameters.length; i++) {
+            parameters[i] = Literals.toValue(shape.getLiterals().get(i));
+        }
+    }
+
+    @Override
+    public Statement getSyntax() {
+        if (syntax == null) {
+            syntax = shape.parse();
+        }
+        return syntax;
+    }
+
+    @Override
+    public @Nullable Object[] getParameters() {
+        return parameters;
+    }
+
+    public @Nullable Plan findCachedPlan(PlanCache cache, PlanRequest request) {
+        String shapeKey = shape.getKey();
+        return shapeKey == null ? null : cache.findPlan(new PlanCache.Key(shapeKey, settings, List.of()), request);
+    }
+
+    @Override
+    public Plan getPlan(PlanCache cache, PlanRequest request) {
+        Plan plan = findCachedPlan(cache, request);
+        if (plan != null) {
+            return plan;
+        }
+        String shapeKey = shape.getKey();
+        List<SqlType> types = shape.getLiterals().stream()
+                .map(literal -> Literals.getParameterType(literal, settings.collation()))
+                .toList();
+        return cache.createPlan(
+                shapeKey == null ? null : new PlanCache.Key(shapeKey, settings, List.of()),
+                getSyntax(),
+                settings,
+                types,
+                request);
+    }
+}

@@ -1,0 +1,2 @@
+/** Dispatches statements to their planners and caches the plans. */
+package io.blipdb.sql.session.plan;

@@ -1,0 +1,55 @@
+package io.blipdb.sql.session.state;
+
+import com.google.common.base.Strings;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.metadata.SessionMetadata.Diagnostic;
+import io.blipdb.sql.session.variable.SystemVariable;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The notes, warnings and error of one statement. All are counted, and the first {@code max_error_count} are kept. */
+public final class Diagnostics {
+    private static final long MAX_RETAINED_COUNT = (Long) SystemVariable.MAX_ERROR_COUNT.getDefaultValue();
+
+    private final List<Diagnostic> entries = new ArrayList<>();
+    private long totalCount;
+    private long errorCount;
+
+    public void addNote(ErrorCode code, String message) {
+        addEntry("Note", code, message);
+    }
+
+    public void addWarning(ErrorCode code, String message) {
+        addEntry("Warning", code, message);
+    }
+
+    public void addError(SqlException error) {
+        errorCount++;
+        addEntry("Error", error.getCode(), Strings.nullToEmpty(error.getMessage()));
+    }
+
+    public List<Diagnostic> getEntries() {
+        return List.copyOf(entries);
+    }
+
+    public long getTotalCount() {
+        return totalCount;
+    }
+
+    public long getErrorCount() {
+        return errorCount;
+    }
+
+    public void clear() {
+        entries.clear();
+        totalCount = 0;
+        errorCount = 0;
+    }
+
+    private void addEntry(String level, ErrorCode code, String message) {
+        if (totalCount++ < MAX_RETAINED_COUNT) {
+            entries.add(new Diagnostic(level, code.getNumber(), message));
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package io.blipdb.sql.session.state;
+
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import io.blipdb.sql.parser.ParserOptions;
+import io.blipdb.sql.session.variable.SqlMode;
+import io.blipdb.sql.session.variable.SystemVariable;
+import io.blipdb.sql.session.variable.SystemVariables;
+import io.blipdb.sql.type.Collation;
+import org.jspecify.annotations.Nullable;
+
+/** The session state that determines the meaning of a statement's text. Sessions with equal settings share plans. */
+public record PlanningSettings(
+        @Nullable String database, SqlMode sqlMode, ParserOptions parserOptions, Collation collation) {
+    /** Equal settings become one object, so that a plan cache hit compares them by identity. */
+    private static final Interner<PlanningSettings> INTERNER = Interners.newWeakInterner();
+
+    static PlanningSettings of(@Nullable String database, SystemVariables variables) {
+        SqlMode mode = variables.getSqlMode();
+        ParserOptions options = new ParserOptions(
+                mode.contains("ANSI_QUOTES"), mode.contains("NO_BACKSLASH_ESCAPES"), mode.contains("PIPES_AS_CONCAT"));
+        return INTERNER.intern(new PlanningSettings(
+                database, mode, options, variables.getCollation(SystemVariable.COLLATION_CONNECTION)));
+    }
+}

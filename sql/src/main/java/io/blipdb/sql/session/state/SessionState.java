@@ -1,0 +1,106 @@
+package io.blipdb.sql.session.state;
+
+import io.blipdb.replication.Transaction;
+import io.blipdb.replication.TransactionManager;
+import io.blipdb.sql.catalog.Database;
+import io.blipdb.sql.session.variable.SystemVariable;
+import io.blipdb.sql.session.variable.SystemVariables;
+import io.blipdb.sql.session.variable.UserVariables;
+import io.blipdb.sql.type.Collation;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** The state that statements leave behind. A connection reset replaces it as a whole. One thread at a time uses it. */
+public final class SessionState {
+    private final SystemVariables variables;
+    private final UserVariables userVariables = new UserVariables();
+    private final SessionTransaction transaction;
+    private volatile @Nullable String database;
+    private @Nullable PlanningSettings planningSettings;
+    private Diagnostics diagnostics = new Diagnostics();
+    private Diagnostics previousDiagnostics = new Diagnostics();
+    private long rowCount = -1;
+    private long foundRowCount;
+    private @Nullable Transaction tableLockSnapshot;
+
+    public SessionState(SystemVariables globalVariables, TransactionManager transactionManager, Executor eventLoop) {
+        variables = globalVariables.createSessionScope();
+        transaction = new SessionTransaction(transactionManager, eventLoop, variables);
+    }
+
+    public SystemVariables getVariables() {
+        return variables;
+    }
+
+    public UserVariables getUserVariables() {
+        return userVariables;
+    }
+
+    public SessionTransaction getTransaction() {
+        return transaction;
+    }
+
+    /** Any thread may call this. */
+    public @Nullable String getDatabase() {
+        return database;
+    }
+
+    public void setDatabase(@Nullable Database newDatabase) {
+        database = newDatabase == null ? null : newDatabase.name();
+        variables.setValue(
+                SystemVariable.COLLATION_DATABASE, newDatabase == null ? Collation.DEFAULT : newDatabase.collation());
+        invalidatePlanningSettings();
+    }
+
+    public PlanningSettings getPlanningSettings() {
+        if (planningSettings == null) {
+            planningSettings = PlanningSettings.of(database, variables);
+        }
+        return planningSettings;
+    }
+
+    /** Must follow a change of {@code sql_mode} or of the connection's collation. */
+    public void invalidatePlanningSettings() {
+        planningSettings = null;
+    }
+
+    public Diagnostics getDiagnostics() {
+        return diagnostics;
+    }
+
+    public Diagnostics getPreviousDiagnostics() {
+        return previousDiagnostics;
+    }
+
+    /** Exchanges the current and previous diagnostics: before each statement, and again after SHOW WARNINGS. */
+    public void swapDiagnostics() {
+        Diagnostics current = diagnostics;
+        diagnostics = previousDiagnostics;
+        previousDiagnostics = current;
+    }
+
+    public long getRowCount() {
+        return rowCount;
+    }
+
+    public void setRowCount(long newRowCount) {
+        rowCount = newRowCount;
+    }
+
+    public long getFoundRowCount() {
+        return foundRowCount;
+    }
+
+    public void setFoundRowCount(long newFoundRowCount) {
+        foundRowCount = newFoundRowCount;
+    }
+
+    /** Marks the open transaction as the one that LOCK TABLES started, which UNLOCK TABLES ends. */
+    public void markTableLockSnapshot() {
+        tableLockSnapshot = transaction.getTransaction();
+    }
+
+    public boolean isInTableLockSnapshot() {
+        return tableLockSnapshot != null && tableLockSnapshot.equals(transaction.findTransaction());
+    }
+}

@@ -1,0 +1,200 @@
+package io.blipdb.sql.session.state;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.Savepoint;
+import io.blipdb.replication.Transaction;
+import io.blipdb.replication.TransactionManager;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.variable.SystemVariable;
+import io.blipdb.sql.session.variable.SystemVariables;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's SQL transaction. BEGIN only records its characteristics: the replicated {@link Transaction} starts with
+ * the first statement that touches data, so BEGIN costs no read barrier.
+ */
+public final class SessionTransaction {
+    private static final int MAX_SAVEPOINT_COUNT = 100_000;
+    private static final int BULK_WRITE_COUNT = 2000;
+
+    /** The isolation level and access mode of a transaction. */
+    public record Characteristics(IsolationLevel isolationLevel, boolean readOnly) {}
+
+    private final TransactionManager transactionManager;
+    private final Executor eventLoop;
+    private final SystemVariables variables;
+    private final SequencedMap<String, Savepoint> savepoints = new LinkedHashMap<>();
+
+    private @Nullable Transaction transaction;
+    private boolean hasSnapshot;
+    private boolean isExplicit;
+    /** Those of the open transaction, or those that SET TRANSACTION chose for the next one. */
+    private @Nullable Characteristics characteristics;
+
+    private @Nullable Characteristics endedCharacteristics;
+
+    SessionTransaction(TransactionManager transactionManager, Executor eventLoop, SystemVariables variables) {
+        this.transactionManager = transactionManager;
+        this.eventLoop = eventLoop;
+        this.variables = variables;
+    }
+
+    /** Maps a value of {@code transaction_isolation}. Uncommitted data is never visible, at any level. */
+    public static IsolationLevel parseIsolationLevel(String name) {
+        return switch (name) {
+            case "SERIALIZABLE" -> IsolationLevel.SERIALIZABLE;
+            case "REPEATABLE-READ" -> IsolationLevel.REPEATABLE_READ;
+            default -> IsolationLevel.READ_COMMITTED;
+        };
+    }
+
+    public boolean isOpen() {
+        return isExplicit || transaction != null;
+    }
+
+    public boolean hasSnapshot() {
+        return hasSnapshot;
+    }
+
+    /** Returns whether the transaction ends with the current statement. */
+    public boolean isAutocommitted() {
+        return !isExplicit && variables.isEnabled(SystemVariable.AUTOCOMMIT);
+    }
+
+    public Characteristics getCharacteristics() {
+        return characteristics != null
+                ? characteristics
+                : new Characteristics(
+                        parseIsolationLevel(variables.getText(SystemVariable.TRANSACTION_ISOLATION)),
+                        variables.isEnabled(SystemVariable.TRANSACTION_READ_ONLY));
+    }
+
+    public void setNextCharacteristics(Characteristics nextCharacteristics) {
+        if (isOpen()) {
+            throw new SqlException(ErrorCode.CANT_CHANGE_TX_CHARACTERISTICS);
+        }
+        characteristics = nextCharacteristics;
+    }
+
+    /** Starts a transaction like the one that has just ended, for AND CHAIN. */
+    public void beginChained() {
+        begin(requireNonNullElse(endedCharacteristics, getCharacteristics()));
+    }
+
+    public void begin(Characteristics newCharacteristics) {
+        characteristics = newCharacteristics;
+        isExplicit = true;
+    }
+
+    /** Makes an explicit transaction commit with the current statement, as enabling autocommit does. */
+    public void endWithStatement() {
+        if (isExplicit && transaction == null) {
+            clearState();
+        }
+        isExplicit = false;
+    }
+
+    /** Starts a statement that touches data. Once the future completes, the caller calls {@link #confirmSnapshot}. */
+    public CompletableFuture<?> beginStatement() {
+        if (transaction == null) {
+            characteristics = getCharacteristics();
+            transaction = transactionManager.begin(characteristics.isolationLevel(), eventLoop);
+        }
+        transaction.setLockWaitTimeout(
+                Duration.ofSeconds(variables.getInteger(SystemVariable.INNODB_LOCK_WAIT_TIMEOUT)));
+        return transaction.beginStatement();
+    }
+
+    public void confirmSnapshot() {
+        hasSnapshot = true;
+    }
+
+    public @Nullable Transaction findTransaction() {
+        return transaction;
+    }
+
+    public Transaction getTransaction() {
+        return requireNonNull(transaction, "the statement was not declared to read or write data");
+    }
+
+    /** Returns whether building the writeset would take too long for an event loop. */
+    public boolean hasBulkWrites() {
+        return transaction != null && transaction.createSavepoint().writeCount() > BULK_WRITE_COUNT;
+    }
+
+    /** Ends the transaction, whatever the outcome of the future. */
+    public CompletableFuture<?> commit() {
+        try (Transaction committing = transaction) {
+            clearState();
+            return committing == null ? CompletableFuture.completedFuture(true) : committing.commit();
+        }
+    }
+
+    public void rollback() {
+        discardSnapshot();
+        clearState();
+    }
+
+    /** Drops the replicated transaction but stays in the SQL transaction, whose next statement starts another. */
+    public void discardSnapshot() {
+        if (transaction != null) {
+            transaction.close();
+            transaction = null;
+            hasSnapshot = false;
+        }
+    }
+
+    public void createSavepoint(String name) {
+        if (isAutocommitted()) {
+            return;
+        }
+        if (savepoints.size() >= MAX_SAVEPOINT_COUNT) {
+            throw new SqlException(
+                    ErrorCode.OUT_OF_RESOURCES,
+                    "a transaction can have at most " + MAX_SAVEPOINT_COUNT + " savepoints");
+        }
+        savepoints.putLast(
+                name.toLowerCase(Locale.ROOT), transaction == null ? new Savepoint(0) : transaction.createSavepoint());
+    }
+
+    public void rollbackToSavepoint(String name) {
+        removeSavepointsAfter(name);
+        if (transaction != null) {
+            transaction.rollbackTo(savepoints.sequencedValues().getLast());
+        }
+    }
+
+    public void releaseSavepoint(String name) {
+        removeSavepointsAfter(name);
+        savepoints.pollLastEntry();
+    }
+
+    private void removeSavepointsAfter(String name) {
+        String key = name.toLowerCase(Locale.ROOT);
+        if (!savepoints.containsKey(key)) {
+            throw new SqlException(ErrorCode.SP_DOES_NOT_EXIST, "SAVEPOINT", name);
+        }
+        while (!savepoints.sequencedKeySet().getLast().equals(key)) {
+            savepoints.pollLastEntry();
+        }
+    }
+
+    private void clearState() {
+        transaction = null;
+        hasSnapshot = false;
+        isExplicit = false;
+        endedCharacteristics = characteristics;
+        characteristics = null;
+        savepoints.clear();
+    }
+}

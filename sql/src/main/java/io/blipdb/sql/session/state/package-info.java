@@ -1,0 +1,2 @@
+/** What a session remembers between statements. */
+package io.blipdb.sql.session.state;

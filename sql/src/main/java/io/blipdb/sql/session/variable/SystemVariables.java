@@ -1,0 +1,149 @@
+package io.blipdb.sql.session.variable;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.TypedValue;
+import java.time.ZoneId;
+import java.util.Locale;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/** The values of the system variables in one scope: those of a node, or those of one of its sessions. */
+public final class SystemVariables {
+    private static final SqlType TEXT_TYPE = SqlType.ofVarchar(1024, Collation.UTF8MB3_GENERAL_CI);
+    private static final SqlType SECONDS_TYPE = SqlType.of(TypeKind.DOUBLE, 21, SqlType.MAX_TEMPORAL_SCALE);
+
+    private final AtomicReferenceArray<@Nullable Object> values =
+            new AtomicReferenceArray<>(SystemVariable.values().length);
+    private final @Nullable SystemVariables globals;
+
+    private SystemVariables(@Nullable SystemVariables globals) {
+        this.globals = globals;
+        for (SystemVariable variable : SystemVariable.values()) {
+            values.setPlain(variable.ordinal(), getDefaultValue(variable));
+        }
+    }
+
+    public static SystemVariables createGlobalScope() {
+        return new SystemVariables(null);
+    }
+
+    public SystemVariables createSessionScope() {
+        return new SystemVariables(this);
+    }
+
+    /** Returns the value that {@code SET variable = DEFAULT} assigns in this scope. */
+    public @Nullable Object getDefaultValue(SystemVariable variable) {
+        return globals == null ? variable.getDefaultValue() : globals.getValue(variable);
+    }
+
+    /** Stores a result of {@link SystemVariable#parseValue}, and keeps the variable that mirrors it consistent. */
+    public void setValue(SystemVariable variable, @Nullable Object value) {
+        storeValue(variable, value);
+        switch (variable) {
+            case CHARACTER_SET_CONNECTION ->
+                storeValue(
+                        SystemVariable.COLLATION_CONNECTION,
+                        getCharacterSet(variable).getDefaultCollation());
+            case COLLATION_CONNECTION ->
+                storeValue(
+                        SystemVariable.CHARACTER_SET_CONNECTION,
+                        getCollation(variable).getCharacterSet());
+            case CHARACTER_SET_DATABASE ->
+                storeValue(
+                        SystemVariable.COLLATION_DATABASE,
+                        getCharacterSet(variable).getDefaultCollation());
+            case COLLATION_DATABASE ->
+                storeValue(
+                        SystemVariable.CHARACTER_SET_DATABASE,
+                        getCollation(variable).getCharacterSet());
+            case LAST_INSERT_ID -> storeValue(SystemVariable.IDENTITY, value);
+            case IDENTITY -> storeValue(SystemVariable.LAST_INSERT_ID, value);
+            default -> {}
+        }
+    }
+
+    /** Executes SET NAMES. */
+    public void setNames(Collation collation) {
+        setValue(SystemVariable.CHARACTER_SET_CLIENT, collation.getCharacterSet());
+        setValue(SystemVariable.CHARACTER_SET_RESULTS, collation.getCharacterSet());
+        setValue(SystemVariable.COLLATION_CONNECTION, collation);
+    }
+
+    public boolean isEnabled(SystemVariable variable) {
+        return (Boolean) requireNonNull(getValue(variable));
+    }
+
+    public long getInteger(SystemVariable variable) {
+        return (Long) requireNonNull(getValue(variable));
+    }
+
+    public double getSeconds(SystemVariable variable) {
+        return (Double) requireNonNull(getValue(variable));
+    }
+
+    /** Returns utf8mb4 for a NULL {@code character_set_results}: it can carry every stored character. */
+    public CharacterSet getCharacterSet(SystemVariable variable) {
+        return getValue(variable) instanceof CharacterSet characterSet ? characterSet : CharacterSet.UTF8MB4;
+    }
+
+    public Collation getCollation(SystemVariable variable) {
+        return (Collation) requireNonNull(getValue(variable));
+    }
+
+    public SqlMode getSqlMode() {
+        return (SqlMode) requireNonNull(getValue(SystemVariable.SQL_MODE));
+    }
+
+    public ZoneId getTimeZone() {
+        return ((TimeZoneSetting) requireNonNull(getValue(SystemVariable.TIME_ZONE))).zone();
+    }
+
+    /** Returns the value of {@code @@variable}. */
+    public TypedValue getTypedValue(SystemVariable variable) {
+        return switch (getValue(variable)) {
+            case null -> new TypedValue(TEXT_TYPE, null);
+            case Boolean enabled -> new TypedValue(SqlType.PREDICATE, enabled ? 1L : 0L);
+            case Long number -> new TypedValue(SqlType.BIGINT_UNSIGNED, number);
+            case Double seconds -> new TypedValue(SECONDS_TYPE, seconds);
+            default -> new TypedValue(TEXT_TYPE, getText(variable));
+        };
+    }
+
+    /** Returns the value as SHOW VARIABLES prints it. */
+    public String getText(SystemVariable variable) {
+        return switch (getValue(variable)) {
+            case null -> "";
+            case Boolean enabled -> enabled ? "ON" : "OFF";
+            case Double seconds -> String.format(Locale.ROOT, "%.6f", seconds);
+            case CharacterSet characterSet -> characterSet.getName();
+            case Collation collation -> collation.getName();
+            case Object value -> value.toString();
+        };
+    }
+
+    /** Returns the rows of SHOW VARIABLES. */
+    public SortedMap<String, String> listValues() {
+        SortedMap<String, String> texts = new TreeMap<>();
+        for (SystemVariable variable : SystemVariable.values()) {
+            if (globals != null || variable.hasGlobalValue()) {
+                texts.put(variable.getName(), getText(variable));
+            }
+        }
+        return texts;
+    }
+
+    private @Nullable Object getValue(SystemVariable variable) {
+        return (globals == null || variable.hasSessionValue() ? values : globals.values).get(variable.ordinal());
+    }
+
+    private void storeValue(SystemVariable variable, @Nullable Object value) {
+        values.setRelease(variable.ordinal(), value);
+    }
+}

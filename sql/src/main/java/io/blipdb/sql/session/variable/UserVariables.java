@@ -1,0 +1,77 @@
+package io.blipdb.sql.session.variable;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Maps;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.TypedValue;
+import io.blipdb.sql.type.convert.TextFormat;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * The {@code @variables} of a session. Assignments can be undone, because the server may execute a statement such as
+ * {@code SELECT @n := @n + 1 FROM t} several times before it answers.
+ */
+public final class UserVariables {
+    private static final int MAX_NAME_LENGTH = 64;
+    private static final int ENTRY_OVERHEAD_BYTES = 256;
+    private static final long MAX_TOTAL_BYTES = 128L << 20;
+
+    private final Map<String, TypedValue> values = new HashMap<>();
+    private final Map<String, TypedValue> valuesBeforeStatement = new HashMap<>();
+    private long totalBytes;
+
+    public TypedValue getValue(String name) {
+        return values.getOrDefault(name.toLowerCase(Locale.ROOT), TypedValue.NULL);
+    }
+
+    public void setValue(String name, TypedValue value) {
+        if (name.length() > MAX_NAME_LENGTH) {
+            throw new SqlException(ErrorCode.ILLEGAL_USER_VAR, name);
+        }
+        TypedValue previousValue = getValue(name);
+        if (totalBytes + estimateBytes(value) - estimateBytes(previousValue) > MAX_TOTAL_BYTES) {
+            throw new SqlException(
+                    ErrorCode.CAPACITY_EXCEEDED, MAX_TOTAL_BYTES, "user variables", "Set unused variables to NULL.");
+        }
+        String key = name.toLowerCase(Locale.ROOT);
+        valuesBeforeStatement.putIfAbsent(key, previousValue);
+        storeValue(key, value);
+    }
+
+    /** Returns the text of each variable that is not NULL. */
+    public Map<String, String> listValues(ZoneId timeZone) {
+        return Maps.transformValues(
+                values, value -> TextFormat.formatValue(value.type(), requireNonNull(value.value()), timeZone));
+    }
+
+    public void commitAssignments() {
+        if (!valuesBeforeStatement.isEmpty()) {
+            valuesBeforeStatement.clear();
+        }
+    }
+
+    public void undoAssignments() {
+        valuesBeforeStatement.forEach(this::storeValue);
+        commitAssignments();
+    }
+
+    private void storeValue(String key, TypedValue value) {
+        TypedValue previousValue = value.value() == null ? values.remove(key) : values.put(key, value);
+        totalBytes += estimateBytes(value) - estimateBytes(requireNonNullElse(previousValue, TypedValue.NULL));
+    }
+
+    private static long estimateBytes(TypedValue value) {
+        return switch (value.value()) {
+            case null -> 0;
+            case String text -> (long) ENTRY_OVERHEAD_BYTES + text.length();
+            case byte[] bytes -> (long) ENTRY_OVERHEAD_BYTES + bytes.length;
+            default -> ENTRY_OVERHEAD_BYTES;
+        };
+    }
+}

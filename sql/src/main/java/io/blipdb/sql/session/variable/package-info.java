@@ -1,0 +1,2 @@
+/** System variables and user variables. */
+package io.blipdb.sql.session.variable;
