@@ -27,7 +27,7 @@ public record ReplicationStatus(
         NON_PRIMARY,
         /** Receiving a full copy of the store. */
         RECEIVING_SNAPSHOT,
-        /** In the primary component, and applying what it missed while outside. */
+        /** Applying what it missed, before it enters the primary component. */
         CATCHING_UP,
         SYNCED,
         /** Closed, or stopped after a storage failure or a divergence. */

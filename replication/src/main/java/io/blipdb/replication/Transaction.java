@@ -45,6 +45,9 @@ public interface Transaction extends AutoCloseable {
 
     long getSnapshotSeqno();
 
+    /** Opens a cursor over the catalog keyspace at the snapshot. It is not certified and ignores own writes. */
+    Cursor scanCatalog();
+
     /**
      * Returns the value of {@code key}, or null if it is absent or skipped. SHARED and EXCLUSIVE take the row lock.
      *
@@ -109,7 +112,7 @@ public interface Transaction extends AutoCloseable {
 
     /**
      * Writes an entry of a non-unique index, or deletes it if {@code value} is null. It is cheaper than {@link #put}:
-     * it takes no lock and is not checked against other writes, because the write of its row is.
+     * it takes no lock, because the write of its row does.
      */
     void writeIndexEntry(byte[] key, byte @Nullable [] value);
 

@@ -38,6 +38,9 @@ public interface Store extends AutoCloseable {
      */
     RecoveryPoint createCheckpoint(Path directory);
 
+    /** Reads all of a checkpoint, and throws if it is damaged or has an unknown format. */
+    void verifyCheckpoint(Path directory);
+
     /** Atomically replaces the contents by the checkpoint in {@code directory}, and removes it. Snapshots stay valid. */
     void installCheckpoint(Path directory);
 

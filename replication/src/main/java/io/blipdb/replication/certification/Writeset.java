@@ -21,6 +21,15 @@ public record Writeset(
     /** Names the encoding and the certification rules. A release that changes either adds a version. */
     static final int FORMAT_VERSION = 1;
 
+    /** Returns a message that changes nothing, and marks a seqno at which all nodes compare their data. */
+    public static byte[] createMarker() {
+        return new byte[] {0};
+    }
+
+    public static boolean isMarker(byte[] payload) {
+        return payload.length == 1 && payload[0] == 0;
+    }
+
     public static Writeset decode(byte[] payload) {
         var reader = new BinaryReader(payload);
         reader.requireVersion("writeset", FORMAT_VERSION);

@@ -1,5 +1,7 @@
 package io.blipdb.storage.memory;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.storage.Directories;
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.RecoveryPoint;
@@ -79,6 +81,11 @@ public final class MemoryStore implements Store {
     public synchronized void installCheckpoint(Path directory) {
         restoreImage(MemoryImage.readFrom(directory));
         Directories.deleteRecursively(directory);
+    }
+
+    @Override
+    public void verifyCheckpoint(Path directory) {
+        requireNonNull(MemoryImage.readFrom(directory));
     }
 
     @Override

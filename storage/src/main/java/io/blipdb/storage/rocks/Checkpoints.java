@@ -2,6 +2,7 @@ package io.blipdb.storage.rocks;
 
 import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.storage.Directories;
 import io.blipdb.storage.RecoveryPoint;
 import java.io.IOException;
@@ -31,12 +32,16 @@ final class Checkpoints {
             rocks.enableFileDeletions();
         }
         Directories.syncDirectory(target);
-        return readRecoveryPoint(target);
+        return readRecoveryPoint(target, false);
     }
 
-    static RecoveryPoint readRecoveryPoint(Path directory) {
+    @CanIgnoreReturnValue
+    static RecoveryPoint readRecoveryPoint(Path directory, boolean verifyAllBlocks) {
         try (var options = new Options().setMaxOpenFiles(MAX_OPEN_FILE_COUNT);
                 RocksDB rocks = RocksDB.openReadOnly(options, directory.toString())) {
+            if (verifyAllBlocks) {
+                rocks.verifyChecksum();
+            }
             return RecoveryRecord.read(rocks);
         } catch (RocksDBException failure) {
             throw Database.describeFailure(directory, failure);

@@ -1,5 +1,7 @@
 package io.blipdb.storage.rocks;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.Directories;
@@ -52,7 +54,7 @@ final class Database {
     }
 
     static Database open(Path directory, Options options) {
-        if (Files.exists(directory.resolve(CORRUPTION_MARKER)) || Files.notExists(directory.resolve("CURRENT"))) {
+        if (Files.exists(directory.resolve(CORRUPTION_MARKER)) || !hasManifest(directory)) {
             throw new StorageException("The store in " + directory + " is corrupt", true, null);
         }
         try {
@@ -66,6 +68,18 @@ final class Database {
         } catch (RocksDBException failure) {
             throw describeFailure(directory, failure);
         }
+    }
+
+    /** RocksDB reports a missing manifest as an I/O error, like a fault of the environment. */
+    private static boolean hasManifest(Path directory) {
+        Path current = directory.resolve("CURRENT");
+        if (Files.notExists(current)) {
+            return false;
+        }
+        String manifestName =
+                new String(Directories.executeUnchecked(() -> Files.readAllBytes(current)), UTF_8).strip();
+        return Directories.listEntries(directory).stream()
+                .anyMatch(file -> file.getFileName().toString().equals(manifestName));
     }
 
     /** Returns the handle, which stays valid until the matching {@link #release()}. */

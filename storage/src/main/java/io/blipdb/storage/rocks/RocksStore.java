@@ -1,11 +1,16 @@
 package io.blipdb.storage.rocks;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.storage.Directories;
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.RecoveryPoint;
 import io.blipdb.storage.SizeEstimate;
 import io.blipdb.storage.StorageException;
 import io.blipdb.storage.Store;
 import io.blipdb.storage.StoreSnapshot;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +49,23 @@ public final class RocksStore implements Store {
     public static RocksStore open(Path directory, RocksSettings settings) {
         RocksDB.loadLibrary();
         return new RocksStore(directory, settings);
+    }
+
+    /** Verifies {@code checkpoint}, copies it into {@code directory}, which must hold no store, and returns its seqno. */
+    @CanIgnoreReturnValue
+    public static long restoreCheckpoint(Path checkpoint, Path directory) {
+        RocksDB.loadLibrary();
+        checkArgument(Files.exists(checkpoint.resolve("CURRENT")), "%s is not a complete backup", checkpoint);
+        var target = new StoreDirectory(directory);
+        checkArgument(target.recoverLatestGeneration().isEmpty(), "%s already holds a store", directory);
+        long seqno = Checkpoints.readRecoveryPoint(checkpoint, true).seqno();
+        Path staging = target.prepareStagingDirectory();
+        Directories.createDirectories(staging);
+        for (Path file : Directories.listEntries(checkpoint)) {
+            Directories.executeUnchecked(() -> Files.copy(file, staging.resolve(file.getFileName())));
+        }
+        target.addGeneration(staging);
+        return seqno;
     }
 
     private static Database openDatabase(StoreDirectory directory, Options options) {
@@ -108,8 +130,12 @@ public final class RocksStore implements Store {
     }
 
     @Override
+    public void verifyCheckpoint(Path checkpoint) {
+        Checkpoints.readRecoveryPoint(checkpoint, true);
+    }
+
+    @Override
     public void installCheckpoint(Path source) {
-        Checkpoints.readRecoveryPoint(source); // Rejects an unreadable checkpoint while the old contents exist.
         Database previous = database;
         database = Database.open(directory.addGeneration(source), options);
         unflushedBytes = 0;

@@ -1,0 +1,219 @@
+package io.blipdb.replication.apply;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Ticker;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.group.Delivery;
+import io.blipdb.group.DeliveryBatch;
+import io.blipdb.group.DeliveryPosition;
+import io.blipdb.group.Group;
+import io.blipdb.replication.DeltaEvaluator;
+import io.blipdb.replication.certification.Certifier;
+import io.blipdb.replication.certification.MutationBatch;
+import io.blipdb.replication.certification.Verdict;
+import io.blipdb.replication.certification.Writeset;
+import io.blipdb.replication.metrics.Counter;
+import io.blipdb.replication.metrics.Counters;
+import io.blipdb.replication.snapshot.AppliedState;
+import io.blipdb.replication.snapshot.CompletionBatch;
+import io.blipdb.replication.snapshot.SharedSnapshot;
+import io.blipdb.storage.Store;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * Certifies and applies deliveries in batches, and publishes one snapshot per batch. Except where noted, its methods
+ * run on the serial apply executor.
+ */
+public final class Applier {
+    /** Bounds the time for which the verdicts at the start of a batch wait for its end. */
+    private static final long MAX_BATCH_BYTES = 1 << 20;
+
+    /** Receives the results of applied deliveries, on the apply executor. */
+    public interface Listener {
+        /** Reports the verdict on a broadcast of this node, after the snapshot that contains it is published. */
+        void onLocalVerdict(Object context, long seqno, Verdict verdict, CompletionBatch completions);
+
+        /** Reports a message that is not a writeset. The latest snapshot is exactly at its seqno. */
+        void onMarker(Delivery.Message marker);
+
+        void onCertified(long seqno, long runningHash);
+    }
+
+    private record LocalVerdict(Object context, long seqno, Verdict verdict) {}
+
+    private final Store store;
+    private final Group group;
+    private final Counters counters;
+    private final Supplier<PersistentState> stateLoader;
+    private final FlushScheduler flushScheduler;
+    private final AppliedState appliedState;
+    private final Queue<DeliveryBatch> receiveQueue = new ConcurrentLinkedQueue<>();
+    private final AtomicLong receiveQueueLength = new AtomicLong();
+    private final List<LocalVerdict> localVerdicts = new ArrayList<>();
+    private Certifier certifier;
+    private DeliveryPosition position;
+    private MutationBatch mutations;
+    private volatile List<Integer> viewMemberIds;
+
+    public Applier(
+            Store store,
+            Group group,
+            DeltaEvaluator evaluator,
+            long windowCapacityBytes,
+            Counters counters,
+            Ticker ticker) {
+        this.store = store;
+        this.group = group;
+        this.counters = counters;
+        this.stateLoader = () -> PersistentState.decode(store.readRecoveryPoint(), evaluator, windowCapacityBytes);
+        this.flushScheduler = new FlushScheduler(store, group, ticker);
+        PersistentState state = stateLoader.get();
+        this.certifier = state.certifier();
+        this.position = state.position();
+        this.viewMemberIds = state.viewMemberIds();
+        SharedSnapshot snapshot = createSnapshot(store, certifier);
+        this.mutations = new MutationBatch(snapshot.getContents());
+        this.appliedState = new AppliedState(snapshot, certifier.getWindow());
+    }
+
+    /** Thread-safe. */
+    public AppliedState getAppliedState() {
+        return appliedState;
+    }
+
+    /** Thread-safe. */
+    public long getReceiveQueueLength() {
+        return receiveQueueLength.get();
+    }
+
+    /** Thread-safe. */
+    public List<Integer> getViewMemberIds() {
+        return viewMemberIds;
+    }
+
+    /** Thread-safe. The group's delivery window bounds the queue. */
+    public void enqueueBatch(DeliveryBatch batch) {
+        receiveQueueLength.addAndGet(batch.deliveries().size());
+        receiveQueue.add(batch);
+    }
+
+    public boolean hasQueuedBatches() {
+        return !receiveQueue.isEmpty();
+    }
+
+    public DeliveryPosition getPosition() {
+        return position;
+    }
+
+    /** Applies at least one queued batch, if there is any, together with those behind it up to a size limit. */
+    public void applyQueuedBatches(Listener listener) {
+        if (receiveQueue.isEmpty()) {
+            return;
+        }
+        long sizeBytes = 0;
+        int deliveryCount = 0;
+        while (sizeBytes < MAX_BATCH_BYTES && !receiveQueue.isEmpty()) {
+            DeliveryBatch batch = receiveQueue.remove();
+            sizeBytes += certifyBatch(batch, listener);
+            deliveryCount += batch.deliveries().size();
+        }
+        writeAndPublish(listener);
+        receiveQueueLength.addAndGet(-deliveryCount);
+        counters.add(Counter.APPLIED_WRITESET_BYTES, sizeBytes);
+        counters.increment(Counter.APPLIED_BATCHES);
+        group.acknowledge(position.seqno());
+        if (store.isFlushNeeded()) {
+            startFlush();
+        }
+    }
+
+    public void onTick() {
+        if (flushScheduler.isFlushDue()) {
+            startFlush();
+        }
+        flushScheduler.reportCompletedFlushes();
+    }
+
+    /** Returns a future that completes, at a later tick, once everything applied so far is durable in the store. */
+    @CanIgnoreReturnValue
+    public CompletableFuture<DeliveryPosition> startFlush() {
+        return flushScheduler.startFlush(new PersistentState(position, viewMemberIds, certifier));
+    }
+
+    /** Replaces the store, the certifier and the position by those of a checkpoint. Delivery must be suspended. */
+    public void installCheckpoint(Path directory) {
+        checkState(receiveQueue.isEmpty(), "A checkpoint cannot be installed while deliveries are queued");
+        store.installCheckpoint(directory);
+        flushScheduler.reportCompletedFlushes();
+        PersistentState state = stateLoader.get();
+        certifier = state.certifier();
+        position = state.position();
+        viewMemberIds = state.viewMemberIds();
+        try (var completions = new CompletionBatch()) {
+            publishSnapshot(completions);
+        }
+    }
+
+    /** Returns the size of the payloads in bytes. */
+    private long certifyBatch(DeliveryBatch batch, Listener listener) {
+        long sizeBytes = 0;
+        for (Delivery delivery : batch.deliveries()) {
+            if (delivery instanceof Delivery.Message message) {
+                certifyMessage(message, listener);
+                sizeBytes += message.payload().length;
+            } else if (delivery instanceof Delivery.ViewChange change) {
+                viewMemberIds = change.view().memberIds();
+            }
+        }
+        position = batch.position();
+        if (position.seqno() > certifier.getWindow().getCertifiedSeqno()) {
+            certifier.advanceTo(position.seqno(), mutations);
+        }
+        return sizeBytes;
+    }
+
+    private void certifyMessage(Delivery.Message message, Listener listener) {
+        if (Writeset.isMarker(message.payload())) {
+            certifier.advanceTo(message.seqno(), mutations);
+            writeAndPublish(listener);
+            listener.onMarker(message);
+            return;
+        }
+        Verdict verdict = certifier.certifyWriteset(message.seqno(), Writeset.decode(message.payload()), mutations);
+        counters.increment(Counter.APPLIED_WRITESETS);
+        listener.onCertified(message.seqno(), certifier.getRunningHash());
+        if (message.context() != null) {
+            localVerdicts.add(new LocalVerdict(message.context(), message.seqno(), verdict));
+        }
+    }
+
+    private void writeAndPublish(Listener listener) {
+        store.write(mutations.getMutations());
+        try (var completions = new CompletionBatch()) {
+            publishSnapshot(completions);
+            for (LocalVerdict local : localVerdicts) {
+                listener.onLocalVerdict(local.context(), local.seqno(), local.verdict(), completions);
+            }
+            localVerdicts.clear();
+        }
+    }
+
+    private void publishSnapshot(CompletionBatch completions) {
+        SharedSnapshot snapshot = createSnapshot(store, certifier);
+        mutations = new MutationBatch(snapshot.getContents());
+        appliedState.publishSnapshot(snapshot, certifier.getWindow(), completions);
+    }
+
+    private static SharedSnapshot createSnapshot(Store store, Certifier certifier) {
+        long seqno = certifier.getWindow().getCertifiedSeqno();
+        return new SharedSnapshot(store.createSnapshot(), seqno, certifier.getCatalogVersion());
+    }
+}

@@ -1,0 +1,61 @@
+package io.blipdb.replication.apply;
+
+import com.google.common.base.Ticker;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.group.DeliveryPosition;
+import io.blipdb.group.Group;
+import io.blipdb.storage.Store;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Decides when the store is flushed, and tells the group how much of its log a restart no longer needs. */
+final class FlushScheduler {
+    /** Bounds the replay after a crash, and the log that is retained for it, at a low write rate. */
+    private static final long MAX_FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private record Flush(DeliveryPosition position, CompletableFuture<DeliveryPosition> completion) {}
+
+    private final Store store;
+    private final Group group;
+    private final Ticker ticker;
+    private final Deque<Flush> runningFlushes = new ArrayDeque<>();
+    private long lastFlushNanos;
+
+    FlushScheduler(Store store, Group group, Ticker ticker) {
+        this.store = store;
+        this.group = group;
+        this.ticker = ticker;
+        this.lastFlushNanos = ticker.read();
+    }
+
+    boolean isFlushDue() {
+        return store.isFlushNeeded() || ticker.read() - lastFlushNanos > MAX_FLUSH_INTERVAL_NANOS;
+    }
+
+    /** Returns a future that completes once {@code state} and the data before it are durable. */
+    @CanIgnoreReturnValue
+    CompletableFuture<DeliveryPosition> startFlush(PersistentState state) {
+        lastFlushNanos = ticker.read();
+        DeliveryPosition position = state.position();
+        Flush last = runningFlushes.peekLast();
+        if (last == null && position.seqno() <= store.getDurableSeqno()) {
+            return CompletableFuture.completedFuture(position);
+        }
+        if (last == null || position.seqno() > last.position().seqno()) {
+            store.flush(state.encode());
+            last = new Flush(position, new CompletableFuture<>());
+            runningFlushes.add(last);
+        }
+        return last.completion();
+    }
+
+    void reportCompletedFlushes() {
+        while (!runningFlushes.isEmpty() && runningFlushes.element().position().seqno() <= store.getDurableSeqno()) {
+            Flush flush = runningFlushes.remove();
+            group.reportDurable(flush.position());
+            flush.completion().complete(flush.position());
+        }
+    }
+}

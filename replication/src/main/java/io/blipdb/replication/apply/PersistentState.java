@@ -1,0 +1,44 @@
+package io.blipdb.replication.apply;
+
+import io.blipdb.group.DeliveryPosition;
+import io.blipdb.replication.DeltaEvaluator;
+import io.blipdb.replication.certification.Certifier;
+import io.blipdb.replication.codec.BinaryReader;
+import io.blipdb.replication.codec.BinaryWriter;
+import io.blipdb.storage.RecoveryPoint;
+import java.util.List;
+
+/** What a flush stores with the data, and a checkpoint carries: a position in the log and the state there. */
+public record PersistentState(DeliveryPosition position, List<Integer> viewMemberIds, Certifier certifier) {
+    private static final int FORMAT_VERSION = 1;
+
+    /** Returns the position alone, without rebuilding the window. */
+    public static DeliveryPosition decodePosition(RecoveryPoint point) {
+        return point.seqno() == 0 ? DeliveryPosition.INITIAL : readPosition(point, new BinaryReader(point.state()));
+    }
+
+    /** {@code windowCapacityBytes} applies only to an empty store; afterwards it is part of the state. */
+    static PersistentState decode(RecoveryPoint point, DeltaEvaluator deltaEvaluator, long windowCapacityBytes) {
+        if (point.seqno() == 0) {
+            return new PersistentState(
+                    DeliveryPosition.INITIAL, List.of(), new Certifier(deltaEvaluator, windowCapacityBytes));
+        }
+        var reader = new BinaryReader(point.state());
+        return new PersistentState(
+                readPosition(point, reader),
+                reader.readList(reader::readByte),
+                Certifier.readFrom(reader, deltaEvaluator));
+    }
+
+    RecoveryPoint encode() {
+        var writer = new BinaryWriter(certifier.estimateEncodedBytes());
+        writer.writeByte(FORMAT_VERSION).writeArray(position.groupState()).writeList(viewMemberIds, writer::writeByte);
+        certifier.writeTo(writer);
+        return new RecoveryPoint(position.seqno(), writer.toByteArray());
+    }
+
+    private static DeliveryPosition readPosition(RecoveryPoint point, BinaryReader reader) {
+        reader.requireVersion("replication state of the store", FORMAT_VERSION);
+        return new DeliveryPosition(point.seqno(), reader.readArray());
+    }
+}

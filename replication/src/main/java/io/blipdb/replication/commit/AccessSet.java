@@ -1,0 +1,104 @@
+package io.blipdb.replication.commit;
+
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.AccessIndex;
+import io.blipdb.replication.certification.ConflictWindow;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The accesses of one transaction, searchable against the window from either side. A short transaction looks up each
+ * of its accesses in the window. A large one indexes itself and looks up each newly committed access, so that repeated
+ * checks cost in proportion to what has committed in between.
+ */
+public final class AccessSet {
+    private static final int MIN_INDEXED_SIZE = 256;
+    private static final int NOMINAL_ACCESSES_PER_WRITESET = 16;
+    private static final AccessIndex.ConflictRule PROBE_COMMITTED_EARLIER =
+            (probe, kind, columnMask) -> kind.conflictsAfter(columnMask, probe.kind(), probe.columnMask());
+
+    private final List<Access> accesses;
+    private @Nullable AccessIndex index;
+    private int indexedCount;
+
+    /** Takes ownership of {@code accesses}. */
+    public AccessSet(List<Access> accesses) {
+        this.accesses = accesses;
+    }
+
+    public List<Access> getAccesses() {
+        return accesses;
+    }
+
+    public void addAccess(Access access) {
+        accesses.add(access);
+    }
+
+    public void truncateTo(int accessCount) {
+        accesses.subList(accessCount, accesses.size()).clear();
+        if (accessCount < indexedCount) {
+            index = null;
+            indexedCount = 0;
+        }
+    }
+
+    /** Returns the number of lookups that {@link #findConflict} needs. */
+    long estimateSearchCost(ConflictWindow window, long sinceSeqno) {
+        if (window.getCertifiedSeqno() <= sinceSeqno) {
+            return 0;
+        }
+        return shouldSearchFromWindow(window, sinceSeqno)
+                ? estimateCommittedCount(window, sinceSeqno) + accesses.size() - indexedCount
+                : accesses.size();
+    }
+
+    /** Returns one side of a conflict with a writeset in the window after {@code sinceSeqno}, or null. */
+    @Nullable
+    Access findConflict(ConflictWindow window, long sinceSeqno) {
+        if (window.getCertifiedSeqno() <= sinceSeqno) {
+            return null;
+        }
+        if (shouldSearchFromWindow(window, sinceSeqno)) {
+            AccessIndex updated = updateIndex();
+            return window.findCommittedAccess(sinceSeqno, committed -> hasConflict(updated, committed));
+        }
+        for (Access access : accesses) {
+            if (window.hasConflict(access, sinceSeqno)) {
+                return access;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the accesses for which the preceding {@link #findConflict} may have missed a purged writeset. */
+    List<Access> listUncovered(ConflictWindow window, long sinceSeqno) {
+        return window.coversAllKeyspaces(sinceSeqno)
+                ? List.of()
+                : accesses.stream()
+                        .filter(access -> !window.coversAccess(access, sinceSeqno))
+                        .toList();
+    }
+
+    private boolean shouldSearchFromWindow(ConflictWindow window, long sinceSeqno) {
+        return accesses.size() > MIN_INDEXED_SIZE && estimateCommittedCount(window, sinceSeqno) < accesses.size();
+    }
+
+    private static long estimateCommittedCount(ConflictWindow window, long sinceSeqno) {
+        return (window.getCertifiedSeqno() - sinceSeqno) * NOMINAL_ACCESSES_PER_WRITESET;
+    }
+
+    private AccessIndex updateIndex() {
+        if (index == null) {
+            index = new AccessIndex();
+        }
+        for (; indexedCount < accesses.size(); indexedCount++) {
+            index.addAccess(accesses.get(indexedCount), 1);
+        }
+        return index;
+    }
+
+    private static boolean hasConflict(AccessIndex index, Access committed) {
+        return index.findKeyConflict(committed, 0, PROBE_COMMITTED_EARLIER) != AccessIndex.NO_CONFLICT
+                || index.findRangeConflict(committed, 0, PROBE_COMMITTED_EARLIER) != AccessIndex.NO_CONFLICT;
+    }
+}

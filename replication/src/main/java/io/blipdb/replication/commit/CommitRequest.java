@@ -1,0 +1,18 @@
+package io.blipdb.replication.commit;
+
+import io.blipdb.replication.snapshot.CompletionBatch;
+
+/** A transaction that asks to commit. The {@link Committer} calls it from one thread at a time. */
+public interface CommitRequest {
+    /** An encoded writeset and the accesses that it contains. */
+    record Encoded(byte[] payload, AccessSet accesses) {}
+
+    /** Returns whether {@link #encodeWriteset()} is too much work for an event loop. */
+    boolean isLarge();
+
+    /** Called once. */
+    Encoded encodeWriteset();
+
+    /** Frees locks and memory. Called once; {@code commitSeqno} is 0 unless the transaction is committed and applied. */
+    void releaseResources(long commitSeqno, CompletionBatch completions);
+}

@@ -1,0 +1,156 @@
+package io.blipdb.replication.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.group.BroadcastFailure;
+import io.blipdb.group.Group;
+import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.TransactionException.Reason;
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.Verdict;
+import io.blipdb.replication.certification.WritesetEncoder;
+import io.blipdb.replication.metrics.Counter;
+import io.blipdb.replication.metrics.Counters;
+import io.blipdb.replication.snapshot.AppliedState;
+import io.blipdb.replication.snapshot.CompletionBatch;
+import io.blipdb.replication.snapshot.SharedSnapshot;
+import io.blipdb.replication.snapshot.Waiter;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Validates and broadcasts this node's write transactions, and turns verdicts into outcomes. Thread-safe. */
+public final class Committer {
+    private static final int MAX_RESUBMISSION_COUNT = 16;
+
+    private final Group group;
+    private final Validator validator;
+    private final Executor workerExecutor;
+    private final Counters counters;
+
+    /** Commits that were handed to the group and have no verdict yet. Whoever removes one decides its next step. */
+    private final Set<PendingCommit> broadcastCommits = Collections.synchronizedSet(new LinkedHashSet<>());
+
+    /** Commits that found the group's send queue full, and try again at the next tick. */
+    private final Queue<PendingCommit> deferredCommits = new ConcurrentLinkedQueue<>();
+
+    public Committer(Group group, Validator validator, Executor workerExecutor, Counters counters) {
+        this.group = group;
+        this.validator = validator;
+        this.workerExecutor = workerExecutor;
+        this.counters = counters;
+    }
+
+    /** Starts a commit, and takes over the caller's reference to {@code snapshot}. */
+    public CompletableFuture<@Nullable Void> submitCommit(
+            CommitRequest request, SharedSnapshot snapshot, Executor executor) {
+        var waiter = new Waiter(executor);
+        var commit = new PendingCommit(request, snapshot, waiter);
+        if (request.isLarge()) {
+            submitOnWorker(commit);
+        } else {
+            validateAndBroadcast(commit);
+        }
+        return waiter.future();
+    }
+
+    /** Reports the verdict on a local writeset. The snapshot that contains {@code seqno} is already published. */
+    public void onVerdict(PendingCommit commit, long seqno, Verdict verdict, CompletionBatch completions) {
+        if (!broadcastCommits.remove(commit)) {
+            return;
+        }
+        switch (verdict.outcome()) {
+            case COMMITTED -> {
+                counters.increment(Counter.LOCAL_COMMITS);
+                commit.finish(seqno, null, completions);
+            }
+            case CONFLICT -> {
+                Access access = requireNonNull(verdict.failedAccess());
+                commit.finish(0, validator.reportConflict(access, Counter.CERTIFICATION_FAILURES), completions);
+            }
+            case TOO_OLD -> resubmitCommit(commit, completions);
+        }
+    }
+
+    public void onBroadcastFailed(PendingCommit commit, BroadcastFailure failure) {
+        if (!broadcastCommits.remove(commit)) {
+            return;
+        }
+        switch (failure) {
+            case NON_PRIMARY -> failCommit(commit, AppliedState.createNotPrimaryException());
+            case QUEUE_FULL -> deferredCommits.add(commit);
+            case OUTCOME_UNKNOWN ->
+                failCommit(
+                        commit,
+                        new TransactionException(
+                                Reason.OUTCOME_UNKNOWN,
+                                "The node left the primary component before it learned the outcome"));
+        }
+    }
+
+    /** Ends the wait for every verdict, because the applier is stalled or stopped. */
+    public void abandonBroadcastCommits() {
+        for (PendingCommit commit : broadcastCommits.toArray(new PendingCommit[0])) {
+            onBroadcastFailed(commit, BroadcastFailure.OUTCOME_UNKNOWN);
+        }
+    }
+
+    public void retryDeferredCommits() {
+        for (int remainingCount = deferredCommits.size(); remainingCount > 0; remainingCount--) {
+            submitOnWorker(deferredCommits.remove());
+        }
+    }
+
+    private void resubmitCommit(PendingCommit commit, CompletionBatch completions) {
+        if (commit.incrementTooOldCount() > MAX_RESUBMISSION_COUNT) {
+            commit.finish(0, Validator.createOvertakenException(), completions);
+        } else {
+            counters.increment(Counter.RESUBMISSIONS);
+            submitOnWorker(commit);
+        }
+    }
+
+    private void submitOnWorker(PendingCommit commit) {
+        workerExecutor.execute(() -> validateAndBroadcast(commit));
+    }
+
+    private void validateAndBroadcast(PendingCommit commit) {
+        try {
+            CommitRequest.Encoded writeset = commit.prepareWriteset();
+            long lastSeenSeqno = validator.tryValidate(
+                    writeset.accesses(), commit.getSnapshot().getSeqno());
+            if (lastSeenSeqno != Validator.NEEDS_WORKER) {
+                broadcastWriteset(commit, writeset.payload(), lastSeenSeqno);
+                return;
+            }
+            validator
+                    .validateOnWorker(writeset.accesses(), commit.getSnapshot())
+                    .whenComplete((seqno, failure) -> {
+                        if (failure == null) {
+                            broadcastWriteset(commit, writeset.payload(), requireNonNull(seqno));
+                        } else {
+                            failCommit(commit, failure);
+                        }
+                    });
+        } catch (RuntimeException failure) {
+            failCommit(commit, failure);
+        }
+    }
+
+    private void broadcastWriteset(PendingCommit commit, byte[] payload, long lastSeenSeqno) {
+        WritesetEncoder.setLastSeenSeqno(payload, lastSeenSeqno);
+        broadcastCommits.add(commit);
+        group.broadcast(payload, commit);
+    }
+
+    private static void failCommit(PendingCommit commit, Throwable failure) {
+        try (var completions = new CompletionBatch()) {
+            commit.finish(0, failure, completions);
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package io.blipdb.replication.commit;
+
+import io.blipdb.replication.snapshot.CompletionBatch;
+import io.blipdb.replication.snapshot.SharedSnapshot;
+import io.blipdb.replication.snapshot.Waiter;
+import org.jspecify.annotations.Nullable;
+
+/** A commit from its request to its outcome, and the context of its broadcasts. One thread at a time owns it. */
+public final class PendingCommit {
+    private final CommitRequest request;
+    private final Waiter waiter;
+
+    /** Kept until the outcome, because a TOO_OLD verdict needs a validation from the same snapshot. */
+    private final SharedSnapshot snapshot;
+
+    private CommitRequest.@Nullable Encoded encoded;
+    private int tooOldCount;
+
+    PendingCommit(CommitRequest request, SharedSnapshot snapshot, Waiter waiter) {
+        this.request = request;
+        this.snapshot = snapshot;
+        this.waiter = waiter;
+    }
+
+    SharedSnapshot getSnapshot() {
+        return snapshot;
+    }
+
+    /** Returns a payload that the group has not seen, so that its header may be changed. */
+    CommitRequest.Encoded prepareWriteset() {
+        encoded = encoded == null
+                ? request.encodeWriteset()
+                : new CommitRequest.Encoded(encoded.payload().clone(), encoded.accesses());
+        return encoded;
+    }
+
+    int incrementTooOldCount() {
+        return ++tooOldCount;
+    }
+
+    void finish(long commitSeqno, @Nullable Throwable failure, CompletionBatch completions) {
+        snapshot.close();
+        request.releaseResources(commitSeqno, completions);
+        completions.addCompletion(waiter, failure);
+    }
+}

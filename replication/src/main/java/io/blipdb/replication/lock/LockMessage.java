@@ -1,0 +1,62 @@
+package io.blipdb.replication.lock;
+
+import java.util.List;
+
+/** The protocol of cluster-wide locks. Any message may be lost, duplicated or reordered. */
+sealed interface LockMessage {
+    /** A message that the client repeats until it receives a {@link Reply}. Request ids increase for each owner. */
+    sealed interface Request extends LockMessage {
+        long ownerId();
+
+        long requestId();
+
+        RowLockMode mode();
+
+        List<RowKey> getKeys();
+    }
+
+    /** Queues for one key. */
+    record Acquire(long ownerId, long requestId, RowLockMode mode, RowKey key) implements Request {
+        @Override
+        public List<RowKey> getKeys() {
+            return List.of(key);
+        }
+    }
+
+    /** Takes the first {@code rowCount} keys that are neither locked nor were locked after {@code sinceSeqno}. */
+    record TryAcquire(long ownerId, long requestId, RowLockMode mode, int rowCount, long sinceSeqno, List<RowKey> keys)
+            implements Request {
+        @Override
+        public List<RowKey> getKeys() {
+            return keys;
+        }
+    }
+
+    /**
+     * Answers a request.
+     *
+     * @param seqno the commits of all previous holders are at or before it
+     * @param grantedIndexes ascending indexes into the keys of the request
+     */
+    record Reply(long ownerId, long requestId, Outcome outcome, long seqno, List<Integer> grantedIndexes)
+            implements LockMessage {}
+
+    enum Outcome {
+        ANSWERED,
+        /** Granted after a wait for another node, which shows that the key is still contended. */
+        GRANTED_AFTER_REMOTE_WAIT,
+        DEADLOCK
+    }
+
+    /** Releases all locks of an owner, and cancels its wait. {@code commitSeqno} is 0 unless it committed. */
+    record Release(long ownerId, long commitSeqno) implements LockMessage {}
+
+    /** Renews the leases of all the sender's owners. */
+    record RenewLeases(List<Long> ownerIds) implements LockMessage {}
+
+    /** Tells a client whose requests are all queued that the server is still serving it. */
+    record LeasesRenewed() implements LockMessage {}
+
+    /** Asks every node to lock {@code key} at the sequencer. */
+    record Contended(RowKey key) implements LockMessage {}
+}

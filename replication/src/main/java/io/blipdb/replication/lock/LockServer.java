@@ -1,0 +1,143 @@
+package io.blipdb.replication.lock;
+
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.lock.LockMessage.Acquire;
+import io.blipdb.replication.lock.LockMessage.Outcome;
+import io.blipdb.replication.lock.LockMessage.TryAcquire;
+import io.blipdb.replication.snapshot.AppliedState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The cluster-wide lock table. Every node has one, and clients use that of the sequencer. Its state is soft: a new
+ * sequencer starts empty, and an owner whose lease is not renewed is dropped. One thread uses it.
+ */
+final class LockServer {
+    static final long LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(130);
+
+    private static final long MAX_CLIENT_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private record OwnerKey(int memberId, long ownerId) {}
+
+    private record SeqnoSample(long timeNanos, long seqno) {}
+
+    private static final class RemoteOwner extends LockTable.Owner<RemoteOwner> {
+        final OwnerKey key;
+        long renewalNanos;
+        long requestId;
+        Outcome grantOutcome = Outcome.ANSWERED;
+
+        RemoteOwner(OwnerKey key) {
+            this.key = key;
+        }
+    }
+
+    private final LockTable<RemoteOwner> table = new LockTable<>();
+    private final Map<OwnerKey, RemoteOwner> owners = new LinkedHashMap<>();
+    private final Queue<SeqnoSample> appliedSamples = new ArrayDeque<>();
+    private final LockOutbox outbox;
+    private final AppliedState appliedState;
+    private long minClientSeqno;
+    private long lastReleasedSeqno;
+
+    LockServer(LockOutbox outbox, AppliedState appliedState) {
+        this.outbox = outbox;
+        this.appliedState = appliedState;
+    }
+
+    /** A lagging node is not served: it would hold a hot lock, against everyone, until it has caught up. */
+    boolean isLagging(long clientAppliedSeqno) {
+        return clientAppliedSeqno < minClientSeqno;
+    }
+
+    void handleRequest(int memberId, LockMessage.Request request, long nowNanos) {
+        RemoteOwner owner = owners.computeIfAbsent(new OwnerKey(memberId, request.ownerId()), RemoteOwner::new);
+        owner.renewalNanos = nowNanos;
+        if (request.requestId() < owner.requestId || (request.requestId() == owner.requestId && owner.isQueued())) {
+            return;
+        }
+        table.cancelWait(owner, this::sendGrant);
+        owner.requestId = request.requestId();
+        switch (request) {
+            case Acquire acquire -> queueForKey(owner, acquire);
+            case TryAcquire attempt -> sendReply(owner, Outcome.ANSWERED, takeAvailableKeys(owner, attempt));
+        }
+    }
+
+    void handleRelease(int memberId, LockMessage.Release release) {
+        lastReleasedSeqno = Math.max(lastReleasedSeqno, release.commitSeqno());
+        RemoteOwner owner = owners.remove(new OwnerKey(memberId, release.ownerId()));
+        if (owner != null) {
+            table.releaseAll(owner, this::sendGrant);
+        }
+    }
+
+    void renewLeases(int memberId, List<Long> ownerIds, long nowNanos) {
+        for (long ownerId : ownerIds) {
+            RemoteOwner owner = owners.get(new OwnerKey(memberId, ownerId));
+            if (owner != null) {
+                owner.renewalNanos = nowNanos;
+            }
+        }
+        outbox.sendMessage(memberId, new LockMessage.LeasesRenewed());
+    }
+
+    void onTick(long nowNanos) {
+        appliedSamples.add(new SeqnoSample(nowNanos, appliedState.getAppliedSeqno()));
+        while (nowNanos - appliedSamples.element().timeNanos() > MAX_CLIENT_LAG_NANOS) {
+            minClientSeqno = appliedSamples.remove().seqno();
+        }
+        List<RemoteOwner> expired = owners.values().stream()
+                .filter(owner -> nowNanos - owner.renewalNanos > LEASE_NANOS)
+                .toList();
+        for (RemoteOwner owner : expired) {
+            owners.remove(owner.key);
+            table.releaseAll(owner, this::sendGrant);
+        }
+    }
+
+    private void queueForKey(RemoteOwner owner, Acquire request) {
+        owner.grantOutcome = Outcome.ANSWERED;
+        switch (table.acquireLock(owner, request.key(), request.mode())) {
+            case GRANTED -> sendGrant(owner);
+            case DEADLOCK -> sendReply(owner, Outcome.DEADLOCK, List.of());
+            case QUEUED -> {
+                int memberId = owner.key.memberId();
+                if (table.getHolders(request.key()).stream().anyMatch(holder -> holder.key.memberId() != memberId)) {
+                    owner.grantOutcome = Outcome.GRANTED_AFTER_REMOTE_WAIT;
+                }
+            }
+        }
+    }
+
+    private List<Integer> takeAvailableKeys(RemoteOwner owner, TryAcquire request) {
+        AccessKind kind = request.mode() == RowLockMode.SHARED ? AccessKind.SHARED : AccessKind.EXCLUSIVE;
+        List<Integer> grantedIndexes = new ArrayList<>();
+        for (int index = 0; index < request.keys().size() && grantedIndexes.size() < request.rowCount(); index++) {
+            RowKey key = request.keys().get(index);
+            Access access = Access.ofKey(kind, key.bytes(), ColumnMask.ALL);
+            if (!appliedState.getWindow().hasConflict(access, request.sinceSeqno())
+                    && table.tryAcquireLock(owner, key, request.mode())) {
+                grantedIndexes.add(index);
+            }
+        }
+        return grantedIndexes;
+    }
+
+    private void sendGrant(RemoteOwner owner) {
+        sendReply(owner, owner.grantOutcome, List.of(0));
+    }
+
+    private void sendReply(RemoteOwner owner, Outcome outcome, List<Integer> grantedIndexes) {
+        var reply =
+                new LockMessage.Reply(owner.key.ownerId(), owner.requestId, outcome, lastReleasedSeqno, grantedIndexes);
+        outbox.sendMessage(owner.key.memberId(), reply);
+    }
+}

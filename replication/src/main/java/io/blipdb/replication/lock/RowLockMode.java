@@ -1,0 +1,21 @@
+package io.blipdb.replication.lock;
+
+import java.util.List;
+
+/** The mode in which a row lock is held. The declaration order is part of the lock messages. */
+public enum RowLockMode {
+    SHARED,
+    /** Held by guarded deltas, which commute with each other but would fail a concurrent SHARED or EXCLUSIVE holder. */
+    INCREMENT,
+    EXCLUSIVE;
+
+    static final List<RowLockMode> CONSTANTS = List.of(values());
+
+    boolean isCompatibleWith(RowLockMode other) {
+        return this == other && this != EXCLUSIVE;
+    }
+
+    boolean includes(RowLockMode other) {
+        return this == other || this == EXCLUSIVE;
+    }
+}

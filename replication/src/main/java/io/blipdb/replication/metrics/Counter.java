@@ -1,0 +1,24 @@
+package io.blipdb.replication.metrics;
+
+/** An event that is counted. The lower-case name is its name in the status. */
+public enum Counter {
+    LOCAL_COMMITS,
+    /** Local transactions that failed validation, and so were never broadcast. */
+    VALIDATION_FAILURES,
+    /** Local transactions that were broadcast and then failed. */
+    CERTIFICATION_FAILURES,
+    /** Local transactions that were broadcast again after a TOO_OLD verdict. */
+    RESUBMISSIONS,
+    /** Validations that reached beyond the window and compared two snapshots. */
+    SNAPSHOT_COMPARISONS,
+    SNAPSHOT_ADVANCES,
+    ROW_LOCK_WAITS,
+    CLUSTER_LOCK_REQUESTS,
+    DEADLOCKS,
+    GUARDED_DELTAS,
+    APPLIED_WRITESETS,
+    APPLIED_WRITESET_BYTES,
+    APPLIED_BATCHES,
+    SNAPSHOTS_RECEIVED,
+    SNAPSHOT_BYTES_SENT
+}

@@ -1,0 +1,35 @@
+package io.blipdb.replication.metrics;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+
+/** One node's counters. Thread-safe, without contention between threads. */
+public final class Counters {
+    private final List<LongAdder> adders =
+            Stream.of(Counter.values()).map(_ -> new LongAdder()).toList();
+
+    public void increment(Counter counter) {
+        add(counter, 1);
+    }
+
+    public void add(Counter counter, long amount) {
+        adders.get(counter.ordinal()).add(amount);
+    }
+
+    public long getValue(Counter counter) {
+        return adders.get(counter.ordinal()).sum();
+    }
+
+    /** Returns a new modifiable map of all values by name, in declaration order. */
+    public Map<String, Long> toMap() {
+        Map<String, Long> values = new LinkedHashMap<>();
+        for (Counter counter : Counter.values()) {
+            values.put(counter.name().toLowerCase(Locale.ROOT), getValue(counter));
+        }
+        return values;
+    }
+}

@@ -1,0 +1,2 @@
+/** The counters of the replication layer. */
+package io.blipdb.replication.metrics;

@@ -1,0 +1,264 @@
+package io.blipdb.replication.node;
+
+import com.google.common.base.Ticker;
+import io.blipdb.group.BroadcastFailure;
+import io.blipdb.group.Channel;
+import io.blipdb.group.Delivery;
+import io.blipdb.group.DeliveryBatch;
+import io.blipdb.group.DeliveryPosition;
+import io.blipdb.group.Group;
+import io.blipdb.group.GroupListener;
+import io.blipdb.replication.DeltaEvaluator;
+import io.blipdb.replication.TransactionManager;
+import io.blipdb.replication.apply.Applier;
+import io.blipdb.replication.certification.Verdict;
+import io.blipdb.replication.commit.Committer;
+import io.blipdb.replication.commit.PendingCommit;
+import io.blipdb.replication.commit.Validator;
+import io.blipdb.replication.lock.LockService;
+import io.blipdb.replication.metrics.Counters;
+import io.blipdb.replication.snapshot.AppliedState;
+import io.blipdb.replication.snapshot.CompletionBatch;
+import io.blipdb.replication.snapshot.ReadBarrier;
+import io.blipdb.replication.transaction.MemoryBudget;
+import io.blipdb.replication.transaction.TransactionServices;
+import io.blipdb.replication.transfer.StateTransfer;
+import io.blipdb.replication.transfer.TransferContext;
+import io.blipdb.replication.verification.ChecksumReport;
+import io.blipdb.replication.verification.ReplicaVerifier;
+import io.blipdb.storage.Store;
+import java.nio.BufferUnderflowException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replication layer of one node without threads or a clock of its own, so that a simulator can run it. It routes
+ * the group's events to the component and executor that handle them.
+ */
+public final class ReplicaCore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaCore.class);
+
+    /** How often the owner calls {@link #onTick()}. */
+    public static final Duration TICK_INTERVAL = Duration.ofMillis(10);
+
+    private final Group group;
+    private final FailureGuard guard;
+    private final Executor applyExecutor;
+    private final Executor controlExecutor;
+    private final Executor transferExecutor;
+    private final Applier applier;
+    private final AppliedState appliedState;
+    private final TransactionServices services;
+    private final ReplicaVerifier verifier;
+    private final StateTransfer transfer;
+    private final TransactionManager transactionManager;
+    private final CoalescedTask applyTask;
+    private final List<CoalescedTask> tickTasks;
+    private final Events events = new Events();
+
+    public ReplicaCore(
+            Store store,
+            Group group,
+            DeltaEvaluator evaluator,
+            ReplicaOptions options,
+            ReplicaEnvironment environment) {
+        this.group = group;
+        guard = new FailureGuard(failure -> {
+            events.onPrimaryChanged(false);
+            environment.failureHandler().accept(failure);
+        });
+        applyExecutor = guard.guardExecutor(environment.applyExecutor());
+        controlExecutor = guard.guardExecutor(environment.controlExecutor());
+        transferExecutor = guard.guardExecutor(environment.transferExecutor());
+        Executor workers = environment.workerExecutor();
+        Ticker ticker = environment.ticker();
+        LongSupplier uniqueIds = new AtomicLong(environment.firstUniqueId())::incrementAndGet;
+        var counters = new Counters();
+
+        applier = new Applier(store, group, evaluator, options.windowCapacityBytes(), counters, ticker);
+        appliedState = applier.getAppliedState();
+        var locks = new LockService(group, appliedState, counters, controlExecutor, ticker);
+        var validator = new Validator(appliedState, evaluator, locks.getContention(), workers, counters);
+        services = new TransactionServices(
+                appliedState,
+                new ReadBarrier(group, appliedState),
+                validator,
+                new Committer(group, validator, workers, counters),
+                locks,
+                evaluator,
+                new MemoryBudget(options.transactionMemoryBytes()),
+                counters,
+                uniqueIds,
+                guard::reportFailure);
+        verifier = new ReplicaVerifier(group, appliedState, workers, ticker);
+        transfer = new StateTransfer(new TransferContext(
+                group,
+                store,
+                options.transferDirectory(),
+                options.transferBytesPerSecond(),
+                transferExecutor,
+                workers,
+                ticker,
+                counters,
+                uniqueIds,
+                this::flushStore,
+                this::installCheckpoint));
+        transactionManager = new ReplicaTransactionManager(services, store, group, applier, transfer, guard);
+        applyTask = new CoalescedTask(applyExecutor, this::applyDeliveries);
+        tickTasks = List.of(
+                new CoalescedTask(applyExecutor, applier::onTick),
+                new CoalescedTask(applyExecutor, verifier::onTick),
+                new CoalescedTask(transferExecutor, transfer::onTick));
+    }
+
+    /** Joins the group at the store's position. */
+    public void start() {
+        group.start(applier.getPosition(), events);
+    }
+
+    public TransactionManager getTransactionManager() {
+        return transactionManager;
+    }
+
+    /** Must be called on the control executor. After a stop it still fails the requests that wait. */
+    public void onTick() {
+        try {
+            services.locks().onTick();
+            services.committer().retryDeferredCommits();
+            if (!appliedState.isPrimary()) {
+                services.committer().abandonBroadcastCommits();
+            }
+            tickTasks.forEach(CoalescedTask::schedule);
+        } catch (RuntimeException | Error failure) {
+            guard.reportFailure(failure);
+        }
+    }
+
+    /** Returns a future that completes once everything applied so far is durable in the store. */
+    public CompletableFuture<DeliveryPosition> flushStore() {
+        var durablePosition = new CompletableFuture<DeliveryPosition>();
+        applyExecutor.execute(() -> applier.startFlush().thenAccept(durablePosition::complete));
+        return durablePosition;
+    }
+
+    public CompletableFuture<ChecksumReport> requestChecksums() {
+        return verifier.requestChecksums();
+    }
+
+    public boolean isStopped() {
+        return guard.isStopped();
+    }
+
+    /** Stops serving and applying. */
+    public void stop() {
+        guard.stop();
+        events.onPrimaryChanged(false);
+    }
+
+    /** Releases the latest snapshot, after {@link #stop()} and once the apply executor is idle. */
+    public void releaseSnapshot() {
+        appliedState.close();
+    }
+
+    private void applyDeliveries() {
+        applier.applyQueuedBatches(events);
+        if (applier.hasQueuedBatches()) {
+            applyTask.schedule();
+        }
+    }
+
+    private CompletableFuture<DeliveryPosition> installCheckpoint(Path directory) {
+        var installedPosition = new CompletableFuture<DeliveryPosition>();
+        applyExecutor.execute(() -> {
+            applier.installCheckpoint(directory);
+            installedPosition.complete(applier.getPosition());
+        });
+        return installedPosition;
+    }
+
+    private final class Events implements GroupListener, Applier.Listener {
+        @Override
+        public void onDeliver(DeliveryBatch batch) {
+            applier.enqueueBatch(batch);
+            applyTask.schedule();
+        }
+
+        @Override
+        public void onPrimaryChanged(boolean primary) {
+            try (var completions = new CompletionBatch()) {
+                synchronized (this) {
+                    appliedState.setPrimary(primary && !guard.isStopped(), completions);
+                }
+            }
+        }
+
+        @Override
+        public void onBroadcastFailed(Object context, BroadcastFailure failure) {
+            if (context instanceof ReplicaVerifier.Request request) {
+                request.report().completeExceptionally(AppliedState.createNotPrimaryException());
+            } else {
+                services.committer().onBroadcastFailed((PendingCommit) context, failure);
+            }
+        }
+
+        @Override
+        public void onSnapshotNeeded(List<Integer> donorIds) {
+            applyExecutor.execute(() -> {
+                while (applier.hasQueuedBatches()) {
+                    applier.applyQueuedBatches(this);
+                }
+                applier.startFlush()
+                        .thenAccept(position ->
+                                transferExecutor.execute(() -> transfer.receiveSnapshot(donorIds, position)));
+            });
+        }
+
+        @Override
+        public void onSequencerChanged(int sequencerId, long epoch) {
+            controlExecutor.execute(() -> services.locks().onSequencerChanged(sequencerId));
+        }
+
+        @Override
+        public void onDirectMessage(int senderId, Channel channel, byte[] payload) {
+            switch (channel) {
+                case LOCKS -> dispatchMessage(controlExecutor, services.locks()::handleFrame, senderId, payload);
+                case STATE_TRANSFER -> dispatchMessage(transferExecutor, transfer::handleMessage, senderId, payload);
+                case ADMIN -> dispatchMessage(applyExecutor, verifier::handleMessage, senderId, payload);
+            }
+        }
+
+        @Override
+        public void onLocalVerdict(Object context, long seqno, Verdict verdict, CompletionBatch completions) {
+            services.committer().onVerdict((PendingCommit) context, seqno, verdict, completions);
+        }
+
+        @Override
+        public void onMarker(Delivery.Message marker) {
+            verifier.onMarker(marker);
+        }
+
+        @Override
+        public void onCertified(long seqno, long runningHash) {
+            verifier.recordRunningHash(seqno, runningHash);
+        }
+
+        private static void dispatchMessage(
+                Executor executor, BiConsumer<Integer, byte[]> handler, int senderId, byte[] payload) {
+            executor.execute(() -> {
+                try {
+                    handler.accept(senderId, payload);
+                } catch (IllegalArgumentException | BufferUnderflowException malformed) {
+                    LOGGER.warn("Dropped a malformed message from member {}: {}", senderId, malformed.toString());
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package io.blipdb.replication.node;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.blipdb.replication.certification.ConflictWindow;
+import java.nio.file.Path;
+
+/**
+ * The settings of one node's replication layer.
+ *
+ * @param transferDirectory holds checkpoints in transit; it must be on the file system of the store
+ * @param transferBytesPerSecond limits the rate at which this node requests a full copy
+ * @param transactionMemoryBytes limits the heap that open transactions hold together
+ * @param windowCapacityBytes must be equal on all members; only tests change it, to reach the horizon sooner
+ */
+public record ReplicaOptions(
+        Path transferDirectory, long transferBytesPerSecond, long transactionMemoryBytes, long windowCapacityBytes) {
+    public static final long DEFAULT_TRANSFER_BYTES_PER_SECOND = 256 << 20;
+
+    public ReplicaOptions {
+        checkArgument(
+                transferBytesPerSecond >= 1 << 20,
+                "transferBytesPerSecond must be at least 1 MiB, but is %s",
+                transferBytesPerSecond);
+    }
+
+    /** Gives transactions a third of the heap, since a commit briefly holds its writes three times. */
+    public ReplicaOptions(Path transferDirectory, long transferBytesPerSecond) {
+        this(
+                transferDirectory,
+                transferBytesPerSecond,
+                Runtime.getRuntime().maxMemory() / 3,
+                ConflictWindow.DEFAULT_CAPACITY_BYTES);
+    }
+}

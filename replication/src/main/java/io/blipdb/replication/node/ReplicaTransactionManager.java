@@ -1,0 +1,100 @@
+package io.blipdb.replication.node;
+
+import io.blipdb.group.Group;
+import io.blipdb.replication.HotKey;
+import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.RangeEstimate;
+import io.blipdb.replication.ReplicationStatus;
+import io.blipdb.replication.Transaction;
+import io.blipdb.replication.TransactionManager;
+import io.blipdb.replication.apply.Applier;
+import io.blipdb.replication.metrics.Counter;
+import io.blipdb.replication.metrics.Counters;
+import io.blipdb.replication.transaction.ReplicatedTransaction;
+import io.blipdb.replication.transaction.TransactionServices;
+import io.blipdb.replication.transfer.StateTransfer;
+import io.blipdb.replication.transfer.TransferProgress;
+import io.blipdb.storage.SizeEstimate;
+import io.blipdb.storage.Store;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+
+/** Creates the transactions of one node, and reports its state. */
+record ReplicaTransactionManager(
+        TransactionServices services,
+        Store store,
+        Group group,
+        Applier applier,
+        StateTransfer transfer,
+        FailureGuard guard)
+        implements TransactionManager {
+
+    @Override
+    public Transaction begin(IsolationLevel isolationLevel, Executor completionExecutor) {
+        return new ReplicatedTransaction(services, isolationLevel, completionExecutor);
+    }
+
+    @Override
+    public Transaction beginLocalRead() {
+        return ReplicatedTransaction.beginLocalRead(services);
+    }
+
+    @Override
+    public long getLocalCatalogVersion() {
+        return services.appliedState().getCatalogVersion();
+    }
+
+    @Override
+    public int getLocalMemberId() {
+        return group.getLocalMemberId();
+    }
+
+    @Override
+    public boolean isMemberInView(int memberId) {
+        return applier.getViewMemberIds().contains(memberId);
+    }
+
+    @Override
+    public RangeEstimate estimateRange(byte[] from, byte[] to) {
+        SizeEstimate estimate = store.estimateSize(from, to);
+        return new RangeEstimate(estimate.keyCount(), estimate.sizeBytes());
+    }
+
+    @Override
+    public ReplicationStatus getStatus() {
+        Counters counters = services.counters();
+        TransferProgress progress = transfer.getProgress();
+        Map<String, Long> values = counters.toMap();
+        values.put("snapshot_received_bytes", progress.receivedBytes());
+        values.put("snapshot_total_bytes", progress.totalBytes());
+        return new ReplicationStatus(
+                getState(),
+                services.appliedState().getAppliedSeqno(),
+                applier.getReceiveQueueLength(),
+                counters.getValue(Counter.LOCAL_COMMITS),
+                counters.getValue(Counter.VALIDATION_FAILURES) + counters.getValue(Counter.CERTIFICATION_FAILURES),
+                counters.getValue(Counter.SNAPSHOTS_RECEIVED),
+                values);
+    }
+
+    @Override
+    public List<HotKey> getHotKeys() {
+        return services.locks().getContention().getHotKeys();
+    }
+
+    private ReplicationStatus.State getState() {
+        if (guard.isStopped()) {
+            return ReplicationStatus.State.STOPPED;
+        }
+        if (transfer.isReceiving()) {
+            return ReplicationStatus.State.RECEIVING_SNAPSHOT;
+        }
+        if (services.appliedState().isPrimary()) {
+            return ReplicationStatus.State.SYNCED;
+        }
+        boolean behind =
+                group.getStatus().committedSeqno() > services.appliedState().getAppliedSeqno();
+        return behind ? ReplicationStatus.State.CATCHING_UP : ReplicationStatus.State.NON_PRIMARY;
+    }
+}

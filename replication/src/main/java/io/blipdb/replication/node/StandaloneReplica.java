@@ -1,0 +1,39 @@
+package io.blipdb.replication.node;
+
+import io.blipdb.replication.DeltaEvaluator;
+import io.blipdb.replication.TransactionManager;
+import io.blipdb.storage.memory.MemoryStore;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A complete single-node replication layer in memory, for tests of the layers above it. */
+public final class StandaloneReplica implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StandaloneReplica.class);
+
+    private final Replica replica;
+
+    private StandaloneReplica(Replica replica) {
+        this.replica = replica;
+    }
+
+    public static StandaloneReplica open(DeltaEvaluator evaluator) {
+        // Never created, since a single node transfers no state.
+        Path transferDirectory = Path.of(System.getProperty("java.io.tmpdir"), "blipdb-" + UUID.randomUUID());
+        var options = new ReplicaOptions(transferDirectory, ReplicaOptions.DEFAULT_TRANSFER_BYTES_PER_SECOND);
+        Consumer<Throwable> failureHandler = failure -> LOGGER.error("The standalone replica has stopped", failure);
+        return new StandaloneReplica(
+                Replica.start(new MemoryStore(), new LoopbackGroup(), evaluator, options, failureHandler));
+    }
+
+    public TransactionManager getTransactionManager() {
+        return replica.getTransactionManager();
+    }
+
+    @Override
+    public void close() {
+        replica.close();
+    }
+}

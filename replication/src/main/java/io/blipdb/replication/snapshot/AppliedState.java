@@ -1,0 +1,111 @@
+package io.blipdb.replication.snapshot;
+
+import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.certification.ConflictWindow;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the applier shows to transactions: the latest snapshot and the certification window, which is at or ahead of
+ * it. It also holds the waits for a seqno, and fails them when the node leaves the primary component. Thread-safe.
+ */
+public final class AppliedState implements AutoCloseable {
+    private record SeqnoWait(long seqno, List<Waiter> waiters) {}
+
+    private final Queue<SeqnoWait> waits = new PriorityQueue<>(Comparator.comparingLong(SeqnoWait::seqno));
+    private volatile SharedSnapshot latest;
+    private volatile ConflictWindow window;
+    private volatile boolean primary;
+    private volatile boolean closed;
+
+    public AppliedState(SharedSnapshot snapshot, ConflictWindow window) {
+        this.latest = snapshot;
+        this.window = window;
+    }
+
+    public static TransactionException createNotPrimaryException() {
+        return new TransactionException(
+                TransactionException.Reason.NOT_PRIMARY, "The node is outside the primary component");
+    }
+
+    /** Returns the latest snapshot, which the caller closes. */
+    public SharedSnapshot acquireSnapshot() {
+        while (!closed) {
+            SharedSnapshot snapshot = latest;
+            if (snapshot.tryRetain()) {
+                return snapshot;
+            }
+        }
+        throw createNotPrimaryException();
+    }
+
+    public long getAppliedSeqno() {
+        return latest.getSeqno();
+    }
+
+    public long getCatalogVersion() {
+        return latest.getCatalogVersion();
+    }
+
+    public ConflictWindow getWindow() {
+        return window;
+    }
+
+    public boolean isPrimary() {
+        return primary;
+    }
+
+    /** Returns a future that completes on {@code executor} once {@code seqno} is applied, or is already complete. */
+    public CompletableFuture<@Nullable Void> awaitSeqno(long seqno, Executor executor) {
+        var waiter = new Waiter(seqno <= getAppliedSeqno() ? Runnable::run : executor);
+        try (var completions = new CompletionBatch()) {
+            awaitSeqno(seqno, List.of(waiter), completions);
+        }
+        return waiter.future();
+    }
+
+    /** Completes {@code waiters} once {@code seqno} is applied, through {@code completions} if it already is. */
+    public synchronized void awaitSeqno(long seqno, List<Waiter> waiters, CompletionBatch completions) {
+        if (!primary) {
+            completions.addCompletions(waiters, createNotPrimaryException());
+        } else if (seqno <= latest.getSeqno()) {
+            completions.addCompletions(waiters, null);
+        } else {
+            waits.add(new SeqnoWait(seqno, waiters));
+        }
+    }
+
+    /** Takes over the caller's reference to {@code snapshot}. The window changes only with a state transfer. */
+    public void publishSnapshot(SharedSnapshot snapshot, ConflictWindow currentWindow, CompletionBatch completions) {
+        SharedSnapshot previous = latest;
+        synchronized (this) {
+            window = currentWindow;
+            latest = snapshot;
+            while (!waits.isEmpty() && waits.element().seqno() <= snapshot.getSeqno()) {
+                completions.addCompletions(waits.remove().waiters(), null);
+            }
+        }
+        previous.close();
+    }
+
+    public synchronized void setPrimary(boolean primary, CompletionBatch completions) {
+        this.primary = primary;
+        while (!primary && !waits.isEmpty()) {
+            completions.addCompletions(waits.remove().waiters(), createNotPrimaryException());
+        }
+    }
+
+    /** Releases the latest snapshot. The applier must have stopped. */
+    @Override
+    public synchronized void close() {
+        if (!closed) {
+            closed = true;
+            latest.close();
+        }
+    }
+}

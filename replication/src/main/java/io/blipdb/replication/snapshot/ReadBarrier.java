@@ -1,0 +1,78 @@
+package io.blipdb.replication.snapshot;
+
+import io.blipdb.group.BarrierCallback;
+import io.blipdb.group.Group;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Waits until the local store holds every commit that any node has acknowledged. Requests that arrive while rounds are
+ * in flight share the next one, which starts from the group's own callback and so costs no thread wake-up.
+ */
+public final class ReadBarrier {
+    private static final int MAX_ROUNDS_IN_FLIGHT = 2;
+
+    private final Group group;
+    private final AppliedState appliedState;
+    private List<Waiter> queuedWaiters = new ArrayList<>();
+    private int roundsInFlight;
+
+    public ReadBarrier(Group group, AppliedState appliedState) {
+        this.group = group;
+        this.appliedState = appliedState;
+    }
+
+    public CompletableFuture<@Nullable Void> awaitBarrier(Executor executor) {
+        var waiter = new Waiter(executor);
+        synchronized (this) {
+            queuedWaiters.add(waiter);
+            if (roundsInFlight == MAX_ROUNDS_IN_FLIGHT) {
+                return waiter.future();
+            }
+            roundsInFlight++;
+        }
+        startNextRound();
+        return waiter.future();
+    }
+
+    /** Uses the caller's slot in {@code roundsInFlight} for the queued waiters, or frees it. */
+    private void startNextRound() {
+        List<Waiter> waiters;
+        synchronized (this) {
+            if (queuedWaiters.isEmpty()) {
+                roundsInFlight--;
+                return;
+            }
+            waiters = queuedWaiters;
+            queuedWaiters = new ArrayList<>();
+        }
+        group.requestBarrier(new Round(waiters));
+    }
+
+    private final class Round implements BarrierCallback {
+        private final List<Waiter> waiters;
+
+        Round(List<Waiter> waiters) {
+            this.waiters = waiters;
+        }
+
+        @Override
+        public void onBarrier(long seqno) {
+            try (var completions = new CompletionBatch()) {
+                appliedState.awaitSeqno(seqno, waiters, completions);
+                startNextRound();
+            }
+        }
+
+        @Override
+        public void onNonPrimary() {
+            try (var completions = new CompletionBatch()) {
+                completions.addCompletions(waiters, AppliedState.createNotPrimaryException());
+                startNextRound();
+            }
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package io.blipdb.replication.transaction;
+
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.commit.AccessSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Everything that a transaction has read or written, in statement order. Plain reads are bounded in memory: beyond the
+ * bound they are replaced by one covering range per keyspace, which may add conflicts but hides none.
+ */
+final class AccessLog {
+    private static final long MAX_READ_WEIGHT_BYTES = 16 << 20;
+
+    private record CoveringKey(int keyspaceId, AccessKind kind) {}
+
+    private AccessSet accesses = new AccessSet(new ArrayList<>());
+    private int statementStartIndex;
+    private long weightBytes;
+    private long compactionThresholdBytes = 2 * MAX_READ_WEIGHT_BYTES;
+
+    AccessSet getAccessSet() {
+        return accesses;
+    }
+
+    long getWeightBytes() {
+        return weightBytes;
+    }
+
+    void addAccess(Access access) {
+        accesses.addAccess(access);
+        weightBytes += access.getWeightBytes();
+        if (weightBytes > compactionThresholdBytes) {
+            compactAccesses();
+        }
+    }
+
+    void beginStatement() {
+        statementStartIndex = accesses.getAccesses().size();
+    }
+
+    /** Forgets the current statement's accesses, since it is executed again and its results were discarded. */
+    void discardStatement() {
+        List<Access> all = accesses.getAccesses();
+        weightBytes -= sumWeights(all.subList(statementStartIndex, all.size()));
+        accesses.truncateTo(statementStartIndex);
+    }
+
+    private void compactAccesses() {
+        List<Access> all = accesses.getAccesses();
+        List<Access> compacted = compactPart(all.subList(0, statementStartIndex));
+        List<Access> statement = compactPart(all.subList(statementStartIndex, all.size()));
+        statementStartIndex = compacted.size();
+        compacted.addAll(statement);
+        accesses = new AccessSet(compacted);
+        weightBytes = sumWeights(compacted);
+        compactionThresholdBytes = 2 * Math.max(weightBytes, MAX_READ_WEIGHT_BYTES);
+    }
+
+    private static List<Access> compactPart(List<Access> part) {
+        List<Access> reads = new ArrayList<>();
+        List<Access> result = new ArrayList<>();
+        for (Access access : new LinkedHashSet<>(part)) {
+            boolean plain = access.kind() == AccessKind.READ || access.kind() == AccessKind.SNAPSHOT_READ;
+            (plain ? reads : result).add(access);
+        }
+        result.addAll(sumWeights(reads) > MAX_READ_WEIGHT_BYTES ? coverByRanges(reads) : reads);
+        return result;
+    }
+
+    private static Collection<Access> coverByRanges(List<Access> reads) {
+        Map<CoveringKey, Access> ranges = new LinkedHashMap<>();
+        for (Access read : reads) {
+            ranges.merge(new CoveringKey(Keys.getKeyspaceId(read.key()), read.kind()), read, AccessLog::coverBoth);
+        }
+        return ranges.values();
+    }
+
+    private static Access coverBoth(Access first, Access second) {
+        byte[] start = Arrays.compareUnsigned(first.key(), second.key()) <= 0 ? first.key() : second.key();
+        byte[] firstEnd = getEnd(first);
+        byte[] secondEnd = getEnd(second);
+        byte[] end = Arrays.compareUnsigned(firstEnd, secondEnd) >= 0 ? firstEnd : secondEnd;
+        return new Access(first.kind(), start, end, first.columnMask() | second.columnMask());
+    }
+
+    private static byte[] getEnd(Access access) {
+        return access.end() == null ? Keys.getSuccessor(access.key()) : access.end();
+    }
+
+    private static long sumWeights(List<Access> part) {
+        return part.stream().mapToLong(Access::getWeightBytes).sum();
+    }
+}

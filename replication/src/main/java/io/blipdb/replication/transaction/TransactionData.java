@@ -1,0 +1,218 @@
+package io.blipdb.replication.transaction;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.Cursor;
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.LockWaitPolicy;
+import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.certification.GuardedDelta;
+import io.blipdb.replication.commit.CommitRequest;
+import io.blipdb.replication.metrics.Counter;
+import io.blipdb.replication.snapshot.CompletionBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** The reads and writes of one transaction over its snapshot, and what each of them records for certification. */
+final class TransactionData {
+    private final TransactionServices services;
+    private final TransactionSnapshot snapshot;
+    private final TransactionLocks locks;
+    private final List<Cursor> openCursors = new ArrayList<>(0);
+    private final List<Access> discardedDeltaReads = new ArrayList<>(0);
+    private final Executor executor;
+    private AccessLog accessLog = new AccessLog();
+    private WriteBuffer writes = new WriteBuffer();
+    private long reservedBytes;
+
+    TransactionData(TransactionServices services, TransactionSnapshot snapshot, Executor executor) {
+        this.services = services;
+        this.snapshot = snapshot;
+        this.executor = executor;
+        this.locks = new TransactionLocks(services, snapshot, executor, this::restartAtSeqno);
+    }
+
+    TransactionLocks getLocks() {
+        return locks;
+    }
+
+    AccessLog getAccessLog() {
+        return accessLog;
+    }
+
+    WriteBuffer getWrites() {
+        return writes;
+    }
+
+    /** Returns the value of {@code key} after the transaction's own writes. The caller records the read. */
+    byte @Nullable [] readValue(byte[] key, long columnMask) {
+        Write write = writes.findWrite(key);
+        return write == null ? snapshot.readValue(key) : resolveWrite(write, columnMask);
+    }
+
+    /** Opens a cursor whose traversed range is recorded as {@code kind}, or not at all if that is null. */
+    Cursor openCursor(
+            MergingCursor.Range range, WriteBuffer visibleWrites, long columnMask, @Nullable AccessKind kind) {
+        Cursor opened = new MergingCursor(range, snapshot, visibleWrites, new MergingCursor.Listener() {
+            @Override
+            public byte @Nullable [] resolveWrite(Write write) {
+                return TransactionData.this.resolveWrite(write, columnMask);
+            }
+
+            @Override
+            public void onClosed(Cursor cursor, byte[] from, byte[] to, boolean exhausted) {
+                openCursors.remove(cursor);
+                if (kind != null && Arrays.compareUnsigned(from, to) < 0) {
+                    var access = new Access(kind, from, to, columnMask | ColumnMask.EXISTENCE);
+                    if (exhausted && !kind.isColumnRead()) {
+                        locks.requireCurrent(access);
+                    }
+                    recordAccess(access);
+                }
+            }
+        });
+        openCursors.add(opened);
+        return opened;
+    }
+
+    /** Locks and records a single-key access, and returns false if SKIP_LOCKED skips it. */
+    @CanIgnoreReturnValue
+    boolean lockAndRecord(AccessKind kind, byte[] key, LockWaitPolicy policy) {
+        Access access = Access.ofKey(kind, key, ColumnMask.ALL);
+        Write write = writes.findWrite(key);
+        if (write != null && write.delta() != null) {
+            services.locks().getContention().recordObservedCounter(key);
+        }
+        if (!locks.lockKey(access, policy)) {
+            return false;
+        }
+        recordAccess(access);
+        reserveMemory();
+        return true;
+    }
+
+    void recordAccess(Access access) {
+        checkArgument(Keys.getKeyspaceId(access.key()) >= 0, "Negative keyspace ids are reserved");
+        accessLog.addAccess(access);
+    }
+
+    void addWrite(Access access, byte @Nullable [] value, @Nullable GuardedDelta delta) {
+        recordAccess(access);
+        writes.addWrite(access, value, delta);
+        reserveMemory();
+    }
+
+    boolean addDelta(byte[] key, byte[] step, long columnMask) {
+        Write previous = writes.findWrite(key);
+        if (previous == null && services.locks().getContention().isObservedCounter(key)) {
+            return false;
+        }
+        byte[] result = GuardedDelta.applySteps(services.deltaEvaluator(), readValue(key, 0), List.of(step));
+        if (result == null) {
+            return false;
+        }
+        List<byte[]> steps = new ArrayList<>();
+        if (previous != null) {
+            GuardedDelta earlier = previous.delta();
+            if (earlier == null || earlier.steps().size() == GuardedDelta.MAX_STEP_COUNT) {
+                Access write = Access.ofKey(AccessKind.WRITE, key, columnMask);
+                locks.lockKey(write, LockWaitPolicy.WAIT);
+                addWrite(write, result, null);
+                return true;
+            }
+            steps.addAll(earlier.steps());
+        }
+        steps.add(step);
+        Access access = Access.ofKey(AccessKind.DELTA, key, columnMask & ~ColumnMask.EXISTENCE);
+        locks.lockKey(access, LockWaitPolicy.WAIT);
+        addWrite(
+                access, null, new GuardedDelta(key, steps, snapshot.getCurrent().getSeqno(), result));
+        services.counters().increment(Counter.GUARDED_DELTAS);
+        return true;
+    }
+
+    /** The guard of a discarded delta is never evaluated again, so the value on which it held becomes a read. */
+    void rollbackTo(int writeCount) {
+        while (writes.getWriteCount() > writeCount) {
+            Access discarded = writes.removeLastWrite().access();
+            if (discarded.kind() == AccessKind.DELTA) {
+                discardedDeltaReads.add(
+                        Access.ofKey(AccessKind.READ, discarded.key(), discarded.columnMask() | ColumnMask.EXISTENCE));
+            }
+        }
+    }
+
+    /** Completes the record of the current statement, whose results the client has seen. */
+    void endStatement() {
+        closeCursors();
+        discardedDeltaReads.forEach(this::recordAccess);
+        discardedDeltaReads.clear();
+        accessLog.beginStatement();
+    }
+
+    void discardStatement() {
+        closeCursors();
+        discardedDeltaReads.clear();
+        accessLog.discardStatement();
+    }
+
+    void closeCursors() {
+        while (!openCursors.isEmpty()) {
+            openCursors.getLast().close();
+        }
+    }
+
+    /** Encodes the writeset and drops the buffers, so that a large transaction is not in memory twice. */
+    CommitRequest.Encoded takeWriteset() {
+        List<Access> accesses = accessLog.getAccessSet().getAccesses();
+        CommitRequest.Encoded writeset = WritesetBuilder.buildWriteset(locks.getTransactionId(), writes, accesses);
+        writes = new WriteBuffer();
+        accessLog = new AccessLog();
+        return writeset;
+    }
+
+    void releaseResources(long commitSeqno, CompletionBatch completions) {
+        locks.releaseAll(commitSeqno, completions);
+        services.memoryBudget().releaseReservation(reservedBytes);
+    }
+
+    private void reserveMemory() {
+        // Half of the nominal weight, because accesses share their keys with the writes and are not indexed.
+        long usedBytes = writes.estimateHeapBytes() + accessLog.getWeightBytes() / 2;
+        reservedBytes = services.memoryBudget().growReservation(reservedBytes, usedBytes);
+    }
+
+    private RestartStatementException restartAtSeqno(long seqno) {
+        // The cursors must be closed before the snapshot under them is.
+        discardStatement();
+        CompletableFuture<@Nullable Void> applied = services.appliedState().awaitSeqno(seqno, executor);
+        return new RestartStatementException(snapshot.advanceAfter(applied, accessLog.getAccessSet()));
+    }
+
+    private byte @Nullable [] resolveWrite(Write write, long columnMask) {
+        GuardedDelta delta = write.delta();
+        if (delta == null) {
+            return write.value();
+        }
+        if ((write.access().columnMask() & columnMask) != 0) {
+            // The client sees the result, so no other delta may be ordered before this one any more.
+            lockAndRecord(AccessKind.EXCLUSIVE, delta.key(), LockWaitPolicy.WAIT);
+        }
+        byte[] value =
+                GuardedDelta.applySteps(services.deltaEvaluator(), snapshot.readValue(delta.key()), delta.steps());
+        if (value == null) {
+            throw new TransactionException(
+                    TransactionException.Reason.CONFLICT, "The condition of an earlier update no longer holds");
+        }
+        return value;
+    }
+}

@@ -1,0 +1,176 @@
+package io.blipdb.replication.transaction;
+
+import com.google.common.collect.Iterators;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.replication.BlockingTransactions;
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.LockWaitPolicy;
+import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.AccessIndex;
+import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.lock.LockManager;
+import io.blipdb.replication.lock.LockOwner;
+import io.blipdb.replication.lock.RowLockMode;
+import io.blipdb.replication.metrics.Counter;
+import io.blipdb.replication.snapshot.AppliedState;
+import io.blipdb.replication.snapshot.CompletionBatch;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The locking reads and writes of one transaction. Besides taking the row lock, they make sure that the snapshot holds
+ * the latest version of the row, since the transaction would otherwise be certain to fail certification.
+ */
+final class TransactionLocks {
+    /** After this many advances a statement continues on its snapshot, and its commit reports the conflict. */
+    private static final int MAX_ADVANCES_PER_STATEMENT = 16;
+
+    private final TransactionServices services;
+    private final TransactionSnapshot snapshot;
+    private final LongFunction<RestartStatementException> restartAtSeqno;
+    private final Executor executor;
+    private @Nullable LockOwner owner;
+    private long timeoutNanos = TimeUnit.SECONDS.toNanos(50);
+    private boolean restartAllowed = true;
+    private boolean restarted;
+    private int advanceCount;
+    private long statementStartSeqno;
+
+    /** {@code restartAtSeqno} starts to move the snapshot to a seqno or beyond. */
+    TransactionLocks(
+            TransactionServices services,
+            TransactionSnapshot snapshot,
+            Executor executor,
+            LongFunction<RestartStatementException> restartAtSeqno) {
+        this.services = services;
+        this.snapshot = snapshot;
+        this.restartAtSeqno = restartAtSeqno;
+        this.executor = executor;
+    }
+
+    long getTransactionId() {
+        return getOwner().getId();
+    }
+
+    void setTimeout(Duration timeout) {
+        timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
+    }
+
+    void disableRestart() {
+        restartAllowed = false;
+    }
+
+    void beginStatement() {
+        if (restarted) {
+            try (var completions = new CompletionBatch()) {
+                getManager().resetStatement(getOwner(), completions);
+            }
+        }
+        restartAllowed = true;
+        restarted = false;
+        advanceCount = 0;
+        statementStartSeqno = services.appliedState().getAppliedSeqno();
+    }
+
+    /** Locks the key of {@code access}, and returns false if SKIP_LOCKED skips it. */
+    @CanIgnoreReturnValue
+    boolean lockKey(Access access, LockWaitPolicy policy) {
+        if (policy == LockWaitPolicy.SKIP_LOCKED && wasLockedDuringStatement(access)) {
+            return false;
+        }
+        if (getOwner().isAtLockLimit() || acquireLock(access, policy)) {
+            requireCurrent(access);
+            return true;
+        }
+        if (policy == LockWaitPolicy.NOWAIT) {
+            throw new TransactionException(TransactionException.Reason.LOCK_NOT_AVAILABLE, "The row is locked");
+        }
+        return false;
+    }
+
+    /** Restarts the statement on a newer snapshot if a commit since the current one conflicts with {@code access}. */
+    void requireCurrent(Access access) {
+        AppliedState appliedState = services.appliedState();
+        long seqno = appliedState
+                .getWindow()
+                .findConflict(access, snapshot.getCurrent().getSeqno());
+        if (seqno == AccessIndex.NO_CONFLICT || !restartAllowed || advanceCount == MAX_ADVANCES_PER_STATEMENT) {
+            return;
+        }
+        advanceCount++;
+        services.counters().increment(Counter.SNAPSHOT_ADVANCES);
+        throw restartAtSeqno.apply(seqno);
+    }
+
+    void reserveRows(Iterator<byte[]> candidateKeys, long rowCount, AccessKind kind) {
+        if (!restartAllowed) {
+            return;
+        }
+        restarted = true;
+        Iterator<byte[]> unchangedKeys = Iterators.filter(
+                candidateKeys, key -> !wasLockedDuringStatement(Access.ofKey(kind, key, ColumnMask.ALL)));
+        services.locks()
+                .getReserver()
+                .reserveRows(getOwner(), unchangedKeys, rowCount, getLockMode(kind), getStatementSeqno());
+    }
+
+    void releaseAll(long commitSeqno, CompletionBatch completions) {
+        if (owner != null) {
+            getManager().releaseAll(owner, commitSeqno, completions);
+        }
+    }
+
+    private boolean acquireLock(Access access, LockWaitPolicy policy) {
+        RowLockMode mode = getLockMode(access.kind());
+        while (restartAllowed || snapshot.isBlockingAllowed()) {
+            try {
+                if (policy != LockWaitPolicy.WAIT) {
+                    return getManager().tryAcquireLock(getOwner(), access.key(), mode);
+                }
+                getManager().acquireLock(getOwner(), access.key(), mode);
+                break;
+            } catch (RestartStatementException wait) {
+                restarted = true;
+                if (restartAllowed) {
+                    throw wait;
+                }
+                BlockingTransactions.awaitCompletion(wait.getReadyFuture());
+            }
+        }
+        return true;
+    }
+
+    /** A row that was committed while the statement ran was locked during it, so skipping it needs no new snapshot. */
+    private boolean wasLockedDuringStatement(Access access) {
+        return services.appliedState().getWindow().hasConflict(access, getStatementSeqno());
+    }
+
+    private long getStatementSeqno() {
+        return Math.max(statementStartSeqno, snapshot.getCurrent().getSeqno());
+    }
+
+    private static RowLockMode getLockMode(AccessKind kind) {
+        return switch (kind) {
+            case SHARED -> RowLockMode.SHARED;
+            case DELTA -> RowLockMode.INCREMENT;
+            default -> RowLockMode.EXCLUSIVE;
+        };
+    }
+
+    private LockManager getManager() {
+        return services.locks().getManager();
+    }
+
+    private LockOwner getOwner() {
+        if (owner == null) {
+            owner = new LockOwner(services.transactionIds().getAsLong(), executor, () -> timeoutNanos);
+        }
+        return owner;
+    }
+}

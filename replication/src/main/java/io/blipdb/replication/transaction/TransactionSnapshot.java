@@ -1,0 +1,152 @@
+package io.blipdb.replication.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.replication.WouldBlockException;
+import io.blipdb.replication.commit.AccessSet;
+import io.blipdb.replication.commit.Validator;
+import io.blipdb.replication.snapshot.SharedSnapshot;
+import io.blipdb.replication.snapshot.Waiter;
+import io.blipdb.storage.CacheMissException;
+import io.blipdb.storage.StorageException;
+import io.blipdb.storage.StoreCursor;
+import java.util.ArrayList;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The snapshot that one transaction reads. It moves forward only when nothing that the transaction has accessed has
+ * changed, so that the transaction is as if it had run on the newer snapshot from its start.
+ */
+final class TransactionSnapshot {
+    private final TransactionServices services;
+    private final Executor executor;
+    private @Nullable SharedSnapshot current;
+    private boolean blockingAllowed = true;
+
+    /** Invalidates an advance that is still pending when the session has abandoned the statement. */
+    private int generation;
+
+    TransactionSnapshot(TransactionServices services, Executor executor) {
+        this.services = services;
+        this.executor = executor;
+    }
+
+    boolean isPresent() {
+        return current != null;
+    }
+
+    SharedSnapshot getCurrent() {
+        return requireNonNull(current, "The transaction has no snapshot: it has ended, or no statement has begun");
+    }
+
+    boolean isBlockingAllowed() {
+        return blockingAllowed;
+    }
+
+    void setBlockingAllowed(boolean blockingAllowed) {
+        this.blockingAllowed = blockingAllowed;
+    }
+
+    byte @Nullable [] readValue(byte[] key) {
+        try {
+            return getCurrent().getContents().get(key, !blockingAllowed);
+        } catch (CacheMissException | StorageException failure) {
+            throw translateFailure(failure);
+        }
+    }
+
+    StoreCursor openCursor(MergingCursor.Range range) {
+        return getCurrent().getContents().scan(range.from(), range.to(), range.reverse(), !blockingAllowed);
+    }
+
+    boolean moveCursor(StoreCursor cursor) {
+        try {
+            return cursor.next();
+        } catch (CacheMissException | StorageException failure) {
+            throw translateFailure(failure);
+        }
+    }
+
+    /** Takes the latest local snapshot as the first one. */
+    void takeLatest() {
+        current = services.appliedState().acquireSnapshot();
+    }
+
+    /** After {@code prerequisite}, moves to the latest snapshot, or fails if that conflicts with {@code accesses}. */
+    CompletableFuture<@Nullable Void> advanceAfter(CompletableFuture<@Nullable Void> prerequisite, AccessSet accesses) {
+        var waiter = new Waiter(executor);
+        int expectedGeneration = generation;
+        prerequisite.whenComplete((_, failure) -> {
+            try {
+                if (failure != null) {
+                    waiter.future().completeExceptionally(failure);
+                } else if (startAdvance(accesses, expectedGeneration, waiter)) {
+                    waiter.future().complete(null);
+                }
+            } catch (RuntimeException advanceFailure) {
+                waiter.future().completeExceptionally(advanceFailure);
+            }
+        });
+        return waiter.future();
+    }
+
+    synchronized void cancelAdvance() {
+        generation++;
+    }
+
+    /** Ends the transaction's use of the snapshot, and passes its reference, if any, to the caller. */
+    synchronized @Nullable SharedSnapshot detach() {
+        cancelAdvance();
+        SharedSnapshot detached = current;
+        current = null;
+        return detached;
+    }
+
+    /** Returns false if a worker has taken over, and completes {@code waiter} later. */
+    private synchronized boolean startAdvance(AccessSet accesses, int expectedGeneration, Waiter waiter) {
+        if (generation != expectedGeneration) {
+            throw new CancellationException("The statement was abandoned");
+        }
+        if (current == null) {
+            takeLatest();
+            return true;
+        }
+        try (SharedSnapshot latest = services.appliedState().acquireSnapshot()) {
+            if (services.validator().tryValidate(accesses, current.getSeqno()) == Validator.NEEDS_WORKER) {
+                advanceOnWorker(new AccessSet(new ArrayList<>(accesses.getAccesses())), latest.retain(), waiter);
+                return false;
+            }
+            replaceSnapshot(latest, expectedGeneration);
+            return true;
+        }
+    }
+
+    private void advanceOnWorker(AccessSet accesses, SharedSnapshot target, Waiter waiter) {
+        int expectedGeneration = generation;
+        services.validator().validateOnWorker(accesses, getCurrent()).whenComplete((_, failure) -> {
+            try (target) {
+                if (failure == null) {
+                    replaceSnapshot(target, expectedGeneration);
+                }
+            }
+            waiter.dispatchCompletion(failure);
+        });
+    }
+
+    private synchronized void replaceSnapshot(SharedSnapshot replacement, int expectedGeneration) {
+        if (generation == expectedGeneration) {
+            getCurrent().close();
+            current = replacement.retain();
+        }
+    }
+
+    private RuntimeException translateFailure(RuntimeException failure) {
+        if (failure instanceof StorageException storageFailure && storageFailure.isCorruption()) {
+            services.failureHandler().accept(failure);
+        }
+        return failure instanceof CacheMissException ? new WouldBlockException() : failure;
+    }
+}

@@ -1,0 +1,60 @@
+package io.blipdb.replication.transaction;
+
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.certification.WritesetEncoder;
+import io.blipdb.replication.commit.AccessSet;
+import io.blipdb.replication.commit.CommitRequest;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Turns a transaction's buffered writes and recorded accesses into a writeset without redundant entries. */
+final class WritesetBuilder {
+    private static final int EXPECTED_READ_BYTES = 256;
+
+    private WritesetBuilder() {}
+
+    static CommitRequest.Encoded buildWriteset(long transactionId, WriteBuffer writes, List<Access> accessLog) {
+        var encoder = new WritesetEncoder(transactionId, (int) writes.getEncodedBytes() + EXPECTED_READ_BYTES);
+        List<Access> accesses = new ArrayList<>(accessLog.size());
+        for (Write write : writes.listEffectiveWrites()) {
+            accesses.add(write.access());
+            if (write.delta() == null) {
+                encoder.addWrite(write.access(), write.value());
+            } else {
+                encoder.addDelta(write.delta(), write.access().columnMask());
+            }
+        }
+        Set<Access> reads = new HashSet<>();
+        for (Access access : accessLog) {
+            if (!isRedundant(access, writes)) {
+                Access read = convertToRead(access);
+                if (reads.add(read)) {
+                    accesses.add(read);
+                    encoder.addRead(read);
+                }
+            }
+        }
+        return new CommitRequest.Encoded(encoder.toByteArray(), new AccessSet(accesses));
+    }
+
+    private static boolean isRedundant(Access access, WriteBuffer writes) {
+        return switch (access.kind()) {
+            case SNAPSHOT_READ, UNCERTIFIED_WRITE, DELTA -> true;
+            case READ, REFERENCE, SHARED, EXCLUSIVE, WRITE -> {
+                Write write = access.end() == null ? writes.findWrite(access.key()) : null;
+                yield write != null && write.access().kind() == AccessKind.WRITE;
+            }
+        };
+    }
+
+    /** An insertion that was rolled back to a savepoint has still told the client that the key was absent. */
+    private static Access convertToRead(Access access) {
+        return access.kind() == AccessKind.WRITE
+                ? new Access(AccessKind.READ, access.key(), access.end(), ColumnMask.EXISTENCE)
+                : access;
+    }
+}

@@ -1,0 +1,106 @@
+package io.blipdb.replication.transfer;
+
+import com.google.common.io.MoreFiles;
+import io.blipdb.group.GroupStatus;
+import io.blipdb.group.LogPin;
+import io.blipdb.replication.metrics.Counter;
+import io.blipdb.storage.Directories;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A checkpoint that one joiner is reading, and the pin on the log that follows it. */
+final class DonorSession implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DonorSession.class);
+
+    /** A joiner that restarts within this time resumes its transfer. */
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+    private final TransferContext context;
+    private final int joinerId;
+    private final long checkpointId;
+    private final Path directory;
+    private final LogPin logPin;
+    private @Nullable Manifest manifest;
+    private boolean finished;
+    private long lastActivityNanos;
+    private long joinerAppliedSeqno;
+
+    DonorSession(TransferContext context, int joinerId, Path parentDirectory) {
+        this.context = context;
+        this.joinerId = joinerId;
+        this.checkpointId = context.uniqueIds().getAsLong();
+        this.directory = parentDirectory.resolve(Long.toHexString(checkpointId));
+        this.logPin = context.group().pinLog();
+        this.lastActivityNanos = context.ticker().read();
+    }
+
+    /** Creates the checkpoint from the last flush, and announces it. */
+    void createCheckpoint() {
+        if (finished) {
+            return;
+        }
+        long seqno = context.store().createCheckpoint(directory).seqno();
+        manifest = Manifest.describeDirectory(checkpointId, context.group().getLocalMemberId(), seqno, directory);
+        LOGGER.info(
+                "Sending a full copy of {} MiB at seqno {} to member {}",
+                manifest.getTotalBytes() >> 20,
+                seqno,
+                joinerId);
+        sendManifest();
+    }
+
+    void sendManifest() {
+        lastActivityNanos = context.ticker().read();
+        if (manifest != null) {
+            manifest.sendTo(context.group(), joinerId);
+        }
+    }
+
+    void sendChunk(TransferMessage.ChunkRequest request) {
+        if (manifest == null || request.checkpointId() != checkpointId) {
+            return;
+        }
+        lastActivityNanos = context.ticker().read();
+        Path file = directory.resolve(manifest.files().get(request.fileIndex()).name());
+        byte[] bytes = Directories.executeUnchecked(() -> MoreFiles.asByteSource(file)
+                .slice(request.offset(), TransferMessage.CHUNK_BYTES)
+                .read());
+        TransferMessage.Chunk.create(request, bytes).sendTo(context.group(), joinerId);
+        context.counters().add(Counter.SNAPSHOT_BYTES_SENT, bytes.length);
+    }
+
+    /** Deletes the checkpoint with {@code finishedId}. The log stays pinned while the joiner catches up from it. */
+    void finishCheckpoint(long finishedId) {
+        if (finishedId == checkpointId) {
+            finished = true;
+            manifest = null;
+            Directories.deleteRecursively(directory);
+        }
+    }
+
+    boolean isFinished() {
+        return finished;
+    }
+
+    /** Returns whether the joiner has entered the view, or has made no progress for the idle timeout. */
+    boolean checkExpired() {
+        GroupStatus status = context.group().getStatus();
+        for (GroupStatus.MemberStatus member : status.members()) {
+            if (finished && member.member().id() == joinerId && member.appliedSeqno() > joinerAppliedSeqno) {
+                joinerAppliedSeqno = member.appliedSeqno();
+                lastActivityNanos = context.ticker().read();
+            }
+        }
+        return (finished && status.view().memberIds().contains(joinerId))
+                || context.ticker().read() - lastActivityNanos > IDLE_TIMEOUT_NANOS;
+    }
+
+    @Override
+    public void close() {
+        logPin.close();
+        finishCheckpoint(checkpointId);
+    }
+}

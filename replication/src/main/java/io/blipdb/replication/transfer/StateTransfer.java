@@ -1,0 +1,123 @@
+package io.blipdb.replication.transfer;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import io.blipdb.group.DeliveryPosition;
+import io.blipdb.replication.metrics.Counter;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Both roles of one node in snapshot transfers. Except for the getters, it runs on the context's executor. */
+public final class StateTransfer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StateTransfer.class);
+
+    /** Keeps a persistent fault, such as a full disk, from restarting transfers in a tight loop. */
+    private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private record Retry(DeliveryPosition position, long failureNanos) {}
+
+    private final TransferContext context;
+    private final SnapshotDonor donor;
+    private final Path incomingDirectory;
+    private final Set<Integer> failedDonorIds = new HashSet<>();
+    private @Nullable Retry retry;
+    private volatile @Nullable JoinAttempt attempt;
+    private volatile TransferProgress progress = TransferProgress.NONE;
+
+    public StateTransfer(TransferContext context) {
+        this.context = context;
+        this.donor = new SnapshotDonor(context);
+        this.incomingDirectory = context.directory().resolve("incoming");
+    }
+
+    public boolean isReceiving() {
+        return attempt != null;
+    }
+
+    public TransferProgress getProgress() {
+        return progress;
+    }
+
+    /** Replaces the store, which is durable at {@code position}, and then lets the group resume delivery. */
+    public void receiveSnapshot(List<Integer> donorIds, DeliveryPosition position) {
+        int donorId = chooseDonor(donorIds);
+        LOGGER.info(
+                "No peer's log reaches back to seqno {}; requesting a full copy from member {}",
+                position.seqno(),
+                donorId);
+        var started = new JoinAttempt(context, donorId, position.seqno(), incomingDirectory);
+        attempt = started;
+        started.start()
+                .whenCompleteAsync(
+                        (installed, failure) -> {
+                            attempt = null;
+                            if (failure == null) {
+                                resumeDelivery(requireNonNull(installed));
+                            } else {
+                                LOGGER.warn(
+                                        "The full copy from member {} failed: {}",
+                                        donorId,
+                                        Throwables.getRootCause(failure).toString());
+                                failedDonorIds.add(donorId);
+                                retry = new Retry(position, context.ticker().read());
+                            }
+                        },
+                        context.executor());
+    }
+
+    public void handleMessage(int senderId, byte[] payload) {
+        TransferMessage message = TransferMessage.decode(payload);
+        switch (message) {
+            case TransferMessage.ManifestRequest _ -> donor.handleManifestRequest(senderId);
+            case TransferMessage.ChunkRequest request ->
+                donor.executeInSession(senderId, session -> session.sendChunk(request));
+            case TransferMessage.Finished(long checkpointId) ->
+                donor.executeInSession(senderId, session -> session.finishCheckpoint(checkpointId));
+            case Manifest _, TransferMessage.Chunk _ -> advanceAttempt(message);
+        }
+    }
+
+    public void onTick() {
+        donor.onTick();
+        advanceAttempt(null);
+        if (retry != null && context.ticker().read() - retry.failureNanos() > RETRY_DELAY_NANOS) {
+            context.group().installSnapshot(retry.position());
+            retry = null;
+        }
+    }
+
+    private void advanceAttempt(@Nullable TransferMessage message) {
+        JoinAttempt current = attempt;
+        if (current != null) {
+            current.advanceDownload(message);
+            progress = current.getProgress();
+        }
+    }
+
+    private void resumeDelivery(DeliveryPosition installed) {
+        LOGGER.info("Installed a full copy at seqno {}", installed.seqno());
+        failedDonorIds.clear();
+        context.counters().increment(Counter.SNAPSHOTS_RECEIVED);
+        context.group().installSnapshot(installed);
+    }
+
+    /** Prefers the donor of an interrupted transfer, and tries every donor before it tries one again. */
+    private int chooseDonor(List<Integer> donorIds) {
+        if (failedDonorIds.containsAll(donorIds)) {
+            failedDonorIds.clear();
+        }
+        List<Integer> candidateIds =
+                donorIds.stream().filter(id -> !failedDonorIds.contains(id)).toList();
+        return IncomingCheckpoint.readManifest(incomingDirectory)
+                .map(Manifest::donorId)
+                .filter(candidateIds::contains)
+                .orElse(candidateIds.getFirst());
+    }
+}

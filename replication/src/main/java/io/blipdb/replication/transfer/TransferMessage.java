@@ -1,0 +1,96 @@
+package io.blipdb.replication.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.blipdb.group.Channel;
+import io.blipdb.group.Group;
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.codec.BinaryReader;
+import io.blipdb.replication.codec.BinaryWriter;
+
+/** The state transfer protocol and its encoding. The joiner pulls, and repeats any request that is not answered. */
+sealed interface TransferMessage
+        permits Manifest,
+                TransferMessage.ManifestRequest,
+                TransferMessage.ChunkRequest,
+                TransferMessage.Chunk,
+                TransferMessage.Finished {
+    int FORMAT_VERSION = 1;
+    int CHUNK_BYTES = 256 << 10;
+
+    record ManifestRequest() implements TransferMessage {}
+
+    /** Asks for CHUNK_BYTES at {@code offset}, or for the rest of the file. */
+    record ChunkRequest(long checkpointId, int fileIndex, long offset) implements TransferMessage {}
+
+    record Chunk(ChunkRequest request, long checksum, byte[] bytes) implements TransferMessage {
+        static Chunk create(ChunkRequest request, byte[] bytes) {
+            return new Chunk(request, Keys.hashKey(bytes), bytes);
+        }
+
+        boolean isIntact() {
+            return checksum == Keys.hashKey(bytes);
+        }
+    }
+
+    /** The joiner has no further use for the checkpoint. */
+    record Finished(long checkpointId) implements TransferMessage {}
+
+    default void sendTo(Group group, int memberId) {
+        group.send(memberId, Channel.STATE_TRANSFER, encode());
+    }
+
+    default byte[] encode() {
+        var writer = new BinaryWriter(64).writeByte(FORMAT_VERSION);
+        switch (this) {
+            case ManifestRequest _ -> writer.writeByte('m');
+            case Manifest manifest -> {
+                writer.writeByte('M').writeLong(manifest.checkpointId()).writeByte(manifest.donorId());
+                writer.writeVarint(manifest.seqno());
+                writer.writeList(
+                        manifest.files(),
+                        file -> writer.writeArray(file.name().getBytes(UTF_8)).writeVarint(file.sizeBytes()));
+            }
+            case ChunkRequest request -> writeRequest(writer.writeByte('c'), request);
+            case Chunk chunk -> {
+                writeRequest(writer.writeByte('C'), chunk.request());
+                writer.writeLong(chunk.checksum()).writeArray(chunk.bytes());
+            }
+            case Finished(long checkpointId) -> writer.writeByte('F').writeLong(checkpointId);
+        }
+        return writer.toByteArray();
+    }
+
+    static TransferMessage decode(byte[] payload) {
+        var reader = new BinaryReader(payload);
+        reader.requireVersion("state transfer message", FORMAT_VERSION);
+        int type = reader.readByte();
+        return switch (type) {
+            case 'm' -> new ManifestRequest();
+            case 'M' ->
+                new Manifest(
+                        reader.readLong(),
+                        reader.readByte(),
+                        reader.readVarint(),
+                        reader.readList(() -> readFile(reader)));
+            case 'c' -> readRequest(reader);
+            case 'C' -> new Chunk(readRequest(reader), reader.readLong(), reader.readArray());
+            case 'F' -> new Finished(reader.readLong());
+            default -> throw new IllegalArgumentException("Unknown state transfer message type " + type);
+        };
+    }
+
+    private static void writeRequest(BinaryWriter writer, ChunkRequest request) {
+        writer.writeLong(request.checkpointId())
+                .writeVarint(request.fileIndex())
+                .writeVarint(request.offset());
+    }
+
+    private static ChunkRequest readRequest(BinaryReader reader) {
+        return new ChunkRequest(reader.readLong(), reader.readVarintAsInt(), reader.readVarint());
+    }
+
+    private static Manifest.FileEntry readFile(BinaryReader reader) {
+        return new Manifest.FileEntry(new String(reader.readArray(), UTF_8), reader.readVarint());
+    }
+}

@@ -1,0 +1,104 @@
+package io.blipdb.replication;
+
+import static io.blipdb.replication.testing.Rows.OTHER_TABLE;
+import static io.blipdb.replication.testing.Rows.createKey;
+import static io.blipdb.replication.testing.Rows.writeRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.replication.TransactionException.Reason;
+import io.blipdb.replication.testing.ClusterFixture;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StateTransferTest extends ClusterFixture {
+    private static final int JOINER = 2;
+    private static final int DATA_BYTES = 4 << 20;
+
+    @BeforeEach
+    void commitBeyondTheJoinersLog() {
+        cluster.getNode(JOINER).crash();
+        cluster.commitOn(0, writer -> writer.put(createKey(OTHER_TABLE, 0), new byte[DATA_BYTES], ColumnMask.ALL));
+        insertRows(1);
+        cluster.truncateLog();
+    }
+
+    @Test
+    void joinerReceivesAFullCopyWithinTheRateLimit() {
+        cluster.restartNode(JOINER);
+        waitForHalfOfTheData();
+        assertThat(cluster.getNode(JOINER).getStatus().state()).isEqualTo(ReplicationStatus.State.RECEIVING_SNAPSHOT);
+        assertThat(cluster.getNode(0).getGroup().getPinCount()).isEqualTo(1);
+        insertRows(2);
+
+        assertThat(cluster.readValue(JOINER, 2)).isEqualTo(10);
+        assertThat(Duration.ofNanos(cluster.getScheduler().read()))
+                .isBetween(Duration.ofMillis(1900), Duration.ofMillis(2200));
+        assertTransferCompleted();
+        assertThat(cluster.getNode(0).getGroup().getPinCount()).isZero();
+    }
+
+    @Test
+    void joinerRejectsAWritesetThatConflictsWithOneInsideTheCopy() {
+        Transaction loser = executeOn(1, writer -> writeRow(writer, 2, 99));
+        cluster.getNode(1).getGroup().setConnected(false);
+        CompletableFuture<Void> commit = loser.commit();
+        insertRows(2);
+        cluster.restartNode(JOINER);
+        assertThat(cluster.readValue(JOINER, 2)).isEqualTo(10);
+        cluster.getNode(1).getGroup().setConnected(true);
+
+        assertThat(cluster.awaitFailure(commit)).isEqualTo(Reason.CONFLICT);
+        assertTransferCompleted();
+    }
+
+    @Test
+    void lostDuplicatedAndDamagedChunksAreRepaired() {
+        var messageCount = new AtomicInteger();
+        cluster.setMessageFault(payload -> {
+            int index = messageCount.incrementAndGet();
+            if (index % 3 == 0 && payload.length > 1000) {
+                payload[500] ^= 1;
+            }
+            return Collections.nCopies(index % 7 == 0 ? 0 : 1 + index % 2, payload);
+        });
+        cluster.restartNode(JOINER);
+
+        assertTransferCompleted();
+    }
+
+    @Test
+    void joinerChangesDonorWhenTheDonorCrashes() {
+        cluster.awaitSuccess(cluster.getNode(0).getCore().flushStore());
+        cluster.restartNode(JOINER);
+        waitForHalfOfTheData();
+        cluster.restartNode(0);
+
+        assertTransferCompleted();
+        assertThat(cluster.getNode(1).getCounter("snapshot_bytes_sent")).isGreaterThan(DATA_BYTES);
+    }
+
+    @Test
+    void restartedJoinerKeepsTheFilesThatItHasReceived() {
+        cluster.restartNode(JOINER);
+        waitForHalfOfTheData();
+        cluster.getScheduler().runUntilIdle();
+        cluster.restartNode(JOINER);
+
+        assertTransferCompleted();
+        assertThat(cluster.sumCounter("snapshot_bytes_sent")).isLessThan(DATA_BYTES * 5L / 4);
+    }
+
+    private void waitForHalfOfTheData() {
+        cluster.waitUntil(() -> cluster.getNode(JOINER).getCounter("snapshot_received_bytes") > DATA_BYTES / 2);
+    }
+
+    private void assertTransferCompleted() {
+        assertThat(cluster.readValue(JOINER, 1)).isEqualTo(10);
+        cluster.assertReplicasAreIdentical();
+        assertThat(cluster.getNode(JOINER).getStatus().snapshotTransferCount()).isEqualTo(1);
+    }
+}

@@ -1,0 +1,177 @@
+package io.blipdb.replication.testing;
+
+import io.blipdb.group.BarrierCallback;
+import io.blipdb.group.BroadcastFailure;
+import io.blipdb.group.Channel;
+import io.blipdb.group.Delivery;
+import io.blipdb.group.DeliveryBatch;
+import io.blipdb.group.DeliveryPosition;
+import io.blipdb.group.Group;
+import io.blipdb.group.GroupListener;
+import io.blipdb.group.GroupStatus;
+import io.blipdb.group.LogPin;
+import io.blipdb.group.Member;
+import io.blipdb.group.View;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** One member's view of a log that all members share. Tests control its connection and its primary state. */
+public final class FakeGroup implements Group {
+    /** The state that the members share. */
+    public static final class Shared {
+        final List<Entry> log = new ArrayList<>();
+        final Map<Integer, FakeGroup> members = new TreeMap<>();
+        long firstRetainedSeqno = 1;
+        int sequencerId;
+        Function<byte[], List<byte[]>> messageFault = List::of;
+    }
+
+    record Entry(FakeGroup origin, byte[] payload, Object context) {}
+
+    private final Shared shared;
+    private final int memberId;
+    private final Random random;
+    private final Executor network;
+    private GroupListener listener;
+    private long deliveredSeqno;
+    private boolean connected = true;
+    private boolean primary = true;
+    private boolean awaitingSnapshot;
+    private int rejectedBroadcastCount;
+    private int pinCount;
+
+    FakeGroup(Shared shared, int memberId, Scheduler scheduler) {
+        this.shared = shared;
+        this.memberId = memberId;
+        this.random = scheduler.getRandom();
+        this.network = scheduler.createExecutor(() -> connected);
+    }
+
+    /** While false, everything that the member sends or receives is delayed, as in a blip. */
+    public void setConnected(boolean connected) {
+        this.connected = connected;
+    }
+
+    public void setPrimary(boolean primary) {
+        this.primary = primary;
+        listener.onPrimaryChanged(primary);
+    }
+
+    /** Answers the next {@code count} broadcasts with QUEUE_FULL. */
+    public void rejectBroadcasts(int count) {
+        rejectedBroadcastCount = count;
+    }
+
+    public int getPinCount() {
+        return pinCount;
+    }
+
+    void announceSequencer() {
+        network.execute(() -> listener.onSequencerChanged(shared.sequencerId, 1));
+    }
+
+    @Override
+    public int getLocalMemberId() {
+        return memberId;
+    }
+
+    @Override
+    public void start(DeliveryPosition position, GroupListener listener) {
+        this.listener = listener;
+        shared.members.put(memberId, this);
+        listener.onPrimaryChanged(true);
+        announceSequencer();
+        installSnapshot(position);
+    }
+
+    @Override
+    public void broadcast(byte[] payload, Object context) {
+        network.execute(() -> {
+            if (rejectedBroadcastCount-- > 0) {
+                listener.onBroadcastFailed(context, BroadcastFailure.QUEUE_FULL);
+            } else {
+                shared.log.add(new Entry(this, payload, context));
+                shared.members.values().forEach(member -> member.network.execute(member::deliverEntries));
+            }
+        });
+    }
+
+    @Override
+    public void requestBarrier(BarrierCallback callback) {
+        network.execute(() -> callback.onBarrier(shared.log.size()));
+    }
+
+    @Override
+    public void acknowledge(long seqno) {}
+
+    @Override
+    public void reportDurable(DeliveryPosition position) {}
+
+    @Override
+    public LogPin pinLog() {
+        pinCount++;
+        return () -> pinCount--;
+    }
+
+    @Override
+    public void installSnapshot(DeliveryPosition position) {
+        deliveredSeqno = position.seqno();
+        awaitingSnapshot = false;
+        network.execute(this::deliverEntries);
+    }
+
+    @Override
+    public void send(int receiverId, Channel channel, byte[] payload) {
+        network.execute(() -> {
+            FakeGroup receiver = shared.members.get(receiverId);
+            for (byte[] copy : shared.messageFault.apply(payload)) {
+                receiver.network.execute(() -> receiver.listener.onDirectMessage(memberId, channel, copy));
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> reconfigure(List<Member> members) {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException());
+    }
+
+    @Override
+    public CompletableFuture<Void> leave() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public GroupStatus getStatus() {
+        List<GroupStatus.MemberStatus> members = shared.members.values().stream()
+                .map(member -> new GroupStatus.MemberStatus(
+                        new Member(member.memberId, "member", "", 1, "", 1), true, true, 0, member.deliveredSeqno))
+                .toList();
+        var view = new View(1, List.copyOf(shared.members.keySet()));
+        return new GroupStatus(1, primary, "", view, 1, shared.sequencerId, shared.log.size(), 0, 0, false, members);
+    }
+
+    private void deliverEntries() {
+        while (!awaitingSnapshot && deliveredSeqno < shared.log.size()) {
+            if (deliveredSeqno + 1 < shared.firstRetainedSeqno) {
+                awaitingSnapshot = true;
+                listener.onSnapshotNeeded(shared.members.keySet().stream()
+                        .filter(id -> id != memberId)
+                        .toList());
+                return;
+            }
+            List<Delivery> deliveries = new ArrayList<>();
+            do {
+                Entry entry = shared.log.get((int) deliveredSeqno++);
+                Object context = entry.origin().equals(this) ? entry.context() : null;
+                deliveries.add(new Delivery.Message(deliveredSeqno, entry.origin().memberId, entry.payload(), context));
+            } while (deliveredSeqno < shared.log.size() && random.nextInt(4) > 0);
+            listener.onDeliver(new DeliveryBatch(deliveries, new DeliveryPosition(deliveredSeqno, new byte[] {1})));
+        }
+    }
+}
