@@ -47,6 +47,7 @@ public enum ErrorCode {
             1075,
             "42000",
             "Incorrect table definition; there can be only one auto column and it must be defined as a key"),
+    WRONG_FIELD_TERMINATORS(1083, "42000", "Field separator argument is not what is expected; check the manual"),
     WRONG_SUB_KEY(
             1089,
             "HY000",

@@ -19,6 +19,21 @@ public sealed interface QueryBody permits Query, QueryBody.Select, QueryBody.Set
             List<NamedWindow> windows,
             List<LockingClause> locking)
             implements QueryBody {
+        public Select withItems(List<SelectItem> newItems) {
+            return new Select(
+                    distinct,
+                    straightJoin,
+                    calculateFoundRows,
+                    newItems,
+                    from,
+                    where,
+                    groupBy,
+                    withRollup,
+                    having,
+                    windows,
+                    locking);
+        }
+
         public Select withLocking(List<LockingClause> newLocking) {
             return new Select(
                     distinct,

@@ -112,7 +112,11 @@ public final class RowCodec {
         };
     }
 
-    private static int findCellEnd(byte[] encoded, int offset) {
+    static boolean hasCompleteHeader(byte[] encoded, int offset) {
+        return (encoded[offset] & 0xFF) != LONG_PAYLOAD_TAG || offset + Integer.BYTES < encoded.length;
+    }
+
+    static int findCellEnd(byte[] encoded, int offset) {
         int tag = encoded[offset] & 0xFF;
         if (tag == LONG_PAYLOAD_TAG) {
             return offset + 1 + Integer.BYTES + (int) readInteger(encoded, offset + 1, Integer.BYTES);
@@ -120,7 +124,7 @@ public final class RowCodec {
         return offset + 1 + (tag < LONG_PAYLOAD_TAG ? tag : 0);
     }
 
-    private static @Nullable Object readCell(byte[] encoded, int offset, SqlType type, boolean isPackable) {
+    static @Nullable Object readCell(byte[] encoded, int offset, SqlType type, boolean isPackable) {
         int tag = encoded[offset] & 0xFF;
         if (tag == NULL_TAG) {
             return null;

@@ -1,0 +1,64 @@
+package io.blipdb.sql.executor.write;
+
+import io.blipdb.sql.binder.Scope;
+import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.ValueSource;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.write.table.ColumnWriter;
+import io.blipdb.sql.expression.Constant;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ExpressionNode.DefaultValue;
+import io.blipdb.sql.planner.TableColumn;
+import io.blipdb.sql.planner.binder.RowSourcePlanner;
+import io.blipdb.sql.type.Values;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the values that a statement assigns to columns, with both forms of DEFAULT. */
+record AssignmentBinder(RowSourcePlanner planner) implements Scope {
+    /** See {@link Assignments} for {@code frameOffset}. */
+    Assignments bindAssignments(List<ColumnWriter> columns, List<ExpressionNode> values, int frameOffset) {
+        @Nullable Expression[] expressions = new Expression[values.size()];
+        for (int index = 0; index < expressions.length; index++) {
+            if (!(values.get(index) instanceof DefaultValue keyword && keyword.column() == null)) {
+                requireAssignable(columns.get(index));
+                expressions[index] = planner.bindExpression(values.get(index));
+            }
+        }
+        return new Assignments(columns, expressions, frameOffset);
+    }
+
+    static void requireAssignable(ColumnWriter column) {
+        if (column.getColumn().isGenerated()) {
+            throw new SqlException(
+                    ErrorCode.NON_DEFAULT_VALUE_FOR_GENERATED_COLUMN,
+                    column.getColumn().name(),
+                    column.getTableName());
+        }
+    }
+
+    @Override
+    public @Nullable Expression bindSpecial(ExpressionNode node) {
+        if (!(node instanceof DefaultValue call) || call.column() == null) {
+            return null;
+        }
+        TableColumn resolved = planner.resolveColumn(call.column());
+        Table table = resolved.table().getTable();
+        if (table == null) {
+            throw SqlException.unsupported("DEFAULT() of a view or derived table");
+        }
+        Column column = table.getColumns().get(resolved.position());
+        if (column.source().expression() != null) {
+            throw new SqlException(ErrorCode.DEFAULT_AS_VAL_GENERATED);
+        }
+        if (!column.nullable() && column.source().kind() == ValueSource.Kind.NONE) {
+            throw new SqlException(ErrorCode.NO_DEFAULT_FOR_FIELD, column.name());
+        }
+        return new Constant(
+                column.isAutoIncrement() ? Values.getImplicitDefault(column.type()) : column.decodeConstantDefault(),
+                column.type());
+    }
+}

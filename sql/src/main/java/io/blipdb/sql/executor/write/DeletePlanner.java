@@ -1,0 +1,48 @@
+package io.blipdb.sql.executor.write;
+
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.write.DeleteStatement.Target;
+import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.parser.tree.WriteStatement.Delete;
+import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.SourceTable;
+import io.blipdb.sql.planner.binder.RowSourcePlanner;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Plans DELETE from one or several tables. */
+final class DeletePlanner {
+    private DeletePlanner() {}
+
+    static DeleteStatement planDelete(Delete delete, PlanningContext context) {
+        RowSourcePlanner planner = new RowSourcePlanner(context, delete.with(), delete.tables());
+        List<SourceTable> sources = delete.targets().isEmpty()
+                ? planner.getTables()
+                : resolveTargets(delete.targets(), planner.getTables());
+        List<Target> targets = sources.stream()
+                .map(source -> new Target(source, TargetTables.markTarget(source, Privilege.DELETE, planner, context)))
+                .toList();
+        return new DeleteStatement(
+                planner.plan(delete.where(), delete.orderBy(), delete.limit()),
+                targets,
+                TargetTables.isJoin(delete.tables()),
+                delete.ignore());
+    }
+
+    private static List<SourceTable> resolveTargets(List<TableName> names, List<SourceTable> tables) {
+        List<SourceTable> targets = new ArrayList<>();
+        for (TableName name : names) {
+            SourceTable target = tables.stream()
+                    .filter(table -> table.matchesName(name))
+                    .findFirst()
+                    .orElseThrow(() -> new SqlException(ErrorCode.UNKNOWN_TABLE, name.name(), "MULTI DELETE"));
+            if (targets.contains(target)) {
+                throw new SqlException(ErrorCode.NONUNIQ_TABLE, name.name());
+            }
+            targets.add(target);
+        }
+        return targets;
+    }
+}

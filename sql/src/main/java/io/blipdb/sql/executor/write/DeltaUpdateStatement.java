@@ -1,0 +1,77 @@
+package io.blipdb.sql.executor.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.LockMode;
+import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.ResultSink;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.executor.write.delta.DeltaTemplate;
+import io.blipdb.sql.executor.write.table.TableWriter;
+import io.blipdb.sql.executor.write.table.WriteContext;
+import io.blipdb.sql.planner.PlannedRows;
+import io.blipdb.sql.planner.SourceTable;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An UPDATE that is written as a guarded delta if possible, without the row lock.
+ *
+ * <p>Only SERIALIZABLE transactions use the delta. At a lower level reads are not certified, so an application can rely
+ * on the conflict between two increments to protect what it reads afterwards.
+ *
+ * @param rows finds the row of {@code source} without locking it or reading a changed column
+ */
+record DeltaUpdateStatement(
+        TableWriter writer, PlannedRows rows, SourceTable source, DeltaTemplate delta, UpdateStatement ordinaryUpdate)
+        implements ExecutableStatement {
+    @Override
+    public Kind getKind() {
+        return Kind.WRITE;
+    }
+
+    @Override
+    public void execute(StatementContext statement, ResultSink sink) {
+        if (statement.getTransaction().getIsolationLevel() != IsolationLevel.SERIALIZABLE
+                || !tryDelta(new WriteContext(statement, false), sink)) {
+            ordinaryUpdate.execute(statement, sink);
+        }
+    }
+
+    private boolean tryDelta(WriteContext context, ResultSink sink) {
+        List<byte[]> keys = findKeys(context.getStatement());
+        // A comparison that converts the key, as of a string with a number, can match several rows.
+        if (keys.size() > 1) {
+            return false;
+        }
+        writer.requireCurrentSchema(context);
+        boolean added = !keys.isEmpty() && delta.addDelta(keys.getFirst(), context);
+        if (!added && !keys.isEmpty() && satisfiesGuards(keys.getFirst(), context)) {
+            return false;
+        }
+        int rowCount = added ? 1 : 0;
+        UpdateStatement.reportCounts(rowCount, rowCount, context.getStatement(), sink);
+        return true;
+    }
+
+    private List<byte[]> findKeys(StatementContext context) {
+        List<byte[]> keys = new ArrayList<>(1);
+
+        @Nullable Object[] frame = rows.createFrame();
+        rows.source().produceRows(frame, context, () -> {
+            keys.add(requireNonNull(source.getKey(frame)));
+            return keys.size() == 1;
+        });
+        return keys;
+    }
+
+    /** Reads without a lock, so that the buyers of a sold-out event do not queue to learn that no row matches. */
+    private boolean satisfiesGuards(byte[] key, WriteContext context) {
+        byte[] value = context.getTransaction().get(key, ColumnMask.ALL, LockMode.PLAIN);
+        return value != null
+                && delta.satisfiesGuards(writer.getTable().getLayout().decodeRow(value), context.getStatement());
+    }
+}

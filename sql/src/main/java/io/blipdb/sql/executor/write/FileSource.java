@@ -1,0 +1,147 @@
+package io.blipdb.sql.executor.write;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
+import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.executor.write.load.DelimitedReader;
+import io.blipdb.sql.executor.write.table.ColumnWriter;
+import io.blipdb.sql.executor.write.table.WriteContext;
+import io.blipdb.sql.executor.write.table.WriteContext.RowOrigin;
+import io.blipdb.sql.expression.EvaluationContext;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.parser.tree.WriteStatement.FileFormat;
+import io.blipdb.sql.parser.tree.WriteStatement.LoadData;
+import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeFamily;
+import io.blipdb.sql.type.TypedValue;
+import io.blipdb.sql.type.Values;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of LOAD DATA LOCAL. The file is split as bytes, held as a Latin-1 string, so that binary fields stay intact.
+ *
+ * @param format the delimiters, in the same representation
+ */
+record FileSource(
+        LoadData statement,
+        FileFormat format,
+        CharacterSet characterSet,
+        List<FieldTarget> targets,
+        Assignments assignments)
+        implements InsertSource {
+    private static final SqlType VARIABLE_TYPE = SqlType.LONGTEXT;
+    private static final String BYTE_ORDER_MARK = new String("\uFEFF".getBytes(UTF_8), ISO_8859_1);
+
+    sealed interface FieldTarget {}
+
+    record ColumnTarget(ColumnWriter column) implements FieldTarget {}
+
+    /** As an expression it is the field's text, whatever type the variable had when the statement was planned. */
+    record VariableTarget(String name) implements FieldTarget, Expression {
+        @Override
+        public SqlType type() {
+            return VARIABLE_TYPE;
+        }
+
+        @Override
+        public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
+            return context.getSession().getUserVariable(name).value();
+        }
+    }
+
+    @Override
+    public Rows openRows(@Nullable Object[] frame, WriteContext context) {
+        String content = readFile(context.getStatement());
+        List<@Nullable String> fields = new ArrayList<>();
+        long recordCount = 0;
+        for (DelimitedReader counter = openReader(content); counter.readRecord(fields); recordCount++) {
+            context.getStatement().countExaminedRow();
+        }
+        DelimitedReader reader = openReader(content);
+        return new Rows(recordCount, RowOrigin.FILE, row -> {
+            reader.readRecord(fields);
+            storeFields(fields, row, context);
+            System.arraycopy(row, 0, frame, assignments.frameOffset(), row.length);
+            assignments.assignValues(frame, row, context);
+        });
+    }
+
+    private String readFile(StatementContext context) {
+        context.requireWorkerThread();
+        try (InputStream input = context.openLocalFile(statement.fileName())) {
+            String content = new String(input.readAllBytes(), ISO_8859_1);
+            context.getMemoryAccount().reserve(content.length());
+            return characterSet.isUnicode() && content.startsWith(BYTE_ORDER_MARK)
+                    ? content.substring(BYTE_ORDER_MARK.length())
+                    : content;
+        } catch (IOException failure) {
+            throw new UncheckedIOException("Cannot read the local file " + statement.fileName(), failure);
+        }
+    }
+
+    private DelimitedReader openReader(String content) {
+        DelimitedReader reader = new DelimitedReader(content, format);
+        reader.skipLines(statement.ignoredLineCount());
+        return reader;
+    }
+
+    private void storeFields(List<@Nullable String> fields, @Nullable Object[] row, WriteContext context) {
+        for (int index = 0; index < targets.size(); index++) {
+            boolean present = index < fields.size();
+            String field = present ? fields.get(index) : null;
+            switch (targets.get(index)) {
+                case ColumnTarget(ColumnWriter column) ->
+                    row[column.getPosition()] =
+                            present ? convertField(field, column, context) : replaceMissingField(column, context);
+                case VariableTarget(String name) ->
+                    context.getStatement()
+                            .getSession()
+                            .setUserVariable(
+                                    name,
+                                    new TypedValue(
+                                            VARIABLE_TYPE,
+                                            field == null ? null : characterSet.decode(field.getBytes(ISO_8859_1))));
+            }
+        }
+        if (fields.size() > targets.size() && !hasOnlyTrailingTerminator(fields)) {
+            context.getStatement().reportInvalidData(ErrorCode.WARN_TOO_MANY_RECORDS, context.getRowNumber());
+        }
+    }
+
+    private boolean hasOnlyTrailingTerminator(List<@Nullable String> fields) {
+        return fields.size() == targets.size() + 1 && "".equals(fields.getLast());
+    }
+
+    /** UTF-8 is passed on as bytes, so that the column reports a malformed sequence instead of storing a substitute. */
+    private @Nullable Object convertField(@Nullable String field, ColumnWriter column, WriteContext context) {
+        if (field == null || CharMatcher.ascii().matchesAllOf(field)) {
+            return column.convertValue(field, SqlType.LONGTEXT, context);
+        }
+        byte[] bytes = field.getBytes(ISO_8859_1);
+        boolean keepsBytes = characterSet == CharacterSet.BINARY
+                || column.getColumn().type().family() == TypeFamily.BINARY
+                || (characterSet.isUnicode() && !Utf8.isWellFormed(bytes));
+        return keepsBytes
+                ? column.convertValue(bytes, SqlType.LONGBLOB, context)
+                : column.convertValue(characterSet.decode(bytes), SqlType.LONGTEXT, context);
+    }
+
+    private static @Nullable Object replaceMissingField(ColumnWriter writer, WriteContext context) {
+        context.getStatement().reportInvalidData(ErrorCode.WARN_TOO_FEW_RECORDS, context.getRowNumber());
+        Column column = writer.getColumn();
+        return column.nullable() && writer.getConstantDefault() == null
+                ? null
+                : Values.getImplicitDefault(column.type());
+    }
+}

@@ -1,0 +1,123 @@
+package io.blipdb.sql.executor.write;
+
+import io.blipdb.replication.BlockingTransactions;
+import io.blipdb.replication.RestartStatementException;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
+import io.blipdb.sql.executor.write.sequence.ValueBlock;
+import io.blipdb.sql.executor.write.table.KeyConflict;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Fills the AUTO_INCREMENT column of the rows of one execution, and keeps the sequence above their explicit values. */
+final class IdGenerator {
+    private static final CompletableFuture<?> READY = CompletableFuture.completedFuture(true);
+
+    private final AutoIncrementColumn column;
+    private final StatementContext context;
+    private final AutoIncrementSequence sequence;
+    private ValueBlock allocated = ValueBlock.EMPTY;
+    private ValueBlock unused = ValueBlock.EMPTY;
+
+    /** The highest explicit value that the sequence has not been told of, or 0. */
+    private long pendingExplicitValue;
+
+    IdGenerator(AutoIncrementColumn column, StatementContext context) {
+        this.column = column;
+        this.context = context;
+        this.sequence = context.getAutoIncrementAllocator().getSequence(column.table());
+    }
+
+    /**
+     * Generates a value for {@code row} if it asks for one. The first request allocates {@code remainingRowCount} values
+     * at once, because drivers compute the keys of a multi-row INSERT from the first.
+     *
+     * @return the generated value, which stays unused until {@link #recordRow}, or 0
+     */
+    long fillRow(@Nullable Object[] row, long remainingRowCount) {
+        if (row[column.position()] != null
+                && (column.getValue(row) != 0 || context.hasSqlMode("NO_AUTO_VALUE_ON_ZERO"))) {
+            return 0;
+        }
+        if (unused.getSize() == 0) {
+            publishExplicitValues();
+            awaitSequence(() -> allocated = sequence.allocateValues(remainingRowCount, column.maxValue()));
+            unused = allocated;
+        }
+        if (unused.getSize() == 0 || Long.compareUnsigned(unused.start(), column.maxValue()) > 0) {
+            throw new SqlException(ErrorCode.AUTOINC_READ_FAILED);
+        }
+        row[column.position()] = unused.start();
+        if (!column.isUniqueAlone() && column.containsValue(unused.start(), context.getTransaction())) {
+            throw discardBlock();
+        }
+        return unused.start();
+    }
+
+    /**
+     * Restarts the statement if a generated value caused {@code conflict}. Another node can insert an explicit value
+     * inside this node's block, and its row must not be mistaken for a duplicate and replaced or updated.
+     */
+    void checkGeneratedValue(KeyConflict conflict) {
+        if (column.isUniqueAlone()
+                && conflict.index().getIndex().getColumnPositions().contains(column.position())) {
+            throw discardBlock();
+        }
+    }
+
+    /** Accounts for a {@code row} that has been written. */
+    void recordRow(@Nullable Object[] row) {
+        long value = column.getValue(row);
+        if (Long.compareUnsigned(value, column.maxValue()) > 0) {
+            return; // A negative value does not move the sequence.
+        }
+        unused = unused.skipTo(ValueBlock.ofSize(value, 1).end());
+        if (Long.compareUnsigned(value, allocated.end()) >= 0
+                && Long.compareUnsigned(value, pendingExplicitValue) > 0) {
+            pendingExplicitValue = value;
+        }
+    }
+
+    /** Moves the sequence past the recorded rows. Doing so once per statement keeps restoring a dump cheap. */
+    void publishExplicitValues() {
+        if (pendingExplicitValue == 0) {
+            return;
+        }
+        if (allocated.getSize() != 0) {
+            // After a restart, the earlier rows would get values above the explicit one.
+            context.requireWorkerThread();
+        }
+        awaitSequence(() -> sequence.advancePast(pendingExplicitValue, column.maxValue()));
+        pendingExplicitValue = 0;
+    }
+
+    /** Returns the values of an execution that is about to be repeated, so that the repetition leaves no gap. */
+    void releaseValues() {
+        if (allocated.getSize() != 0) {
+            sequence.releaseValues(allocated);
+        }
+    }
+
+    private RestartStatementException discardBlock() {
+        allocated = ValueBlock.EMPTY;
+        sequence.discardBlock();
+        return new RestartStatementException(READY);
+    }
+
+    /** A worker waits for a block in place, because its statement may be too long to repeat. */
+    private void awaitSequence(Runnable request) {
+        while (true) {
+            try {
+                request.run();
+                return;
+            } catch (RestartStatementException restart) {
+                if (!context.isWorkerThread()) {
+                    throw restart;
+                }
+                BlockingTransactions.awaitCompletion(restart.getReadyFuture());
+            }
+        }
+    }
+}

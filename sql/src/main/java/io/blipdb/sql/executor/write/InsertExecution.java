@@ -1,0 +1,151 @@
+package io.blipdb.sql.executor.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.replication.Savepoint;
+import io.blipdb.sql.catalog.Index;
+import io.blipdb.sql.executor.ResultSink;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.executor.write.table.KeyConflict;
+import io.blipdb.sql.executor.write.table.StoredRow;
+import io.blipdb.sql.executor.write.table.TableWriter;
+import io.blipdb.sql.executor.write.table.WriteContext;
+import io.blipdb.sql.executor.write.table.WriteContext.RowOrigin;
+import io.blipdb.sql.parser.tree.WriteStatement.DuplicateHandling;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One execution of an {@link InsertStatement}: resolves duplicates and counts rows as MySQL does. */
+final class InsertExecution {
+    private final InsertStatement plan;
+    private final TableWriter writer;
+    private final @Nullable IdGenerator ids;
+    private final WriteContext context;
+    private final @Nullable Object[] frame;
+    private long insertedCount;
+    private long deletedCount;
+    private long updatedCount;
+    private long unchangedCount;
+    private long firstGeneratedId;
+    private long lastWrittenId;
+
+    InsertExecution(InsertStatement plan, @Nullable IdGenerator ids, StatementContext statement) {
+        this.plan = plan;
+        this.writer = plan.writer();
+        this.ids = ids;
+        this.context = new WriteContext(statement, plan.duplicateHandling() == DuplicateHandling.IGNORE);
+        this.frame = AttachedRow.createFrame(plan.frameSize());
+    }
+
+    void insertRows(ResultSink sink) {
+        StatementContext statement = context.getStatement();
+        plan.defaults().reportMissingDefaults(statement);
+        writer.requireCurrentSchema(context);
+        InsertSource.Rows rows = plan.source().openRows(frame, context);
+        for (long rowNumber = 1; rowNumber <= rows.rowCount(); rowNumber++) {
+            statement.countExaminedRow();
+            context.startRow(rows.origin(), rowNumber);
+            context.tryWrite(() -> insertNextRow(rows));
+        }
+        if (ids != null) {
+            ids.publishExplicitValues();
+        }
+        if (firstGeneratedId != 0) {
+            statement.setGeneratedId(firstGeneratedId);
+        }
+        long affectedCount = insertedCount + deletedCount + 2 * updatedCount;
+        long insertId = rows.origin() == RowOrigin.FILE ? 0 : firstGeneratedId != 0 ? firstGeneratedId : lastWrittenId;
+        sink.setUpdateResult(affectedCount, affectedCount + unchangedCount, insertId, formatInformation(rows));
+    }
+
+    private void insertNextRow(InsertSource.Rows rows) {
+        @Nullable Object[] row = plan.defaults().buildRow(rows.reader(), context);
+        writer.getRules().completeRow(row, context);
+        long generatedId = ids == null ? 0 : ids.fillRow(row, rows.rowCount() - context.getRowNumber() + 1);
+        RowUpdate update = plan.duplicateUpdate();
+        boolean resolvesDuplicates = update != null || plan.duplicateHandling() == DuplicateHandling.REPLACE;
+        while (true) {
+            Savepoint savepoint = resolvesDuplicates ? context.getTransaction().createSavepoint() : null;
+            KeyConflict conflict = writer.insertRow(row, context);
+            if (conflict == null) {
+                break;
+            }
+            if (ids != null && generatedId != 0) {
+                ids.checkGeneratedValue(conflict);
+            }
+            if (savepoint == null) {
+                throw conflict.createError(writer.getTable(), row, context.getStatement());
+            }
+            context.getTransaction().rollbackTo(savepoint);
+            StoredRow existing = writer.lockConflictingRow(conflict, context);
+            if (update != null) {
+                updateDuplicate(update, existing, row, rows.origin());
+                return;
+            }
+            if (replaceDuplicate(conflict, existing, row)) {
+                break;
+            }
+        }
+        insertedCount++;
+        firstGeneratedId = firstGeneratedId == 0 ? generatedId : firstGeneratedId;
+        recordId(row);
+    }
+
+    /**
+     * Returns true if {@code row} took the place of {@code existing}, and false if that was only deleted. Like MySQL,
+     * it updates in place if no other unique index can conflict and no foreign key would notice a deletion.
+     */
+    private boolean replaceDuplicate(KeyConflict conflict, StoredRow existing, @Nullable Object[] row) {
+        List<Index> indexes = writer.getTable().getIndexes();
+        int nextIndex = indexes.indexOf(conflict.index().getIndex()) + 1;
+        if (writer.isReferenced()
+                || (nextIndex < indexes.size() && indexes.get(nextIndex).unique())) {
+            writer.deleteRow(existing, context);
+            deletedCount++;
+            return false;
+        }
+        if (!Arrays.deepEquals(existing.values(), row)) {
+            writer.updateRow(existing, row, context);
+            deletedCount++;
+        }
+        return true;
+    }
+
+    private void updateDuplicate(
+            RowUpdate update, StoredRow existing, @Nullable Object[] rejectedRow, RowOrigin origin) {
+        context.startRow(
+                origin == RowOrigin.SINGLE_INSERT ? RowOrigin.SINGLE_INSERT_UPDATE : RowOrigin.UPDATE,
+                context.getRowNumber());
+        System.arraycopy(existing.values(), 0, frame, update.assignments().frameOffset(), rejectedRow.length);
+        AttachedRow.INSERTED.attachTo(frame, rejectedRow);
+        @Nullable Object[] newRow = update.evaluateRow(existing, frame, context);
+        if (update.writeRow(existing, newRow, context)) {
+            updatedCount++;
+            recordId(newRow);
+        } else {
+            unchangedCount++;
+        }
+    }
+
+    private void recordId(@Nullable Object[] row) {
+        if (ids != null) {
+            ids.recordRow(row);
+            lastWrittenId = requireNonNull(plan.autoIncrement()).getValue(row);
+        }
+    }
+
+    private String formatInformation(InsertSource.Rows rows) {
+        if (rows.origin() == RowOrigin.SINGLE_INSERT) {
+            return "";
+        }
+        long skippedCount = rows.rowCount() - insertedCount - updatedCount;
+        long duplicateCount =
+                plan.duplicateHandling() == DuplicateHandling.IGNORE ? skippedCount : deletedCount + updatedCount;
+        String counts = rows.origin() == RowOrigin.FILE
+                ? "  Deleted: " + deletedCount + "  Skipped: " + skippedCount
+                : "  Duplicates: " + duplicateCount;
+        return "Records: " + rows.rowCount() + counts + "  Warnings: "
+                + context.getStatement().getWarningCount();
+    }
+}

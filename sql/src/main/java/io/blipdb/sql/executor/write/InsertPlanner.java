@@ -1,0 +1,143 @@
+package io.blipdb.sql.executor.write;
+
+import com.google.common.collect.Lists;
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.binder.Scope;
+import io.blipdb.sql.catalog.Database;
+import io.blipdb.sql.catalog.NameResolver;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.write.table.ColumnWriter;
+import io.blipdb.sql.executor.write.table.TableWriter;
+import io.blipdb.sql.executor.write.table.TableWriters;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
+import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.parser.tree.WriteStatement.Assignment;
+import io.blipdb.sql.parser.tree.WriteStatement.DuplicateHandling;
+import io.blipdb.sql.parser.tree.WriteStatement.Insert;
+import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.binder.RowSourcePlanner;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Plans the statements that add rows to one table. */
+final class InsertPlanner {
+    private final PlanningContext context;
+    private final DuplicateHandling duplicateHandling;
+    private final Table table;
+    private final TableWriter writer;
+    private final RowSourcePlanner planner;
+    private final AssignmentBinder binder;
+    private final int frameOffset;
+
+    InsertPlanner(TableName tableName, DuplicateHandling duplicateHandling, PlanningContext context) {
+        this.context = context;
+        this.duplicateHandling = duplicateHandling;
+        this.table = resolveTable(tableName, context);
+        this.writer = TableWriters.createWriter(table, context);
+        this.planner = new RowSourcePlanner(context, null, List.of());
+        this.binder = new AssignmentBinder(planner);
+        this.frameOffset = planner.addRowImage(table, table.getName()).getOffset();
+        planner.setScopeExtension(binder);
+    }
+
+    InsertStatement planInsert(Insert insert) {
+        Query query = insert.query();
+        boolean onlyDefaults = query == null
+                && insert.columns().isEmpty()
+                && insert.rows().getFirst().isEmpty();
+        List<ColumnWriter> columns = onlyDefaults ? List.of() : resolveColumnList(insert.columns());
+        DuplicateUpdateScope scope = new DuplicateUpdateScope(insert, table, columns, planner);
+        InsertSource source = query == null ? planValues(insert.rows(), columns) : scope.planQuery(query, context);
+        if (insert.onDuplicateKeyUpdate().isEmpty()) {
+            return createStatement(source, columns, null);
+        }
+        TargetTables.requirePrivilege(Privilege.UPDATE, table.getQualifiedName(), context);
+        extendScope(scope);
+        return createStatement(source, columns, new RowUpdate(writer, bindAssignments(insert.onDuplicateKeyUpdate())));
+    }
+
+    Table getTable() {
+        return table;
+    }
+
+    /** Gives {@code scope} the first chance to bind each node of later assignments. */
+    void extendScope(Scope scope) {
+        planner.setScopeExtension(node -> {
+            Expression bound = scope.bindSpecial(node);
+            return bound != null ? bound : binder.bindSpecial(node);
+        });
+    }
+
+    /** Resolves a column list; an empty one stands for all visible columns. */
+    List<ColumnWriter> resolveColumnList(List<ColumnReference> references) {
+        if (references.isEmpty()) {
+            return writer.getRules().getColumns().stream()
+                    .filter(column -> column.getColumn().isVisible())
+                    .toList();
+        }
+        Set<ColumnWriter> columns = new LinkedHashSet<>();
+        for (ColumnReference reference : references) {
+            if (!columns.add(resolveColumn(reference))) {
+                throw new SqlException(ErrorCode.FIELD_SPECIFIED_TWICE, reference.name());
+            }
+        }
+        return List.copyOf(columns);
+    }
+
+    ColumnWriter resolveColumn(ColumnReference reference) {
+        return writer.getRules()
+                .getColumns()
+                .get(planner.resolveColumn(reference).position());
+    }
+
+    Assignments bindAssignments(List<Assignment> assignments) {
+        List<ColumnWriter> columns = assignments.stream()
+                .map(assignment -> resolveColumn(assignment.column()))
+                .toList();
+        return binder.bindAssignments(columns, Lists.transform(assignments, Assignment::value), frameOffset);
+    }
+
+    InsertStatement createStatement(
+            InsertSource source, List<ColumnWriter> listedColumns, @Nullable RowUpdate duplicateUpdate) {
+        if (duplicateHandling == DuplicateHandling.REPLACE) {
+            TargetTables.requirePrivilege(Privilege.DELETE, table.getQualifiedName(), context);
+        }
+        return new InsertStatement(
+                writer,
+                source,
+                new RowDefaults(writer.getRules().getColumns(), listedColumns),
+                AutoIncrementColumn.find(table),
+                duplicateHandling,
+                duplicateUpdate,
+                planner.plan(null, List.of(), null).frameSize());
+    }
+
+    private ValuesSource planValues(List<List<ExpressionNode>> rows, List<ColumnWriter> columns) {
+        List<Assignments> boundRows = new ArrayList<>(rows.size());
+        for (List<ExpressionNode> row : rows) {
+            if (row.size() != columns.size()) {
+                throw new SqlException(ErrorCode.WRONG_VALUE_COUNT_ON_ROW, boundRows.size() + 1);
+            }
+            boundRows.add(binder.bindAssignments(columns, row, frameOffset));
+        }
+        return new ValuesSource(boundRows, frameOffset);
+    }
+
+    private static Table resolveTable(TableName tableName, PlanningContext context) {
+        QualifiedName name = new NameResolver(context.getDefaultDatabase()).resolveTable(tableName);
+        TargetTables.requirePrivilege(Privilege.INSERT, name, context);
+        if (context.getCatalog().findView(name) != null || Database.isSystemName(name.database())) {
+            throw TargetTables.createViewError();
+        }
+        return context.getCatalog().getTable(name);
+    }
+}

@@ -1,0 +1,39 @@
+package io.blipdb.sql.executor.write;
+
+import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.WouldBlockException;
+import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.ResultSink;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.executor.write.table.TableWriter;
+import io.blipdb.sql.parser.tree.WriteStatement.DuplicateHandling;
+import org.jspecify.annotations.Nullable;
+
+/** A planned INSERT, REPLACE or LOAD DATA. */
+record InsertStatement(
+        TableWriter writer,
+        InsertSource source,
+        RowDefaults defaults,
+        @Nullable AutoIncrementColumn autoIncrement,
+        DuplicateHandling duplicateHandling,
+        @Nullable RowUpdate duplicateUpdate,
+        int frameSize)
+        implements ExecutableStatement {
+    @Override
+    public Kind getKind() {
+        return Kind.WRITE;
+    }
+
+    @Override
+    public void execute(StatementContext context, ResultSink sink) {
+        IdGenerator ids = autoIncrement == null ? null : new IdGenerator(autoIncrement, context);
+        try {
+            new InsertExecution(this, ids, context).insertRows(sink);
+        } catch (RestartStatementException | WouldBlockException repetition) {
+            if (ids != null) {
+                ids.releaseValues();
+            }
+            throw repetition;
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package io.blipdb.sql.executor.write;
+
+import io.blipdb.sql.executor.write.table.ColumnWriter;
+import io.blipdb.sql.executor.write.table.StoredRow;
+import io.blipdb.sql.executor.write.table.TableWriter;
+import io.blipdb.sql.executor.write.table.WriteContext;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The SET clause of UPDATE or ON DUPLICATE KEY UPDATE for one table. */
+record RowUpdate(TableWriter writer, Assignments assignments, List<ColumnWriter> updateTimeColumns) {
+    RowUpdate(TableWriter writer, Assignments assignments) {
+        this(writer, assignments, writer.getRules().findUpdateTimeColumns(assignments.columns()));
+    }
+
+    /** Returns a copy of {@code oldRow} with the assigned values. */
+    @Nullable
+    Object[] evaluateRow(StoredRow oldRow, @Nullable Object[] frame, WriteContext context) {
+        @Nullable Object[] newRow = oldRow.values().clone();
+        assignments.assignValues(frame, newRow, context);
+        return newRow;
+    }
+
+    /** Completes and writes {@code newRow}. Returns false if it equals {@code oldRow} or IGNORE skipped it. */
+    boolean writeRow(StoredRow oldRow, @Nullable Object[] newRow, WriteContext context) {
+        if (Arrays.deepEquals(oldRow.values(), newRow)) {
+            return false;
+        }
+        for (ColumnWriter column : updateTimeColumns) {
+            newRow[column.getPosition()] = column.computeUpdateTime(newRow, context);
+        }
+        return context.tryWrite(() -> {
+            writer.getRules().completeRow(newRow, context);
+            writer.updateRow(oldRow, newRow, context);
+        });
+    }
+}

@@ -1,0 +1,62 @@
+package io.blipdb.sql.executor.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.executor.write.table.StoredRow;
+import io.blipdb.sql.executor.write.table.TableWriter;
+import io.blipdb.sql.executor.write.table.TableWriters;
+import io.blipdb.sql.parser.tree.TableReference;
+import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.SourceTable;
+import io.blipdb.sql.planner.binder.RowSourcePlanner;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the write statements share in handling the tables that they change. */
+final class TargetTables {
+    private static final long BUFFERED_ROW_BYTES = 128;
+    private static final long BUFFERED_VALUE_BYTES = 48;
+
+    private TargetTables() {}
+
+    static void requirePrivilege(Privilege privilege, QualifiedName table, PlanningContext context) {
+        context.requirePrivilege(RequiredPrivilege.ofTable(privilege, table.database(), table.name()));
+    }
+
+    static boolean isJoin(List<TableReference> references) {
+        return references.size() > 1 || references.getFirst() instanceof TableReference.Join;
+    }
+
+    /** Makes {@code source} a target of an UPDATE or DELETE, which needs {@code privilege}, and returns its writer. */
+    static TableWriter markTarget(
+            SourceTable source, Privilege privilege, RowSourcePlanner planner, PlanningContext context) {
+        Table table = source.getTable();
+        if (table == null) {
+            throw source.getDatabaseName() == null
+                    ? new SqlException(ErrorCode.NON_UPDATABLE_TABLE, source.getAlias(), privilege)
+                    : createViewError();
+        }
+        requirePrivilege(privilege, table.getQualifiedName(), context);
+        planner.markTarget(source);
+        return TableWriters.createWriter(table, context);
+    }
+
+    static SqlException createViewError() {
+        return SqlException.unsupported("writing to a view or system table");
+    }
+
+    /** Decodes the current row of {@code source}, and charges the statement for keeping it. */
+    static StoredRow bufferRow(SourceTable source, @Nullable Object[] frame, StatementContext context) {
+        byte[] value = requireNonNull(source.getStoredValue(frame));
+        @Nullable Object[] row = requireNonNull(source.getTable()).getLayout().decodeRow(value);
+        context.getMemoryAccount().reserve(BUFFERED_ROW_BYTES + value.length + BUFFERED_VALUE_BYTES * row.length);
+        return new StoredRow(requireNonNull(source.getKey(frame)), row);
+    }
+}

@@ -1,0 +1,92 @@
+package io.blipdb.sql.executor.write;
+
+import com.google.common.collect.Lists;
+import io.blipdb.replication.LockMode;
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.write.UpdateStatement.Target;
+import io.blipdb.sql.executor.write.delta.DeltaDetector;
+import io.blipdb.sql.executor.write.delta.DeltaTemplate;
+import io.blipdb.sql.executor.write.table.ColumnWriter;
+import io.blipdb.sql.executor.write.table.TableWriter;
+import io.blipdb.sql.parser.tree.WriteStatement.Assignment;
+import io.blipdb.sql.parser.tree.WriteStatement.Update;
+import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.SourceTable;
+import io.blipdb.sql.planner.binder.RowSourcePlanner;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Plans UPDATE of one or several tables. */
+final class UpdatePlanner {
+    private UpdatePlanner() {}
+
+    static ExecutableStatement planUpdate(Update update, PlanningContext context) {
+        boolean joined = TargetTables.isJoin(update.tables());
+        if (joined && (!update.orderBy().isEmpty() || update.limit() != null)) {
+            throw new SqlException(
+                    ErrorCode.WRONG_USAGE, "UPDATE", update.orderBy().isEmpty() ? "LIMIT" : "ORDER BY");
+        }
+        RowSourcePlanner planner = new RowSourcePlanner(context, update.with(), update.tables());
+        AssignmentBinder binder = new AssignmentBinder(planner);
+        planner.setScopeExtension(binder);
+        Map<SourceTable, List<Assignment>> assignmentsByTable = new LinkedHashMap<>();
+        for (Assignment assignment : update.assignments()) {
+            assignmentsByTable
+                    .computeIfAbsent(planner.resolveColumn(assignment.column()).table(), _ -> new ArrayList<>())
+                    .add(assignment);
+        }
+        List<Target> targets = new ArrayList<>();
+        assignmentsByTable.forEach(
+                (source, assignments) -> targets.add(planTarget(source, assignments, joined, binder, context)));
+        UpdateStatement statement = new UpdateStatement(
+                planner.plan(update.where(), update.orderBy(), update.limit()),
+                List.copyOf(targets),
+                joined,
+                update.ignore());
+        return joined ? statement : addDeltaForm(statement, update, context);
+    }
+
+    private static Target planTarget(
+            SourceTable source,
+            List<Assignment> assignments,
+            boolean joined,
+            AssignmentBinder binder,
+            PlanningContext context) {
+        TableWriter writer = TargetTables.markTarget(source, Privilege.UPDATE, binder.planner(), context);
+        List<ColumnWriter> columns = assignments.stream()
+                .map(assignment -> writer.getRules()
+                        .getColumns()
+                        .get(binder.planner().resolveColumn(assignment.column()).position()))
+                .toList();
+        // A join keeps an outer row in the frame while it reads inner ones, so assignments must not overwrite it.
+        Assignments bound = binder.bindAssignments(
+                columns,
+                Lists.transform(assignments, Assignment::value),
+                joined ? Assignments.NOT_VISIBLE : source.getOffset());
+        boolean assignsAutoIncrement =
+                columns.stream().anyMatch(column -> column.getColumn().isAutoIncrement());
+        return new Target(
+                source,
+                new RowUpdate(writer, bound),
+                assignsAutoIncrement ? AutoIncrementColumn.find(writer.getTable()) : null);
+    }
+
+    private static ExecutableStatement addDeltaForm(UpdateStatement statement, Update update, PlanningContext context) {
+        RowUpdate rowUpdate = statement.targets().getFirst().update();
+        DeltaTemplate delta =
+                DeltaDetector.detectDelta(update, rowUpdate.writer(), rowUpdate.updateTimeColumns(), context);
+        if (delta == null) {
+            return statement;
+        }
+        RowSourcePlanner planner = new RowSourcePlanner(context, null, update.tables());
+        SourceTable source = planner.getTables().getFirst();
+        planner.markTarget(source, LockMode.PLAIN);
+        return new DeltaUpdateStatement(
+                rowUpdate.writer(), planner.plan(delta.getRowCondition(), List.of(), null), source, delta, statement);
+    }
+}

@@ -1,0 +1,118 @@
+package io.blipdb.sql.executor.write;
+
+import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.ResultSink;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.executor.write.table.ColumnWriter;
+import io.blipdb.sql.executor.write.table.StoredRow;
+import io.blipdb.sql.executor.write.table.WriteContext;
+import io.blipdb.sql.executor.write.table.WriteContext.RowOrigin;
+import io.blipdb.sql.planner.PlannedRows;
+import io.blipdb.sql.planner.SourceTable;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A planned UPDATE. It computes all new rows before it writes one, so that neither the scan nor a subquery sees the
+ * statement's own changes.
+ */
+record UpdateStatement(PlannedRows rows, List<Target> targets, boolean joined, boolean ignore)
+        implements ExecutableStatement {
+    /** A table that the SET clause changes; {@code autoIncrement} is null unless that column is assigned. */
+    record Target(
+            SourceTable source, RowUpdate update, @Nullable AutoIncrementColumn autoIncrement) {}
+
+    private record RowChange(
+            Target target, StoredRow oldRow, @Nullable Object[] newRow) {}
+
+    private record RowIdentity(SourceTable source, ByteBuffer key) {}
+
+    @Override
+    public Kind getKind() {
+        return Kind.WRITE;
+    }
+
+    @Override
+    public void execute(StatementContext statement, ResultSink sink) {
+        WriteContext context = new WriteContext(statement, ignore);
+        List<RowChange> changes = collectChanges(context);
+        long changedCount = 0;
+        for (Target target : targets) {
+            target.update().writer().requireCurrentSchema(context);
+            changedCount += writeChanges(target, changes, context);
+        }
+        reportCounts(changes.size(), changedCount, statement, sink);
+    }
+
+    static void reportCounts(long matchedCount, long changedCount, StatementContext context, ResultSink sink) {
+        sink.setUpdateResult(
+                changedCount,
+                matchedCount,
+                0,
+                "Rows matched: " + matchedCount + "  Changed: " + changedCount + "  Warnings: "
+                        + context.getWarningCount());
+    }
+
+    private List<RowChange> collectChanges(WriteContext context) {
+        List<RowChange> changes = new ArrayList<>();
+        Set<RowIdentity> matchedRows = joined ? new HashSet<>() : null;
+        @Nullable Object[] frame = rows.createFrame();
+        rows.source().produceRows(frame, context.getStatement(), () -> {
+            for (Target target : targets) {
+                byte[] key = target.source().getKey(frame);
+                if (key != null
+                        && (matchedRows == null
+                                || matchedRows.add(new RowIdentity(target.source(), ByteBuffer.wrap(key))))) {
+                    context.startRow(RowOrigin.UPDATE, changes.size() + 1L);
+                    StoredRow oldRow = TargetTables.bufferRow(target.source(), frame, context.getStatement());
+                    changes.add(new RowChange(target, oldRow, target.update().evaluateRow(oldRow, frame, context)));
+                }
+            }
+            return true;
+        });
+        return changes;
+    }
+
+    private long writeChanges(Target target, List<RowChange> changes, WriteContext context) {
+        IdGenerator ids =
+                target.autoIncrement() == null ? null : new IdGenerator(target.autoIncrement(), context.getStatement());
+        boolean mayBeStale = targets.size() > 1 || target.update().writer().isReferenced();
+        long changedCount = 0;
+        for (int index = 0; index < changes.size(); index++) {
+            RowChange collected = changes.get(index);
+            if (!collected.target().source().equals(target.source())) {
+                continue;
+            }
+            context.startRow(RowOrigin.UPDATE, index + 1L);
+            RowChange change = mayBeStale ? refreshChange(collected, context) : collected;
+            if (change != null && target.update().writeRow(change.oldRow(), change.newRow(), context)) {
+                changedCount++;
+                if (ids != null) {
+                    ids.recordRow(change.newRow());
+                }
+            }
+        }
+        if (ids != null) {
+            ids.publishExplicitValues();
+        }
+        return changedCount;
+    }
+
+    /** Applies the assigned values to the row as a cascade, or another alias of its table, has left it. */
+    private static @Nullable RowChange refreshChange(RowChange change, WriteContext context) {
+        RowUpdate update = change.target().update();
+        StoredRow current = update.writer().lockRow(change.oldRow().key(), context);
+        if (current == null) {
+            return null;
+        }
+        @Nullable Object[] newRow = current.values().clone();
+        for (ColumnWriter column : update.assignments().columns()) {
+            newRow[column.getPosition()] = change.newRow()[column.getPosition()];
+        }
+        return new RowChange(change.target(), current, newRow);
+    }
+}

@@ -1,0 +1,19 @@
+package io.blipdb.sql.executor.write;
+
+import io.blipdb.sql.executor.write.table.WriteContext;
+import io.blipdb.sql.executor.write.table.WriteContext.RowOrigin;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of INSERT ... VALUES. A value can refer to the columns of its row, which is at {@code frameOffset}. */
+record ValuesSource(List<Assignments> rows, int frameOffset) implements InsertSource {
+    @Override
+    public Rows openRows(@Nullable Object[] frame, WriteContext context) {
+        Iterator<Assignments> remainingRows = rows.iterator();
+        return new Rows(rows.size(), rows.size() == 1 ? RowOrigin.SINGLE_INSERT : RowOrigin.BULK_INSERT, row -> {
+            System.arraycopy(row, 0, frame, frameOffset, row.length);
+            remainingRows.next().assignValues(frame, row, context);
+        });
+    }
+}

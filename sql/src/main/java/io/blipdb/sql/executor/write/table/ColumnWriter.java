@@ -1,0 +1,104 @@
+package io.blipdb.sql.executor.write.table;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.HiddenRowId;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.ValueSource;
+import io.blipdb.sql.ddl.table.TableExpressions;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.Values;
+import io.blipdb.sql.type.convert.ColumnAssigner;
+import org.jspecify.annotations.Nullable;
+
+/** Converts values for one column, and supplies its default. */
+public final class ColumnWriter {
+    private final String tableName;
+    private final Column column;
+    private final int position;
+    private final ColumnAssigner assigner;
+    private final @Nullable Object constantDefault;
+
+    /** The expression of a generated column or of a computed default. */
+    private final @Nullable Expression sourceExpression;
+
+    private final @Nullable Expression onUpdateExpression;
+
+    ColumnWriter(Table table, int position) {
+        this.column = table.getColumns().get(position);
+        this.position = position;
+        this.tableName = table.getName();
+        this.assigner = new ColumnAssigner(column.name(), column.type());
+        this.constantDefault = isRequired() ? Values.getImplicitDefault(column.type()) : column.decodeConstantDefault();
+        this.sourceExpression = bindOptionalText(column.source().expression(), table);
+        this.onUpdateExpression = bindOptionalText(column.onUpdateExpression(), table);
+    }
+
+    public String getTableName() {
+        return tableName;
+    }
+
+    public Column getColumn() {
+        return column;
+    }
+
+    public int getPosition() {
+        return position;
+    }
+
+    /** Returns whether omitting the column is invalid. An ENUM defaults to its first member. */
+    public boolean lacksDefault() {
+        return isRequired() && column.type().kind() != TypeKind.ENUM;
+    }
+
+    public boolean hasComputedDefault() {
+        return column.source().kind() == ValueSource.Kind.EXPRESSION || column.isHidden();
+    }
+
+    /** Returns the declared or implicit default; null if that is NULL or computed. */
+    public @Nullable Object getConstantDefault() {
+        return constantDefault;
+    }
+
+    /** Returns the default, or the generated value, of this column in {@code row}. */
+    public @Nullable Object computeDefault(@Nullable Object[] row, WriteContext context) {
+        if (sourceExpression != null) {
+            return evaluateValue(sourceExpression, row, context);
+        }
+        if (lacksDefault()) {
+            context.getStatement().reportInvalidData(ErrorCode.NO_DEFAULT_FOR_FIELD, column.name());
+        }
+        return column.isHidden() ? HiddenRowId.generate() : constantDefault;
+    }
+
+    /** Returns the value of ON UPDATE CURRENT_TIMESTAMP, which the column must have. */
+    public @Nullable Object computeUpdateTime(@Nullable Object[] row, WriteContext context) {
+        return evaluateValue(requireNonNull(onUpdateExpression), row, context);
+    }
+
+    public @Nullable Object evaluateValue(Expression expression, @Nullable Object[] frame, WriteContext context) {
+        return convertValue(expression.evaluate(frame, context.getStatement()), expression.type(), context);
+    }
+
+    /** Returns the value to store. NULL for the AUTO_INCREMENT column of a new row is left for its generator. */
+    public @Nullable Object convertValue(@Nullable Object value, SqlType type, WriteContext context) {
+        Object stored = assigner.assign(value, type, context.getRowNumber(), context.getStatement());
+        if (stored != null || column.nullable() || (column.isAutoIncrement() && context.isInserting())) {
+            return stored;
+        }
+        context.reportNull(column.name());
+        return Values.getImplicitDefault(column.type());
+    }
+
+    private boolean isRequired() {
+        return !column.nullable() && column.source().kind() == ValueSource.Kind.NONE;
+    }
+
+    private static @Nullable Expression bindOptionalText(@Nullable String text, Table table) {
+        return text == null ? null : TableExpressions.bindText(text, table.getColumns());
+    }
+}

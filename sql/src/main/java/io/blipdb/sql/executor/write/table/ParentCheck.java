@@ -1,0 +1,54 @@
+package io.blipdb.sql.executor.write.table;
+
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.Transaction;
+import io.blipdb.sql.catalog.IndexLayout;
+import io.blipdb.sql.catalog.ResolvedForeignKey;
+import io.blipdb.sql.catalog.ResolvedForeignKey.Side;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The child side of a foreign key. It reads the parent's index entry as REFERENCED, which at every isolation level
+ * conflicts with the entry's removal on any node, but not with other children or with updates of other columns.
+ */
+public final class ParentCheck {
+    private final ResolvedForeignKey foreignKey;
+    private final long columnMask;
+
+    public ParentCheck(ResolvedForeignKey foreignKey) {
+        this.foreignKey = foreignKey;
+        this.columnMask = TableWriter.getColumnMask(
+                foreignKey.child().table(), foreignKey.child().columnPositions());
+    }
+
+    /** Throws error 1452 unless {@code childRow} has a parent or a NULL in the key. */
+    public void requireParent(@Nullable Object[] childRow, Transaction transaction) {
+        @Nullable Object[] values = extractKey(foreignKey.child(), childRow);
+        Side parent = foreignKey.parent();
+        if (!Arrays.asList(values).contains(null)
+                && (parent == null || !referenceEntry(parent.index(), values, transaction))) {
+            throw new SqlException(ErrorCode.NO_REFERENCED_ROW_2, foreignKey.formatForError());
+        }
+    }
+
+    boolean dependsOn(long changedMask) {
+        return (changedMask & columnMask) != 0;
+    }
+
+    static @Nullable Object[] extractKey(Side side, @Nullable Object[] row) {
+        @Nullable Object[] values = new Object[side.columnPositions().size()];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = row[side.columnPositions().get(index)];
+        }
+        return values;
+    }
+
+    private static boolean referenceEntry(IndexLayout index, @Nullable Object[] values, Transaction transaction) {
+        byte[] key = index.encodePrefix(values, values.length);
+        return transaction.get(key, ColumnMask.EXISTENCE, LockMode.REFERENCED) != null;
+    }
+}

@@ -1,0 +1,213 @@
+package io.blipdb.sql.executor.write.table;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.Transaction;
+import io.blipdb.sql.catalog.IndexEntry;
+import io.blipdb.sql.catalog.IndexLayout;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.TableLayout;
+import io.blipdb.sql.ddl.online.RowChangeListener;
+import io.blipdb.sql.ddl.online.SchemaChangeListeners;
+import io.blipdb.sql.planner.PlanningContext;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the rows of one table, with their index entries and the effects of their foreign keys. A method that fails can
+ * leave partial writes, which the caller rolls back.
+ */
+public final class TableWriter {
+    private record SecondaryIndex(IndexLayout layout, long columnMask) {}
+
+    private final Table table;
+    private final TableLayout layout;
+    private final RowRules rules;
+    private final long primaryKeyMask;
+    private final List<SecondaryIndex> secondaryIndexes;
+    private final List<ParentCheck> parentChecks;
+    private final List<ChildAction> childActions;
+    private final @Nullable RowChangeListener listener;
+
+    TableWriter(Table table, PlanningContext context, TableWriters writers) {
+        this.table = table;
+        this.layout = table.getLayout();
+        this.rules = new RowRules(table);
+        this.primaryKeyMask = getColumnMask(table, table.getPrimaryIndex().getColumnPositions());
+        this.secondaryIndexes = layout.getSecondaryLayouts().stream()
+                .map(index -> new SecondaryIndex(
+                        index, getColumnMask(table, index.getIndex().getColumnPositions())))
+                .toList();
+        this.parentChecks = context.getCatalog().getOutgoingForeignKeys(table).stream()
+                .map(ParentCheck::new)
+                .toList();
+        this.childActions = context.getCatalog().getIncomingForeignKeys(table).stream()
+                .map(foreignKey -> new ChildAction(foreignKey, writers))
+                .toList();
+        this.listener = SchemaChangeListeners.create(table, context);
+    }
+
+    public static long getColumnMask(Table table, List<Integer> columnPositions) {
+        BitSet positions = new BitSet();
+        columnPositions.forEach(positions::set);
+        return table.getLayout().getColumnMask(positions);
+    }
+
+    public Table getTable() {
+        return table;
+    }
+
+    public RowRules getRules() {
+        return rules;
+    }
+
+    /** Returns whether a foreign key refers to this table. */
+    public boolean isReferenced() {
+        return !childActions.isEmpty();
+    }
+
+    /** Returns whether an index, or a schema change in progress, needs the value of a changed column. */
+    public boolean observesColumn(int position) {
+        return table.getIndexes().stream()
+                        .anyMatch(index -> index.getColumnPositions().contains(position))
+                || (listener != null && listener.observesColumn(position));
+    }
+
+    /** Makes the commit fail if the table's definition changes first. Call it before a statement's first write. */
+    public void requireCurrentSchema(WriteContext context) {
+        context.getTransaction().requireUnchanged(table.getDescriptorKey());
+    }
+
+    /** Locks and reads the row with the primary {@code key}; returns null if there is none. */
+    public @Nullable StoredRow lockRow(byte[] key, WriteContext context) {
+        byte[] value = context.getTransaction().get(key, ColumnMask.ALL, LockMode.EXCLUSIVE);
+        return value == null ? null : new StoredRow(key, layout.decodeRow(value));
+    }
+
+    public StoredRow lockConflictingRow(KeyConflict conflict, WriteContext context) {
+        byte[] key = conflict.key();
+        if (!conflict.index().getIndex().isPrimary()) {
+            byte[] entry = requireNonNull(context.getTransaction().get(key, ColumnMask.ALL, LockMode.EXCLUSIVE));
+            key = conflict.index().getPrimaryKey(key, entry);
+        }
+        return requireNonNull(lockRow(key, context));
+    }
+
+    /** Inserts a {@code row} that {@link RowRules#completeRow} has accepted, or returns its first conflict. */
+    public @Nullable KeyConflict insertRow(@Nullable Object[] row, WriteContext context) {
+        Transaction transaction = context.getTransaction();
+        byte[] key = layout.encodePrimaryKey(row);
+        if (!transaction.insert(key, layout.encodeRow(row))) {
+            return new KeyConflict(layout.getPrimaryLayout(), key);
+        }
+        for (SecondaryIndex index : secondaryIndexes) {
+            IndexEntry entry = index.layout().encodeEntry(row, key);
+            if (!insertEntry(entry, transaction)) {
+                return new KeyConflict(index.layout(), entry.key());
+            }
+        }
+        checkParents(row, ColumnMask.ALL, context);
+        notifyListener(null, row, context);
+        return null;
+    }
+
+    /** Replaces {@code oldRow} with a {@code newRow} that {@link RowRules#completeRow} has accepted. */
+    public void updateRow(StoredRow oldRow, @Nullable Object[] newRow, WriteContext context) {
+        updateRow(oldRow, newRow, context, CascadePath.EMPTY);
+    }
+
+    void updateRow(StoredRow oldRow, @Nullable Object[] newRow, WriteContext context, CascadePath path) {
+        long changedMask = rules.findChangedColumns(oldRow.values(), newRow);
+        KeyConflict conflict = rewriteEntries(oldRow, newRow, changedMask, context.getTransaction());
+        if (conflict != null) {
+            throw conflict.createError(table, newRow, context.getStatement());
+        }
+        notifyListener(oldRow.values(), newRow, context);
+        for (ChildAction action : childActions) {
+            action.applyAction(oldRow.values(), newRow, context, path);
+        }
+        checkParents(newRow, changedMask, context);
+    }
+
+    public void deleteRow(StoredRow row, WriteContext context) {
+        deleteRow(row, context, CascadePath.EMPTY);
+    }
+
+    void deleteRow(StoredRow row, WriteContext context, CascadePath path) {
+        Transaction transaction = context.getTransaction();
+        transaction.delete(row.key());
+        for (SecondaryIndex index : secondaryIndexes) {
+            deleteEntry(index.layout().encodeEntry(row.values(), row.key()), transaction);
+        }
+        notifyListener(row.values(), null, context);
+        for (ChildAction action : childActions) {
+            action.applyAction(row.values(), null, context, path);
+        }
+    }
+
+    private @Nullable KeyConflict rewriteEntries(
+            StoredRow oldRow, @Nullable Object[] newRow, long changedMask, Transaction transaction) {
+        byte[] key = (changedMask & primaryKeyMask) == 0 ? oldRow.key() : layout.encodePrimaryKey(newRow);
+        boolean keyChanged = !Arrays.equals(key, oldRow.key());
+        if (keyChanged) {
+            transaction.delete(oldRow.key());
+            if (!transaction.insert(key, layout.encodeRow(newRow))) {
+                return new KeyConflict(layout.getPrimaryLayout(), key);
+            }
+        } else {
+            transaction.put(key, layout.encodeRow(newRow), changedMask);
+        }
+        for (SecondaryIndex index : secondaryIndexes) {
+            if (keyChanged || (changedMask & index.columnMask()) != 0) {
+                IndexEntry newEntry = index.layout().encodeEntry(newRow, key);
+                if (!replaceEntry(index.layout().encodeEntry(oldRow.values(), oldRow.key()), newEntry, transaction)) {
+                    return new KeyConflict(index.layout(), newEntry.key());
+                }
+            }
+        }
+        return null;
+    }
+
+    private void checkParents(@Nullable Object[] row, long changedMask, WriteContext context) {
+        for (ParentCheck check : parentChecks) {
+            if (check.dependsOn(changedMask) && context.checksForeignKeys()) {
+                check.requireParent(row, context.getTransaction());
+            }
+        }
+    }
+
+    private void notifyListener(
+            @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow, WriteContext context) {
+        if (listener != null) {
+            listener.onRowChange(context.getStatement(), oldRow, newRow);
+        }
+    }
+
+    private static boolean replaceEntry(IndexEntry oldEntry, IndexEntry newEntry, Transaction transaction) {
+        if (oldEntry.hasSameBytes(newEntry)) {
+            return true;
+        }
+        deleteEntry(oldEntry, transaction);
+        return insertEntry(newEntry, transaction);
+    }
+
+    private static boolean insertEntry(IndexEntry entry, Transaction transaction) {
+        if (entry.isUnique()) {
+            return transaction.insert(entry.key(), entry.value());
+        }
+        transaction.writeIndexEntry(entry.key(), entry.value());
+        return true;
+    }
+
+    private static void deleteEntry(IndexEntry entry, Transaction transaction) {
+        if (entry.isUnique()) {
+            transaction.delete(entry.key());
+        } else {
+            transaction.writeIndexEntry(entry.key(), null);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package io.blipdb.sql.executor.write.table;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.planner.PlanningContext;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The writers of a table and of every table that its cascades can reach, which may form cycles. */
+public final class TableWriters {
+    private final Map<QualifiedName, TableWriter> writers = new HashMap<>();
+
+    private TableWriters() {}
+
+    public static TableWriter createWriter(Table target, PlanningContext context) {
+        TableWriters reachable = new TableWriters();
+        Deque<Table> pendingTables = new ArrayDeque<>(List.of(target));
+        while (!pendingTables.isEmpty()) {
+            Table table = pendingTables.remove();
+            if (!reachable.writers.containsKey(table.getQualifiedName())) {
+                reachable.writers.put(table.getQualifiedName(), new TableWriter(table, context, reachable));
+                context.getCatalog().getIncomingForeignKeys(table).stream()
+                        .filter(key -> ChildAction.writesChildren(
+                                        key.definition().onDelete())
+                                || ChildAction.writesChildren(key.definition().onUpdate()))
+                        .forEach(key -> pendingTables.add(key.child().table()));
+            }
+        }
+        return reachable.getWriter(target);
+    }
+
+    TableWriter getWriter(Table table) {
+        return requireNonNull(writers.get(table.getQualifiedName()));
+    }
+}

@@ -1,0 +1,103 @@
+package io.blipdb.sql.executor.write.table;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableSet;
+import io.blipdb.replication.Savepoint;
+import io.blipdb.replication.Transaction;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.parser.tree.VariableScope;
+
+/** The state of one execution of a write statement. */
+public final class WriteContext {
+    private static final ImmutableSet<ErrorCode> CONSTRAINT_VIOLATIONS = ImmutableSet.of(
+            ErrorCode.DUP_ENTRY,
+            ErrorCode.NO_REFERENCED_ROW_2,
+            ErrorCode.ROW_IS_REFERENCED_2,
+            ErrorCode.CHECK_CONSTRAINT_VIOLATED);
+
+    /** Where the values of the current row come from, which decides how MySQL treats NULL in a NOT NULL column. */
+    public enum RowOrigin {
+        SINGLE_INSERT,
+        BULK_INSERT,
+        FILE,
+        SINGLE_INSERT_UPDATE,
+        UPDATE
+    }
+
+    private final StatementContext statement;
+    private final boolean ignore;
+    private RowOrigin origin = RowOrigin.UPDATE;
+    private long rowNumber = 1;
+
+    public WriteContext(StatementContext statement, boolean ignore) {
+        this.statement = statement;
+        this.ignore = ignore;
+        if (ignore) {
+            statement.disableStrictMode();
+        }
+    }
+
+    public StatementContext getStatement() {
+        return statement;
+    }
+
+    public Transaction getTransaction() {
+        return statement.getTransaction();
+    }
+
+    /** Sets the row that diagnostics refer to; {@code newRowNumber} starts at 1. */
+    public void startRow(RowOrigin newOrigin, long newRowNumber) {
+        origin = newOrigin;
+        rowNumber = newRowNumber;
+    }
+
+    public long getRowNumber() {
+        return rowNumber;
+    }
+
+    /**
+     * Runs {@code write}, which changes one row. Under IGNORE, a constraint violation undoes it and becomes a warning.
+     *
+     * @return false if the row was skipped
+     */
+    public boolean tryWrite(Runnable write) {
+        Savepoint savepoint = ignore ? getTransaction().createSavepoint() : null;
+        try {
+            write.run();
+            return true;
+        } catch (SqlException violation) {
+            if (savepoint == null || !CONSTRAINT_VIOLATIONS.contains(violation.getCode())) {
+                throw violation;
+            }
+            getTransaction().rollbackTo(savepoint);
+            statement.addWarning(violation.getCode(), requireNonNull(violation.getMessage()));
+            return false;
+        }
+    }
+
+    boolean isInserting() {
+        return origin != RowOrigin.UPDATE && origin != RowOrigin.SINGLE_INSERT_UPDATE;
+    }
+
+    boolean checksForeignKeys() {
+        return !Long.valueOf(0)
+                .equals(statement
+                        .getSession()
+                        .getSystemVariable(VariableScope.SESSION, "foreign_key_checks")
+                        .value());
+    }
+
+    /** An INSERT of a single row rejects NULL even without strict mode. */
+    void reportNull(String columnName) {
+        if (origin == RowOrigin.FILE) {
+            statement.reportInvalidData(ErrorCode.WARN_NULL_TO_NOTNULL, columnName, rowNumber);
+        } else if (!ignore && (origin == RowOrigin.SINGLE_INSERT || origin == RowOrigin.SINGLE_INSERT_UPDATE)) {
+            throw new SqlException(ErrorCode.BAD_NULL_ERROR, columnName);
+        } else {
+            statement.reportInvalidData(ErrorCode.BAD_NULL_ERROR, columnName);
+        }
+    }
+}
