@@ -1,5 +1,6 @@
 package io.blipdb.server.admin;
 
+import io.blipdb.server.monitor.NodeStatus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.HostAndPort;
@@ -26,8 +27,7 @@ public final class AdminClient {
         return readResponse(openConnection(path, QUERY_TIMEOUT));
     }
 
-    public <T> T fetchJson(String path, Class<T> type) throws IOException {
-        return JsonMapper.shared().readValue(fetchText(path), type);
+    public NodeStatus fetchStatus() throws IOException { return JsonMapper.shared().readValue(fetchText("/status"), NodeStatus.class);
     }
 
     /** Posts {@code request} as JSON and waits without a timeout, since a backup may take hours. */

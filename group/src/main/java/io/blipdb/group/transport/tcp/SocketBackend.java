@@ -12,14 +12,14 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 
 /** Chooses Netty's epoll implementation where its native library loads, and NIO elsewhere. */
-public final class SocketBackend {
+final class SocketBackend {
     private SocketBackend() {}
 
-    public static IoHandlerFactory createIoHandlerFactory() {
+    static IoHandlerFactory createIoHandlerFactory() {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
-    public static ServerSocketChannel createServerChannel() {
+    static ServerSocketChannel createServerChannel() {
         return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     }
 

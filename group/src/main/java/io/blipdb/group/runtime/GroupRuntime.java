@@ -1,0 +1,99 @@
+package io.blipdb.group.runtime;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.group.Group;
+import io.blipdb.group.GroupConfig;
+import io.blipdb.group.GroupEvent;
+import io.blipdb.group.format.Epochs;
+import io.blipdb.group.log.FileSystemLogDirectory;
+import io.blipdb.group.log.LogExecutors;
+import io.blipdb.group.log.LogOptions;
+import io.blipdb.group.log.SegmentedLog;
+import io.blipdb.group.protocol.ProtocolGroup;
+import io.blipdb.group.transport.Topology;
+import io.blipdb.group.transport.tcp.PeerTls;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+
+/** One member of a group on real threads, sockets and files. */
+public final class GroupRuntime implements Closeable {
+    private static final Duration DISK_SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Where the member keeps its log and listens for peers. */
+    public record Options(Path logDirectory, LogOptions logOptions, InetSocketAddress address, PeerTls tls) {}
+
+    /** The newest entry of the log. */
+    public record LogEnd(long epoch, long seqno) {}
+
+    private final ExecutorService writer = createExecutor("log-writer");
+    private final ExecutorService reader = createExecutor("log-reader");
+    private final ExecutorService allocator = createExecutor("log-allocator");
+    private final ProtocolLoop loop;
+    private final SegmentedLog log;
+    private final ProtocolGroup group;
+
+    /**
+     * Listens and recovers the log. The member takes part in the protocol from {@link Group#start} on.
+     *
+     * @param events runs on the group's thread and must not block
+     * @param onFailure must stop the process, and must not block
+     */
+    public GroupRuntime(GroupConfig config, Options options, Consumer<GroupEvent> events, Consumer<Throwable> onFailure) throws IOException {
+        loop = ProtocolLoop.start(config.localId(), options.address(), options.tls(), onFailure);
+        try {
+            log = SegmentedLog.open(new FileSystemLogDirectory(options.logDirectory()), options.logOptions(), new LogExecutors(loop, writer, reader, allocator, onFailure));
+        } catch (IOException | RuntimeException e) {
+            loop.close();
+            throw e;
+        }
+        group = new ProtocolGroup(config, log, loop.getTransport(), loop, new SecureRandom(), events);
+        loop.attachProtocol(group);
+    }
+
+    public Group getGroup() {
+        return group;
+    }
+
+    public Topology getTopology() {
+        return loop.getTransport().getTopology();
+    }
+
+    public long getLogSizeBytes() {
+        return log.getSizeBytes();
+    }
+
+    /** Makes durable whatever earlier calls on the group have written. It never completes after a failure. */
+    public CompletableFuture<LogEnd> syncLog() {
+        CompletableFuture<LogEnd> result = new CompletableFuture<>();
+        loop.execute(() -> {
+            LogEnd end = new LogEnd(Epochs.getNumber(log.getEpoch(log.getLastSeqno())), log.getLastSeqno());
+            log.sync(() -> result.complete(end));
+        });
+        return result;
+    }
+
+    @Override
+    public void close() throws IOException {
+        loop.close();
+        for (ExecutorService executor : List.of(writer, reader, allocator)) {
+            executor.shutdown();
+            if (!Uninterruptibles.awaitTerminationUninterruptibly(executor, DISK_SHUTDOWN_TIMEOUT)) {
+                throw new IOException("a log thread is still blocked on the disk");
+            }
+        }
+        log.close();
+    }
+
+    private static ExecutorService createExecutor(String threadName) {
+        return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(threadName).daemon().factory());
+    }
+}

@@ -1,0 +1,48 @@
+package io.blipdb.server.command;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.blipdb.group.runtime.GroupRuntime.LogEnd;
+import io.blipdb.server.config.MemberConfig;
+import io.blipdb.server.config.NodeConfig;
+import io.blipdb.server.node.OfflineRecovery;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code blipdb node}. */
+@Command(name = "node", description = "Run or recover one node.")
+public final class NodeCommand {
+    @Command(name = "start", description = "Run a node in the foreground. SIGTERM shuts it down gracefully.")
+    void startNode(@Mixin ConfigOption configOption) throws IOException {
+        NodeProcess.runNode(configOption.readConfig());
+    }
+
+    @Command(name = "recover", description = "After the permanent loss of a majority, make a stopped node the origin of a new cluster.")
+    int recoverCluster(
+            @Mixin ConfigOption configOption,
+            @Option(names = "--confirm-data-loss", description = "Recover. Without it, only show what may be lost.") boolean isConfirmed)
+            throws IOException {
+        NodeConfig config = configOption.readConfig();
+        LogEnd end = OfflineRecovery.readLogEnd(config);
+        checkArgument(end.seqno() > 0, "the log in %s is empty; use another survivor or a backup", config.dataDirectory());
+        System.out.printf("The log of %s ends at epoch %d, seqno %d.%n", config.local().name(), end.epoch(), end.seqno());
+        System.out.println("""
+                Recovery loses every later commit, even if it was acknowledged, and may commit transactions at the end
+                of this log that never were. The survivor with the highest epoch, and then seqno, loses the least.""");
+        if (!isConfirmed) {
+            System.out.println("Nothing was changed. If no quorum can ever return, repeat with --confirm-data-loss.");
+            return 1;
+        }
+        OfflineRecovery.forceNewCluster(config);
+        printStartInstructions(config);
+        return 0;
+    }
+
+    static void printStartInstructions(NodeConfig config) {
+        System.out.printf(
+                "%s is the origin of a new cluster of %s. Start it, and start the others with empty data directories.%n",
+                config.local().name(), config.members().stream().map(MemberConfig::name).toList());
+    }
+}

@@ -1,0 +1,49 @@
+package io.blipdb.server.command;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.LoggerContext;
+import io.blipdb.server.config.NodeConfig;
+import io.blipdb.server.node.Node;
+import java.io.IOException;
+import java.security.Security;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a node until a signal, which ends the process with code 0, or a fatal error, which ends it with code 1. */
+final class NodeProcess {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+    private static final LoggerContext LOGGING = (LoggerContext) LoggerFactory.getILoggerFactory();
+
+    private NodeProcess() {}
+
+    static void runNode(NodeConfig config) throws IOException {
+        LOGGING.getLogger("io.blipdb").setLevel(Level.INFO);
+        // The JVM's defaults of 30 and 10 seconds would hide a peer's new address.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
+        Node node = new Node(config);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(node), "shutdown"));
+        try {
+            node.getFailure().join();
+        } catch (CompletionException e) {
+            LOGGER.error("Stopping after a fatal error", e.getCause());
+            haltProcess(1);
+        }
+    }
+
+    private static void shutDownNode(Node node) {
+        try {
+            node.shutDown();
+            haltProcess(0);
+        } catch (IOException | RuntimeException e) {
+            LOGGER.error("The shutdown was not clean; the next start recovers from the log", e);
+            haltProcess(1);
+        }
+    }
+
+    private static void haltProcess(int exitCode) {
+        LOGGING.stop();
+        Runtime.getRuntime().halt(exitCode);
+    }
+}

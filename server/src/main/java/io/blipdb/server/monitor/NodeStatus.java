@@ -1,0 +1,16 @@
+package io.blipdb.server.monitor;
+
+import io.blipdb.group.Member;
+import io.blipdb.group.transport.LinkState;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The body of {@code /status}: the cluster as one node sees it.
+ *
+ * @param obstacle why the node cannot serve or commit; empty if it can
+ */
+public record NodeStatus(String name, boolean ready, String obstacle, long viewId, long epoch, String sequencer, long committedSeqno, List<MemberState> members) {
+    /** {@code incomingLinks} is keyed by the sender's name, and empty if the member is not reachable. */
+    public record MemberState(Member member, boolean inView, boolean voting, boolean reachable, long durableSeqno, long appliedSeqno, Map<String, LinkState> incomingLinks) {}
+}

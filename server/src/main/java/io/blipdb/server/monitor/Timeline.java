@@ -1,0 +1,50 @@
+package io.blipdb.server.monitor;
+
+import com.google.common.collect.EvictingQueue;
+import io.blipdb.group.GroupEvent;
+import java.util.List;
+import java.util.Queue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** The recent events and per-second samples of a node. Events also go to its log. Thread-safe. */
+public final class Timeline {
+    private static final Logger LOGGER = LoggerFactory.getLogger("io.blipdb.Cluster");
+    private static final int MAX_EVENT_COUNT = 200;
+    private static final int MAX_SAMPLE_COUNT = 600;
+
+    /** An event with its wall-clock time. */
+    public record Event(long timeMillis, GroupEvent.Kind kind, String message) {}
+
+    /** The local node's traffic during the second before {@code timeMillis}. */
+    public record Sample(long timeMillis, long commitsPerSecond, long statementsPerSecond, long commitP50Micros, long commitP99Micros) {}
+
+    /** The body of {@code /history}, oldest first. */
+    public record History(List<Event> events, List<Sample> samples) {}
+
+    private final Queue<Event> events = EvictingQueue.create(MAX_EVENT_COUNT);
+    private final Queue<Sample> samples = EvictingQueue.create(MAX_SAMPLE_COUNT);
+
+    public void recordGroupEvent(GroupEvent event) {
+        if (event.kind() == GroupEvent.Kind.BLIP) {
+            // The group reports each member separately; BlipTracker reports the whole blip in one line.
+            LOGGER.debug("{}", event.message());
+        } else {
+            recordEvent(event.kind(), event.message());
+        }
+    }
+
+    public synchronized History getHistory() {
+        return new History(List.copyOf(events), List.copyOf(samples));
+    }
+
+    synchronized void recordEvent(GroupEvent.Kind kind, String message) {
+        LOGGER.atLevel(kind == GroupEvent.Kind.WARNING ? Level.WARN : Level.INFO).log("{}", message);
+        events.add(new Event(System.currentTimeMillis(), kind, message));
+    }
+
+    synchronized void recordSample(Sample sample) {
+        samples.add(sample);
+    }
+}

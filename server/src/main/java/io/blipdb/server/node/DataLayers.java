@@ -1,0 +1,88 @@
+package io.blipdb.server.node;
+
+import com.google.common.io.Closer;
+import io.blipdb.group.GroupEvent;
+import io.blipdb.group.log.LogOptions;
+import io.blipdb.group.runtime.GroupRuntime;
+import io.blipdb.group.transport.tcp.PeerTls;
+import io.blipdb.replication.node.Replica;
+import io.blipdb.replication.node.ReplicaOptions;
+import io.blipdb.server.config.CredentialFiles;
+import io.blipdb.server.config.DataDirectoryLock;
+import io.blipdb.server.config.NodeConfig;
+import io.blipdb.server.config.NodeResources;
+import io.blipdb.server.config.SecretFiles;
+import io.blipdb.storage.rocks.RocksSettings;
+import io.blipdb.storage.rocks.RocksStore;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Opens the layers that own a node's data directory, under its lock, and closes them in reverse order. */
+final class DataLayers implements Closeable {
+    /** The log discards whole segments, so a small budget needs small ones. */
+    private static final int MIN_RETAINED_SEGMENT_COUNT = 8;
+
+    private final Closer closer = Closer.create();
+    private final CompletableFuture<Void> failure = new CompletableFuture<>();
+    private final NodeConfig config;
+    private final NodeResources resources;
+    private final Path logDirectory;
+    private final Path storeDirectory;
+
+    DataLayers(NodeConfig config) throws IOException {
+        this.config = config;
+        closer.register(DataDirectoryLock.acquire(config.dataDirectory()));
+        resources = NodeResources.detect(config);
+        logDirectory = config.dataDirectory().resolve("log");
+        storeDirectory = config.dataDirectory().resolve("store");
+    }
+
+    NodeResources getResources() {
+        return resources;
+    }
+
+    /** Returns a future that fails with the first fatal error of any layer, and never succeeds. */
+    CompletableFuture<Void> getFailure() {
+        return failure;
+    }
+
+    GroupRuntime openGroup(boolean forceNewCluster, Consumer<GroupEvent> events) throws IOException {
+        CredentialFiles credentials = config.getCredentials();
+        SecretFiles.checkOwnerOnly(credentials.getKeyFile());
+        int segmentBytes = (int) Math.min(LogOptions.DEFAULT_SEGMENT_BYTES, resources.logRetentionBytes() / MIN_RETAINED_SEGMENT_COUNT);
+        GroupRuntime.Options options = new GroupRuntime.Options(
+                logDirectory,
+                new LogOptions(segmentBytes, resources.logRetentionBytes(), resources.getLogTailBytes()),
+                config.resolveListenAddress(config.local().ports().peer()),
+                PeerTls.load(credentials.getAuthorityFile(), credentials.getCertificateFile(), credentials.getKeyFile()));
+        return closer.register(new GroupRuntime(config.toGroupConfig(forceNewCluster), options, events, failure::completeExceptionally));
+    }
+
+    /** Opens the store and starts the group at its position. */
+    Replica startReplica(GroupRuntime runtime) {
+        RocksStore store = RocksStore.open(storeDirectory, new RocksSettings(resources.getStoreMemoryBytes(), resources.coreCount()));
+        ReplicaOptions options = new ReplicaOptions(
+                config.dataDirectory().resolve("transfer"),
+                config.limits().snapshotBytesPerSecond().orElse(ReplicaOptions.DEFAULT_TRANSFER_BYTES_PER_SECOND));
+        Replica replica = Replica.start(store, runtime.getGroup(), DELTA_EVALUATOR, options, failure::completeExceptionally);
+        closer.register(replica::close);
+        return replica;
+    }
+
+    /** Fills the empty store from a backup and returns its seqno. */
+    long restoreStore(Path backupDirectory) {
+        if (Files.exists(logDirectory)) {
+            throw new IllegalArgumentException(config.dataDirectory() + " already holds data; restore needs an empty data directory");
+        }
+        return RocksStore.restoreCheckpoint(backupDirectory, storeDirectory);
+    }
+
+    @Override
+    public void close() throws IOException {
+        closer.close();
+    }
+}

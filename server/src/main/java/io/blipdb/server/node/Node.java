@@ -1,0 +1,115 @@
+package io.blipdb.server.node;
+
+import com.google.common.io.Closer;
+import com.sun.management.HotSpotDiagnosticMXBean;
+import io.blipdb.group.runtime.GroupRuntime;
+import io.blipdb.mysql.MySqlServer;
+import io.blipdb.mysql.MySqlServerOptions;
+import io.blipdb.replication.node.Replica;
+import io.blipdb.server.admin.AdminServer;
+import io.blipdb.server.admin.ControlEndpoint;
+import io.blipdb.server.config.NodeConfig;
+import io.blipdb.server.config.NodeResources;
+import io.blipdb.server.config.SecretFiles;
+import io.blipdb.server.monitor.NodeMonitor;
+import io.blipdb.server.monitor.Observation;
+import io.blipdb.server.monitor.StatusVariables;
+import io.blipdb.server.monitor.Timeline;
+import io.blipdb.sql.session.SqlEngine;
+import io.blipdb.sql.session.SqlEngineOptions;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The node of this process. After a failed start or a fatal error the process exits, which is as safe as a crash. */
+public final class Node {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+    private static final long LEAVE_TIMEOUT_SECONDS = 5;
+
+    private final Closer closer = Closer.create();
+    private final NodeConfig config;
+    private final DataLayers layers;
+    private final GroupRuntime runtime;
+    private final Replica replica;
+    private final MySqlServer sqlServer;
+    private volatile boolean isDraining;
+
+    /** Starts all layers. The node joins its cluster in the background. */
+    public Node(NodeConfig config) throws IOException {
+        this.config = config;
+        layers = closer.register(new DataLayers(config));
+        NodeResources resources = layers.getResources();
+        setHeapTarget(resources.getHeapTargetBytes());
+        // Credentials are read first, so that a bad one stops the node before it joins a view.
+        SqlEngineOptions engineOptions = createEngineOptions(config, resources);
+        MySqlServerOptions serverOptions = createServerOptions(config, resources);
+        Timeline timeline = new Timeline();
+        runtime = layers.openGroup(false, timeline::recordGroupEvent);
+        replica = layers.startReplica(runtime);
+        closer.register(this::leaveGroup);
+
+        SqlEngine engine = new SqlEngine(replica.getTransactionManager(), engineOptions, () -> StatusVariables.listVariables(observeLayers()));
+        closer.register(engine::close);
+        sqlServer = MySqlServer.start(engine, serverOptions);
+        closer.register(sqlServer::close);
+        startAdminServer(engine, timeline);
+        LOGGER.info(
+                "Started {} on {} with {}, sized for {} cores, {} MiB of memory and {} MiB of log",
+                config.local().name(), config.bindAddress(), config.local().ports(), resources.coreCount(), resources.memoryBytes() >> 20, resources.logRetentionBytes() >> 20);
+    }
+
+    /** Returns a future that fails when the node can no longer run, and never succeeds. */
+    public CompletableFuture<Void> getFailure() {
+        return layers.getFailure();
+    }
+
+    /** Fails the health checks, lets open transactions finish, hands over the sequencer, leaves the view and flushes. */
+    public void shutDown() throws IOException {
+        LOGGER.info("Shutting down");
+        isDraining = true;
+        sqlServer.drain(config.sql().drainTimeout());
+        closer.close();
+        LOGGER.info("Stopped");
+    }
+
+    private void startAdminServer(SqlEngine engine, Timeline timeline) throws IOException {
+        NodeMonitor.Sources sources = new NodeMonitor.Sources(this::observeLayers, engine::getStatusVariables, replica::pollCommitLatencies);
+        NodeMonitor monitor = closer.register(NodeMonitor.start(sources, timeline));
+        ControlEndpoint control = new ControlEndpoint(new LocalControl(runtime.getGroup(), replica), config.dataDirectory());
+        closer.register(AdminServer.start(config.resolveListenAddress(config.local().ports().admin()), monitor, control));
+    }
+
+    private Observation observeLayers() {
+        return new Observation(config.local().toMember(), runtime.getGroup().getStatus(), replica.getTransactionManager().getStatus(), runtime.getTopology(), runtime.getLogSizeBytes(), isDraining);
+    }
+
+    private void leaveGroup() {
+        if (!runtime.getGroup().leave().thenApply(_ -> true).completeOnTimeout(false, LEAVE_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {
+            LOGGER.warn("Stopping without having left the view; the others will evict this member");
+        }
+    }
+
+    private static SqlEngineOptions createEngineOptions(NodeConfig config, NodeResources resources) throws IOException {
+        return new SqlEngineOptions(config.local().name(), config.getCredentials().readRootPassword(), resources.getWorkerThreadCount(), config.sql().slowQueryThreshold());
+    }
+
+    private static MySqlServerOptions createServerOptions(NodeConfig config, NodeResources resources) throws IOException {
+        NodeConfig.SqlSettings sql = config.sql();
+        SecretFiles.checkOwnerOnly(sql.keyFile());
+        return new MySqlServerOptions(
+                config.resolveListenAddress(config.local().ports().sql()),
+                resources.getEventLoopThreadCount(),
+                sql.maxConnections(),
+                SslContextBuilder.forServer(sql.certificateFile().toFile(), sql.keyFile().toFile()).build(),
+                sql.requireTls());
+    }
+
+    /** ZGC's soft limit can be set in a running JVM, so the launcher need not read the configuration. */
+    private static void setHeapTarget(long targetBytes) {
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).setVMOption("SoftMaxHeapSize", Long.toString(targetBytes));
+    }
+}

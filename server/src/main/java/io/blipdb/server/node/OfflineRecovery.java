@@ -1,0 +1,48 @@
+package io.blipdb.server.node;
+
+import io.blipdb.group.runtime.GroupRuntime;
+import io.blipdb.group.runtime.GroupRuntime.LogEnd;
+import io.blipdb.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+
+/** Makes the data directory of a stopped node the origin of a new cluster of its configured members. */
+public final class OfflineRecovery {
+    private OfflineRecovery() {}
+
+    /** Returns the end of the node's log. Among survivors, the highest epoch and then seqno loses the least. */
+    public static LogEnd readLogEnd(NodeConfig config) throws IOException {
+        try (DataLayers layers = new DataLayers(config)) {
+            return syncLog(layers, layers.openGroup(false, _ -> {}));
+        }
+    }
+
+    /** Keeps the node's data under a new cluster id, which members of the old cluster refuse. */
+    public static void forceNewCluster(NodeConfig config) throws IOException {
+        try (DataLayers layers = new DataLayers(config)) {
+            assignNewClusterId(layers);
+        }
+    }
+
+    /** Fills the node's empty data directory from a backup, and returns the backup's seqno. */
+    public static long restoreBackup(NodeConfig config, Path backupDirectory) throws IOException {
+        try (DataLayers layers = new DataLayers(config)) {
+            long seqno = layers.restoreStore(backupDirectory);
+            assignNewClusterId(layers);
+            return seqno;
+        }
+    }
+
+    private static void assignNewClusterId(DataLayers layers) throws IOException {
+        GroupRuntime runtime = layers.openGroup(true, _ -> {});
+        layers.startReplica(runtime);
+        syncLog(layers, runtime);
+    }
+
+    private static LogEnd syncLog(DataLayers layers, GroupRuntime runtime) {
+        CompletableFuture<LogEnd> end = runtime.syncLog();
+        CompletableFuture.anyOf(layers.getFailure(), end).join();
+        return end.join();
+    }
+}

@@ -1,0 +1,2 @@
+/** Wires the layers into one running node. */
+package io.blipdb.server.node;
