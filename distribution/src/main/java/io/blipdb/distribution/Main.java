@@ -1,13 +1,13 @@
 package io.blipdb.distribution;
 
-import io.blipdb.server.command.NodeCommand;
-import io.blipdb.server.command.MemberCommand;
-import io.blipdb.server.command.BackupCommand;
-import io.blipdb.server.command.VerifyCommand;
 import com.google.common.base.Throwables;
 import io.blipdb.bench.BenchCommand;
+import io.blipdb.server.command.BackupCommand;
 import io.blipdb.server.command.ClusterCommand;
 import io.blipdb.server.command.ConfigCommand;
+import io.blipdb.server.command.MemberCommand;
+import io.blipdb.server.command.NodeCommand;
+import io.blipdb.server.command.VerifyCommand;
 import io.blipdb.testkit.comparison.CompareCommand;
 import io.blipdb.testkit.demo.DemoCommand;
 import io.blipdb.testkit.fault.FaultsCommand;
@@ -26,7 +26,11 @@ import picocli.CommandLine.Command;
         description = "A multi-master SQL cluster that speaks the MySQL protocol.",
         subcommands = {
             ClusterCommand.class,
-            ConfigCommand.class, NodeCommand.class, MemberCommand.class, BackupCommand.class, VerifyCommand.class,
+            ConfigCommand.class,
+            NodeCommand.class,
+            MemberCommand.class,
+            BackupCommand.class,
+            VerifyCommand.class,
             DemoCommand.class,
             BenchCommand.class,
             FaultsCommand.class,

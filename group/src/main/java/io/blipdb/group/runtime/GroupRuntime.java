@@ -47,10 +47,14 @@ public final class GroupRuntime implements Closeable {
      * @param events runs on the group's thread and must not block
      * @param onFailure must stop the process, and must not block
      */
-    public GroupRuntime(GroupConfig config, Options options, Consumer<GroupEvent> events, Consumer<Throwable> onFailure) throws IOException {
+    public GroupRuntime(GroupConfig config, Options options, Consumer<GroupEvent> events, Consumer<Throwable> onFailure)
+            throws IOException {
         loop = ProtocolLoop.start(config.localId(), options.address(), options.tls(), onFailure);
         try {
-            log = SegmentedLog.open(new FileSystemLogDirectory(options.logDirectory()), options.logOptions(), new LogExecutors(loop, writer, reader, allocator, onFailure));
+            log = SegmentedLog.open(
+                    new FileSystemLogDirectory(options.logDirectory()),
+                    options.logOptions(),
+                    new LogExecutors(loop, writer, reader, allocator, onFailure));
         } catch (IOException | RuntimeException e) {
             loop.close();
             throw e;
@@ -94,6 +98,7 @@ public final class GroupRuntime implements Closeable {
     }
 
     private static ExecutorService createExecutor(String threadName) {
-        return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(threadName).daemon().factory());
+        return Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name(threadName).daemon().factory());
     }
 }

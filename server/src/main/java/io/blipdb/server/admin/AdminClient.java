@@ -1,9 +1,9 @@
 package io.blipdb.server.admin;
 
-import io.blipdb.server.monitor.NodeStatus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.HostAndPort;
+import io.blipdb.server.monitor.NodeStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -27,7 +27,8 @@ public final class AdminClient {
         return readResponse(openConnection(path, QUERY_TIMEOUT));
     }
 
-    public NodeStatus fetchStatus() throws IOException { return JsonMapper.shared().readValue(fetchText("/status"), NodeStatus.class);
+    public NodeStatus fetchStatus() throws IOException {
+        return JsonMapper.shared().readValue(fetchText("/status"), NodeStatus.class);
     }
 
     /** Posts {@code request} as JSON and waits without a timeout, since a backup may take hours. */

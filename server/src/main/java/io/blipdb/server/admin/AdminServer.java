@@ -43,7 +43,8 @@ public final class AdminServer implements Closeable {
         this.control = control;
     }
 
-    public static AdminServer start(InetSocketAddress address, NodeMonitor monitor, ControlEndpoint control) throws IOException {
+    public static AdminServer start(InetSocketAddress address, NodeMonitor monitor, ControlEndpoint control)
+            throws IOException {
         HttpServer server;
         try {
             server = HttpServer.create(address, 0);
@@ -51,7 +52,8 @@ public final class AdminServer implements Closeable {
             throw new IOException("cannot listen for admin requests on " + address + ": " + e.getMessage(), e);
         }
         AdminServer adminServer = new AdminServer(server, monitor, control);
-        server.setExecutor(Executors.newCachedThreadPool(Thread.ofPlatform().name("admin-http").daemon().factory()));
+        server.setExecutor(Executors.newCachedThreadPool(
+                Thread.ofPlatform().name("admin-http").daemon().factory()));
         server.createContext("/", adminServer::handleExchange);
         server.start();
         return adminServer;
@@ -68,7 +70,11 @@ public final class AdminServer implements Closeable {
             response = routeRequest(exchange);
         } catch (IOException | RuntimeException e) {
             Throwable cause = Throwables.getRootCause(e);
-            response = Response.ofText(HTTP_INTERNAL_ERROR, cause instanceof IOException ? cause.toString() : requireNonNullElse(cause.getMessage(), cause.toString()));
+            response = Response.ofText(
+                    HTTP_INTERNAL_ERROR,
+                    cause instanceof IOException
+                            ? cause.toString()
+                            : requireNonNullElse(cause.getMessage(), cause.toString()));
         }
         try (exchange) {
             sendResponse(exchange, response);
@@ -86,11 +92,13 @@ public final class AdminServer implements Closeable {
         return switch (path) {
             case "/ready" -> answerCheck(monitor.findReadinessFailure());
             case "/advisory" -> answerCheck(monitor.findAdvisoryFailure());
-            case "/metrics" -> new Response(HTTP_OK, "text/plain; version=0.0.4; charset=utf-8", monitor.formatMetrics());
+            case "/metrics" ->
+                new Response(HTTP_OK, "text/plain; version=0.0.4; charset=utf-8", monitor.formatMetrics());
             case "/status" -> Response.ofJson(monitor.getStatus());
             case "/history" -> Response.ofJson(monitor.getHistory());
             // Proxies that were set up for clustercheck request the root, so the page carries the readiness code.
-            case "/" -> loadPageFile(answerCheck(monitor.findReadinessFailure()).statusCode(), "status.html", "text/html");
+            case "/" ->
+                loadPageFile(answerCheck(monitor.findReadinessFailure()).statusCode(), "status.html", "text/html");
             case "/status.css" -> loadPageFile(HTTP_OK, "status.css", "text/css");
             case "/status.js" -> loadPageFile(HTTP_OK, "status.js", "text/javascript");
             default -> Response.ofText(HTTP_NOT_FOUND, "not found");
@@ -102,7 +110,10 @@ public final class AdminServer implements Closeable {
     }
 
     private static Response loadPageFile(int statusCode, String name, String mediaType) throws IOException {
-        return new Response(statusCode, mediaType + "; charset=utf-8", Resources.toByteArray(Resources.getResource(AdminServer.class, name)));
+        return new Response(
+                statusCode,
+                mediaType + "; charset=utf-8",
+                Resources.toByteArray(Resources.getResource(AdminServer.class, name)));
     }
 
     private static void sendResponse(HttpExchange exchange, Response response) throws IOException {

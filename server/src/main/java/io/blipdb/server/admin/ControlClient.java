@@ -22,8 +22,10 @@ public final class ControlClient implements NodeControl {
         if (DataDirectoryLock.findOwner(config.dataDirectory()).isEmpty()) {
             throw new IOException(config.local().name() + " is not running on this machine");
         }
-        InetSocketAddress address = config.resolveListenAddress(config.local().ports().admin());
-        InetAddress host = address.getAddress().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : address.getAddress();
+        InetSocketAddress address =
+                config.resolveListenAddress(config.local().ports().admin());
+        InetAddress host =
+                address.getAddress().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : address.getAddress();
         client = new AdminClient(HostAndPort.fromParts(host.getHostAddress(), address.getPort()));
         token = SecretFiles.readSecret(config.dataDirectory().resolve(ControlEndpoint.TOKEN_FILE_NAME));
     }
@@ -39,11 +41,13 @@ public final class ControlClient implements NodeControl {
 
     @Override
     public long createBackup(Path directory) throws IOException {
-        return Long.parseLong(client.postJson(ControlEndpoint.BACKUP_PATH, token, directory.toAbsolutePath().toString()));
+        return Long.parseLong(client.postJson(
+                ControlEndpoint.BACKUP_PATH, token, directory.toAbsolutePath().toString()));
     }
 
     @Override
     public ChecksumReport computeChecksums() throws IOException {
-        return JsonMapper.shared().readValue(client.postJson(ControlEndpoint.CHECKSUMS_PATH, token, Map.of()), ChecksumReport.class);
+        return JsonMapper.shared()
+                .readValue(client.postJson(ControlEndpoint.CHECKSUMS_PATH, token, Map.of()), ChecksumReport.class);
     }
 }

@@ -12,6 +12,9 @@ record Response(int statusCode, String contentType, byte[] body) {
     }
 
     static Response ofJson(Object value) {
-        return new Response(HttpURLConnection.HTTP_OK, "application/json", JsonMapper.shared().writeValueAsBytes(value));
+        return new Response(
+                HttpURLConnection.HTTP_OK,
+                "application/json",
+                JsonMapper.shared().writeValueAsBytes(value));
     }
 }

@@ -11,14 +11,24 @@ import picocli.CommandLine.Parameters;
 /** {@code blipdb backup}. */
 @Command(name = "backup", description = "Back up a running cluster, or restore a backup into a new one.")
 public final class BackupCommand {
-    @Command(name = "create", description = "Write a consistent copy of every acknowledged commit while the node keeps serving.")
-    void createBackup(@Mixin ConfigOption configOption, @Parameters(paramLabel = "DIR", description = "The directory to create.") Path directory) throws IOException {
+    @Command(
+            name = "create",
+            description = "Write a consistent copy of every acknowledged commit while the node keeps serving.")
+    void createBackup(
+            @Mixin ConfigOption configOption,
+            @Parameters(paramLabel = "DIR", description = "The directory to create.") Path directory)
+            throws IOException {
         long seqno = configOption.connectToNode().createBackup(directory);
         System.out.printf("Wrote a backup at seqno %d to %s.%n", seqno, directory);
     }
 
-    @Command(name = "restore", description = "Fill the empty data directory of one stopped node, as the origin of a new cluster.")
-    void restoreBackup(@Mixin ConfigOption configOption, @Parameters(paramLabel = "DIR", description = "The backup.") Path directory) throws IOException {
+    @Command(
+            name = "restore",
+            description = "Fill the empty data directory of one stopped node, as the origin of a new cluster.")
+    void restoreBackup(
+            @Mixin ConfigOption configOption,
+            @Parameters(paramLabel = "DIR", description = "The backup.") Path directory)
+            throws IOException {
         NodeConfig config = configOption.readConfig();
         System.out.printf("Restored the backup at seqno %d.%n", OfflineRecovery.restoreBackup(config, directory));
         NodeCommand.printStartInstructions(config);

@@ -1,6 +1,5 @@
 package io.blipdb.server.command;
 
-import org.jspecify.annotations.Nullable;
 import io.blipdb.server.config.ConfigGenerator;
 import io.blipdb.server.config.MemberConfig;
 import io.blipdb.server.config.MemberSpecification;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -49,15 +49,33 @@ public final class ConfigCommand {
                     member.host(),
                     "blipdb node start --config " + ConfigGenerator.getConfigFile(outputDirectory, member.name()));
         }
-        table.printRows(); }
+        table.printRows();
+    }
 
-@Command(name = "add-member", description = "Write the directory of one more member of a generated cluster.")
-void generateMember(
- @Option(names = "--output-dir", required = true, paramLabel = "DIR", description = "The output directory of `config generate`.") Path outputDirectory,
- @Option(names = "--member", required = true, paramLabel = MemberSpecification.SYNTAX, description = MemberSpecification.DESCRIPTION) String specification,
- @Option(names = "--replace", paramLabel = "NAME", description = "The member that the new one replaces.") @Nullable String replacedName) throws IOException {
- MemberConfig member = ConfigGenerator.generateMember(outputDirectory, specification, replacedName);
- System.out.printf("Copy the new directory to %s and start it:%n  blipdb node start --config %s%n", member.host(), ConfigGenerator.getConfigFile(outputDirectory, member.name()));
- System.out.printf("Then, on any current member:%n  blipdb member add --config FILE --id %d --member %s%s%n", member.id(), specification, replacedName == null ? "" : " --replace " + replacedName);
-}
+    @Command(name = "add-member", description = "Write the directory of one more member of a generated cluster.")
+    void generateMember(
+            @Option(
+                            names = "--output-dir",
+                            required = true,
+                            paramLabel = "DIR",
+                            description = "The output directory of `config generate`.")
+                    Path outputDirectory,
+            @Option(
+                            names = "--member",
+                            required = true,
+                            paramLabel = MemberSpecification.SYNTAX,
+                            description = MemberSpecification.DESCRIPTION)
+                    String specification,
+            @Option(names = "--replace", paramLabel = "NAME", description = "The member that the new one replaces.")
+                    @Nullable
+                    String replacedName)
+            throws IOException {
+        MemberConfig member = ConfigGenerator.generateMember(outputDirectory, specification, replacedName);
+        System.out.printf(
+                "Copy the new directory to %s and start it:%n  blipdb node start --config %s%n",
+                member.host(), ConfigGenerator.getConfigFile(outputDirectory, member.name()));
+        System.out.printf(
+                "Then, on any current member:%n  blipdb member add --config FILE --id %d --member %s%s%n",
+                member.id(), specification, replacedName == null ? "" : " --replace " + replacedName);
+    }
 }

@@ -9,7 +9,11 @@ import picocli.CommandLine.Option;
 
 /** The {@code --config} option, which names the node that a command acts on. */
 final class ConfigOption {
-    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The blipdb.toml of a node on this machine.")
+    @Option(
+            names = "--config",
+            required = true,
+            paramLabel = "FILE",
+            description = "The blipdb.toml of a node on this machine.")
     Path file = Path.of(NodeConfig.FILE_NAME);
 
     NodeConfig readConfig() throws IOException {

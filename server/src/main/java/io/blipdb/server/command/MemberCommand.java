@@ -1,12 +1,12 @@
 package io.blipdb.server.command;
 
+import com.google.common.net.HostAndPort;
 import io.blipdb.group.Member;
 import io.blipdb.server.admin.ControlClient;
 import io.blipdb.server.admin.NodeControl.MemberChange;
 import io.blipdb.server.config.MemberSpecification;
 import io.blipdb.server.monitor.NodeStatus;
 import io.blipdb.server.monitor.NodeStatus.MemberState;
-import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,21 +23,54 @@ public final class MemberCommand {
     @Command(name = "list", description = "Show the configured members as one node sees them.")
     void listMembers(@Mixin ConfigOption configOption) throws IOException {
         NodeStatus status = configOption.connectToNode().fetchStatus();
-        TextTable table = new TextTable("ID", "NAME", "ADDRESS", "ZONE", "WEIGHT", "VOTING", "IN VIEW", "REACHABLE", "SEQUENCER", "APPLIED SEQNO");
+        TextTable table = new TextTable(
+                "ID",
+                "NAME",
+                "ADDRESS",
+                "ZONE",
+                "WEIGHT",
+                "VOTING",
+                "IN VIEW",
+                "REACHABLE",
+                "SEQUENCER",
+                "APPLIED SEQNO");
         for (MemberState state : status.members()) {
             Member member = state.member();
-            table.addRow(member.id(), member.name(), HostAndPort.fromParts(member.host(), member.port()), member.zone(), member.weight(),
-                    state.voting(), state.inView(), state.reachable(), member.name().equals(status.sequencer()), state.appliedSeqno());
+            table.addRow(
+                    member.id(),
+                    member.name(),
+                    HostAndPort.fromParts(member.host(), member.port()),
+                    member.zone(),
+                    member.weight(),
+                    state.voting(),
+                    state.inView(),
+                    state.reachable(),
+                    member.name().equals(status.sequencer()),
+                    state.appliedSeqno());
         }
         table.printRows();
     }
 
-    @Command(name = "add", description = "Add a member, which votes once it has caught up. `config add-member` prints the arguments.")
+    @Command(
+            name = "add",
+            description = "Add a member, which votes once it has caught up. `config add-member` prints the arguments.")
     void addMember(
             @Mixin ConfigOption configOption,
-            @Option(names = "--id", required = true, paramLabel = "ID", description = "The id in the new member's configuration.") int id,
-            @Option(names = "--member", required = true, paramLabel = MemberSpecification.SYNTAX, description = MemberSpecification.DESCRIPTION) String specification,
-            @Option(names = "--replace", paramLabel = "NAME", description = "Remove this member in the same change.") @Nullable String replacedName)
+            @Option(
+                            names = "--id",
+                            required = true,
+                            paramLabel = "ID",
+                            description = "The id in the new member's configuration.")
+                    int id,
+            @Option(
+                            names = "--member",
+                            required = true,
+                            paramLabel = MemberSpecification.SYNTAX,
+                            description = MemberSpecification.DESCRIPTION)
+                    String specification,
+            @Option(names = "--replace", paramLabel = "NAME", description = "Remove this member in the same change.")
+                    @Nullable
+                    String replacedName)
             throws IOException {
         Member added = MemberSpecification.parseMember(id, specification).toMember();
         changeMembers(configOption, members -> {
@@ -49,29 +82,41 @@ public final class MemberCommand {
     }
 
     @Command(name = "remove", description = "Remove a member, running or not.")
-    void removeMember(@Mixin ConfigOption configOption, @Parameters(paramLabel = "NAME") String name) throws IOException {
+    void removeMember(@Mixin ConfigOption configOption, @Parameters(paramLabel = "NAME") String name)
+            throws IOException {
         changeMembers(configOption, members -> members.remove(findMember(members, name)));
     }
 
     @Command(name = "reweight", description = "Change a member's weight.")
-    void reweightMember(@Mixin ConfigOption configOption, @Parameters(index = "0", paramLabel = "NAME") String name, @Parameters(index = "1", paramLabel = "WEIGHT") int weight) throws IOException {
+    void reweightMember(
+            @Mixin ConfigOption configOption,
+            @Parameters(index = "0", paramLabel = "NAME") String name,
+            @Parameters(index = "1", paramLabel = "WEIGHT") int weight)
+            throws IOException {
         changeMembers(configOption, members -> {
             Member member = findMember(members, name);
-            members.set(members.indexOf(member), new Member(member.id(), name, member.host(), member.port(), member.zone(), weight));
+            members.set(
+                    members.indexOf(member),
+                    new Member(member.id(), name, member.host(), member.port(), member.zone(), weight));
         });
     }
 
     private static void changeMembers(ConfigOption configOption, Consumer<List<Member>> edit) throws IOException {
         ControlClient client = configOption.connectToNode();
-        List<Member> current = client.fetchStatus().members().stream().map(MemberState::member).toList();
+        List<Member> current =
+                client.fetchStatus().members().stream().map(MemberState::member).toList();
         List<Member> changed = new ArrayList<>(current);
         edit.accept(changed);
         client.changeMembers(new MemberChange(current, Member.validateAll(changed)));
-        System.out.println("The change is committed. Votes follow once every new member has caught up; see `member list`.");
+        System.out.println(
+                "The change is committed. Votes follow once every new member has caught up; see `member list`.");
     }
 
     private static Member findMember(List<Member> members, String name) {
-        return members.stream().filter(member -> member.name().equals(name)).findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("no member named '" + name + "'; the members are " + members.stream().map(Member::name).toList()));
+        return members.stream()
+                .filter(member -> member.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("no member named '" + name + "'; the members are "
+                        + members.stream().map(Member::name).toList()));
     }
 }

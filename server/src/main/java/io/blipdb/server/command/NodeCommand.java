@@ -19,15 +19,20 @@ public final class NodeCommand {
         NodeProcess.runNode(configOption.readConfig());
     }
 
-    @Command(name = "recover", description = "After the permanent loss of a majority, make a stopped node the origin of a new cluster.")
+    @Command(
+            name = "recover",
+            description = "After the permanent loss of a majority, make a stopped node the origin of a new cluster.")
     int recoverCluster(
             @Mixin ConfigOption configOption,
-            @Option(names = "--confirm-data-loss", description = "Recover. Without it, only show what may be lost.") boolean isConfirmed)
+            @Option(names = "--confirm-data-loss", description = "Recover. Without it, only show what may be lost.")
+                    boolean isConfirmed)
             throws IOException {
         NodeConfig config = configOption.readConfig();
         LogEnd end = OfflineRecovery.readLogEnd(config);
-        checkArgument(end.seqno() > 0, "the log in %s is empty; use another survivor or a backup", config.dataDirectory());
-        System.out.printf("The log of %s ends at epoch %d, seqno %d.%n", config.local().name(), end.epoch(), end.seqno());
+        checkArgument(
+                end.seqno() > 0, "the log in %s is empty; use another survivor or a backup", config.dataDirectory());
+        System.out.printf(
+                "The log of %s ends at epoch %d, seqno %d.%n", config.local().name(), end.epoch(), end.seqno());
         System.out.println("""
                 Recovery loses every later commit, even if it was acknowledged, and may commit transactions at the end
                 of this log that never were. The survivor with the highest epoch, and then seqno, loses the least.""");
@@ -43,6 +48,7 @@ public final class NodeCommand {
     static void printStartInstructions(NodeConfig config) {
         System.out.printf(
                 "%s is the origin of a new cluster of %s. Start it, and start the others with empty data directories.%n",
-                config.local().name(), config.members().stream().map(MemberConfig::name).toList());
+                config.local().name(),
+                config.members().stream().map(MemberConfig::name).toList());
     }
 }

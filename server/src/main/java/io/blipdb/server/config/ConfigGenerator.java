@@ -1,28 +1,28 @@
 package io.blipdb.server.config;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import io.blipdb.group.Member;
-import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
+import io.blipdb.group.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one relocatable directory of configuration and credentials for each member. */
 public final class ConfigGenerator {
     /** Lists the members generated so far, since their directories may have been moved to their hosts. */
-private static final String MEMBERS_FILE_NAME = "members.toml";
+    private static final String MEMBERS_FILE_NAME = "members.toml";
 
-private ConfigGenerator() {}
+    private ConfigGenerator() {}
 
     /** Generates a new cluster. {@code settings} maps top-level keys to TOML values, such as {@code "1GiB"} in quotes. */
     public static void generateCluster(
@@ -39,22 +39,35 @@ private ConfigGenerator() {}
         Files.createDirectories(outputDirectory);
         SecretFiles.writeSecret(new CredentialFiles(outputDirectory).getRootPasswordFile(), rootPassword);
         CertificateAuthority authority = CertificateAuthority.create(outputDirectory);
-Files.writeString(outputDirectory.resolve(MEMBERS_FILE_NAME), formatMembers(members));
+        Files.writeString(outputDirectory.resolve(MEMBERS_FILE_NAME), formatMembers(members));
         for (MemberConfig member : members) {
             writeMemberDirectory(outputDirectory, authority, member, formatConfig(member, members, settings));
         }
     }
 
     /** Adds the directory of one more member to a generated cluster, and returns the member with its new id. */
-    public static MemberConfig generateMember(Path outputDirectory, String specification, @Nullable String replacedName) throws IOException {
-        checkArgument(CertificateAuthority.existsIn(outputDirectory), "%s is not an output directory of config generate", outputDirectory);
-        List<MemberConfig> members = new ArrayList<>(ConfigReader.readMembers(outputDirectory.resolve(MEMBERS_FILE_NAME)));
+    public static MemberConfig generateMember(Path outputDirectory, String specification, @Nullable String replacedName)
+            throws IOException {
+        checkArgument(
+                CertificateAuthority.existsIn(outputDirectory),
+                "%s is not an output directory of config generate",
+                outputDirectory);
+        List<MemberConfig> members =
+                new ArrayList<>(ConfigReader.readMembers(outputDirectory.resolve(MEMBERS_FILE_NAME)));
         MemberConfig added = MemberSpecification.parseMember(findNextId(members), specification);
-        checkArgument(replacedName == null || members.removeIf(member -> member.name().equals(replacedName)), "no member named '%s' in %s", replacedName, outputDirectory);
+        checkArgument(
+                replacedName == null || members.removeIf(member -> member.name().equals(replacedName)),
+                "no member named '%s' in %s",
+                replacedName,
+                outputDirectory);
         members.add(added);
         ConfigReader.validateMembers(members);
         checkAbsent(outputDirectory, added);
-        writeMemberDirectory(outputDirectory, CertificateAuthority.load(outputDirectory), added, formatConfig(added, members, Map.of()));
+        writeMemberDirectory(
+                outputDirectory,
+                CertificateAuthority.load(outputDirectory),
+                added,
+                formatConfig(added, members, Map.of()));
         Files.writeString(outputDirectory.resolve(MEMBERS_FILE_NAME), formatMembers(members));
         return added;
     }
@@ -64,10 +77,16 @@ Files.writeString(outputDirectory.resolve(MEMBERS_FILE_NAME), formatMembers(memb
     }
 
     /** Continues after the newest member's id, so that the id of a replaced member is reused as late as possible. */
-private static int findNextId(List<MemberConfig> members) {
-return IntStream.range(1, Member.ID_LIMIT).map(offset -> (members.getLast().id() + offset) % Member.ID_LIMIT).filter(id -> members.stream().noneMatch(member -> member.id() == id)).findFirst().orElseThrow(() -> new IllegalArgumentException("all member ids are in use; delete the removed members from " + MEMBERS_FILE_NAME)); }
+    private static int findNextId(List<MemberConfig> members) {
+        return IntStream.range(1, Member.ID_LIMIT)
+                .map(offset -> (members.getLast().id() + offset) % Member.ID_LIMIT)
+                .filter(id -> members.stream().noneMatch(member -> member.id() == id))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "all member ids are in use; delete the removed members from " + MEMBERS_FILE_NAME));
+    }
 
-private static void checkAbsent(Path outputDirectory, MemberConfig member) {
+    private static void checkAbsent(Path outputDirectory, MemberConfig member) {
         Path file = getConfigFile(outputDirectory, member.name());
         checkArgument(!Files.exists(file), "%s already exists", file);
     }
@@ -95,9 +114,12 @@ private static void checkAbsent(Path outputDirectory, MemberConfig member) {
                     "(?m)^#?" + setting.getKey() + " = .*",
                     Matcher.quoteReplacement(setting.getKey() + " = " + setting.getValue()));
         }
-        return header + formatMembers(members); }
+        return header + formatMembers(members);
+    }
 
-private static String formatMembers(List<MemberConfig> members) { return members.stream().map(ConfigGenerator::formatMember).collect(Collectors.joining()); }
+    private static String formatMembers(List<MemberConfig> members) {
+        return members.stream().map(ConfigGenerator::formatMember).collect(Collectors.joining());
+    }
 
     private static String formatMember(MemberConfig member) {
         MemberConfig.Ports ports = member.ports();

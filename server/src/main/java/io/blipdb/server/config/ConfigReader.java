@@ -1,6 +1,5 @@
 package io.blipdb.server.config;
 
-import java.util.function.Function;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.dataformat.toml.TomlMapper;
 
@@ -36,7 +36,9 @@ public final class ConfigReader {
             "eviction_timeout",
             "cores",
             "memory",
-            "log_retention", "snapshot_rate", "member");
+            "log_retention",
+            "snapshot_rate",
+            "member");
 
     private static final List<String> MEMBER_KEYS =
             List.of("id", "name", "host", "zone", "weight", "sql_port", "peer_port", "admin_port");
@@ -47,11 +49,14 @@ public final class ConfigReader {
 
     /** Throws {@link IllegalArgumentException}, naming the file and key, for an unknown key or an invalid value. */
     public static NodeConfig readConfig(Path file) throws IOException {
-return parseFile(file, table -> parseNode(file.toAbsolutePath().normalize(), table)); }
+        return parseFile(file, table -> parseNode(file.toAbsolutePath().normalize(), table));
+    }
 
-static List<MemberConfig> readMembers(Path file) throws IOException { return parseFile(file, ConfigReader::parseMembers); }
+    static List<MemberConfig> readMembers(Path file) throws IOException {
+        return parseFile(file, ConfigReader::parseMembers);
+    }
 
-private static <T> T parseFile(Path file, Function<TomlTable, T> parser) throws IOException {
+    private static <T> T parseFile(Path file, Function<TomlTable, T> parser) throws IOException {
         checkArgument(Files.isRegularFile(file), "no configuration file at %s", file);
         String text = BYTE_ORDER_MARK.trimLeadingFrom(Files.readString(file));
         try {
@@ -81,9 +86,14 @@ private static <T> T parseFile(Path file, Function<TomlTable, T> parser) throws 
         }
     }
 
-    private static List<MemberConfig> parseMembers(TomlTable table) { return table.getTables("member", MEMBER_KEYS).stream().map(ConfigReader::parseMember).toList(); }
+    private static List<MemberConfig> parseMembers(TomlTable table) {
+        return table.getTables("member", MEMBER_KEYS).stream()
+                .map(ConfigReader::parseMember)
+                .toList();
+    }
 
-private static NodeConfig parseNode(Path file, TomlTable table) { List<MemberConfig> members = parseMembers(table);
+    private static NodeConfig parseNode(Path file, TomlTable table) {
+        List<MemberConfig> members = parseMembers(table);
         validateMembers(members);
         String name = table.getString("name");
         MemberConfig local = members.stream()
@@ -107,7 +117,8 @@ private static NodeConfig parseNode(Path file, TomlTable table) { List<MemberCon
                 new ResourceLimits(
                         table.getInteger("cores", 1, 1024),
                         table.getSizeBytes("memory", "512MiB"),
-                        table.getSizeBytes("log_retention", "1MiB"), table.getSizeBytes("snapshot_rate", "1MiB")));
+                        table.getSizeBytes("log_retention", "1MiB"),
+                        table.getSizeBytes("snapshot_rate", "1MiB")));
     }
 
     private static SqlSettings parseSqlSettings(Path file, TomlTable table) {

@@ -31,7 +31,11 @@ public record NodeConfig(
             Duration drainTimeout) {}
 
     /** Explicit limits. An absent one is derived from the machine. */
-    public record ResourceLimits(OptionalInt coreCount, OptionalLong memoryBytes, OptionalLong logRetentionBytes, OptionalLong snapshotBytesPerSecond) {}
+    public record ResourceLimits(
+            OptionalInt coreCount,
+            OptionalLong memoryBytes,
+            OptionalLong logRetentionBytes,
+            OptionalLong snapshotBytesPerSecond) {}
 
     public CredentialFiles getCredentials() {
         return new CredentialFiles(file.resolveSibling(""));

@@ -41,13 +41,17 @@ final class BlipTracker {
         for (Symptom symptom : symptoms) {
             startMillis = Math.min(startMillis, symptom.startMillis());
             endMillis = nowMillis;
-            subjectsByKind.computeIfAbsent(symptom.kind(), _ -> TreeMultiset.create()).add(symptom.subject(), symptom.kind() == Kind.PAUSED ? MIN_SAMPLE_COUNT : 1);
+            subjectsByKind
+                    .computeIfAbsent(symptom.kind(), _ -> TreeMultiset.create())
+                    .add(symptom.subject(), symptom.kind() == Kind.PAUSED ? MIN_SAMPLE_COUNT : 1);
         }
         return nowMillis - endMillis < QUIET_PERIOD_MILLIS ? Optional.empty() : finishBlip(before, status);
     }
 
     private Optional<String> finishBlip(NodeStatus before, NodeStatus after) {
-        subjectsByKind.values().forEach(subjects -> subjects.entrySet().removeIf(entry -> entry.getCount() < MIN_SAMPLE_COUNT));
+        subjectsByKind
+                .values()
+                .forEach(subjects -> subjects.entrySet().removeIf(entry -> entry.getCount() < MIN_SAMPLE_COUNT));
         String extent = subjectsByKind.entrySet().stream()
                 .filter(entry -> !entry.getValue().isEmpty())
                 .map(entry -> entry.getKey().label + " " + entry.getValue().elementSet())
@@ -60,7 +64,10 @@ final class BlipTracker {
         return Optional.of(String.format(
                 Locale.ROOT,
                 "blip of %.1f s: %s; slowest commit on this node %d ms, elections %d, view changes %d",
-                (endMillis - startMillis) / 1000.0, extent, Math.ceilDiv(slowestCommitMicros, 1000),
-                after.epoch() - before.epoch(), after.viewId() - before.viewId()));
+                (endMillis - startMillis) / 1000.0,
+                extent,
+                Math.ceilDiv(slowestCommitMicros, 1000),
+                after.epoch() - before.epoch(),
+                after.viewId() - before.viewId()));
     }
 }

@@ -23,7 +23,11 @@ final class Metrics {
     private static final double MICROS_PER_SECOND = 1e6;
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
-    private final Counter blips = Counter.builder().name("blipdb_blips_total").help("Blips that this node reported.").withoutExemplars().register(registry);
+    private final Counter blips = Counter.builder()
+            .name("blipdb_blips_total")
+            .help("Blips that this node reported.")
+            .withoutExemplars()
+            .register(registry);
     private final Histogram commitSeconds = Histogram.builder()
             .name("blipdb_commit_duration_seconds")
             .help("Time from COMMIT to the verdict, for this node's write transactions.")
@@ -35,18 +39,52 @@ final class Metrics {
 
     Metrics(NodeMonitor.Sources sources) {
         this.sources = sources;
-        addCounter("commits", "Committed write transactions of this node.", node -> node.replication().localCommitCount());
-        addCounter("conflicts", "Transactions of this node that lost certification.", node -> node.replication().localConflictCount());
-        addCounter("snapshot_transfers", "Full copies received.", node -> node.replication().snapshotTransferCount());
+        addCounter(
+                "commits",
+                "Committed write transactions of this node.",
+                node -> node.replication().localCommitCount());
+        addCounter(
+                "conflicts",
+                "Transactions of this node that lost certification.",
+                node -> node.replication().localConflictCount());
+        addCounter(
+                "snapshot_transfers",
+                "Full copies received.",
+                node -> node.replication().snapshotTransferCount());
         addGauge("ready", "1 if the node serves clients.", node -> node.isReady() ? 1 : 0);
-        addGauge("view_id", "Increases with each membership change.", node -> node.group().view().id());
-        addGauge("view_members", "Members of the last known view.", node -> node.group().view().memberIds().size());
-        addGauge("epoch", "Increases with each sequencer election.", node -> node.group().epoch());
-        addGauge("applied_seqno", "The last seqno that this node applied.", node -> node.replication().appliedSeqno());
-        addGauge("throttled", "1 while admission control slows commits.", node -> node.group().throttled() ? 1 : 0);
+        addGauge(
+                "view_id",
+                "Increases with each membership change.",
+                node -> node.group().view().id());
+        addGauge(
+                "view_members",
+                "Members of the last known view.",
+                node -> node.group().view().memberIds().size());
+        addGauge(
+                "epoch",
+                "Increases with each sequencer election.",
+                node -> node.group().epoch());
+        addGauge(
+                "applied_seqno",
+                "The last seqno that this node applied.",
+                node -> node.replication().appliedSeqno());
+        addGauge(
+                "throttled",
+                "1 while admission control slows commits.",
+                node -> node.group().throttled() ? 1 : 0);
         addGauge("log_size_bytes", "Disk space of the log.", Observation::logSizeBytes);
-        addLabeledGauge("member_lag_entries", "Committed entries that the member has not applied.", this::collectLags, "member", "zone");
-        addLabeledGauge("link_up", "1 if the direct link is stable; absent if the receiver is unreachable.", this::collectLinks, "sender", "receiver");
+        addLabeledGauge(
+                "member_lag_entries",
+                "Committed entries that the member has not applied.",
+                this::collectLags,
+                "member",
+                "zone");
+        addLabeledGauge(
+                "link_up",
+                "1 if the direct link is stable; absent if the receiver is unreachable.",
+                this::collectLinks,
+                "sender",
+                "receiver");
         addLabeledGauge("status", "The numeric rows of SHOW STATUS.", this::collectStatusVariables, "variable");
         JvmMemoryMetrics.builder().register(registry);
         ProcessMetrics.builder().register(registry);
@@ -71,29 +109,49 @@ final class Metrics {
     }
 
     private void addCounter(String name, String help, ToLongFunction<Observation> value) {
-        CounterWithCallback.builder().name("blipdb_" + name + "_total").help(help)
-                .callback(callback -> callback.call((double) value.applyAsLong(sources.observations().get())))
+        CounterWithCallback.builder()
+                .name("blipdb_" + name + "_total")
+                .help(help)
+                .callback(callback -> callback.call(
+                        (double) value.applyAsLong(sources.observations().get())))
                 .register(registry);
     }
 
     private void addGauge(String name, String help, ToLongFunction<Observation> value) {
-        addLabeledGauge(name, help, callback -> callback.call((double) value.applyAsLong(sources.observations().get())));
+        addLabeledGauge(
+                name,
+                help,
+                callback -> callback.call(
+                        (double) value.applyAsLong(sources.observations().get())));
     }
 
-    private void addLabeledGauge(String name, String help, Consumer<GaugeWithCallback.Callback> collector, String... labelNames) {
-        GaugeWithCallback.builder().name("blipdb_" + name).help(help).labelNames(labelNames).callback(collector).register(registry);
+    private void addLabeledGauge(
+            String name, String help, Consumer<GaugeWithCallback.Callback> collector, String... labelNames) {
+        GaugeWithCallback.builder()
+                .name("blipdb_" + name)
+                .help(help)
+                .labelNames(labelNames)
+                .callback(collector)
+                .register(registry);
     }
 
     private void collectLags(GaugeWithCallback.Callback callback) {
         NodeStatus status = sources.observations().get().toStatus();
         for (MemberState state : status.members()) {
-            callback.call((double) Math.max(0, status.committedSeqno() - state.appliedSeqno()), state.member().name(), state.member().zone());
+            callback.call(
+                    (double) Math.max(0, status.committedSeqno() - state.appliedSeqno()),
+                    state.member().name(),
+                    state.member().zone());
         }
     }
 
     private void collectLinks(GaugeWithCallback.Callback callback) {
         for (MemberState receiver : sources.observations().get().toStatus().members()) {
-            receiver.incomingLinks().forEach((sender, state) -> callback.call(state == LinkState.UP ? 1 : 0, sender, receiver.member().name()));
+            receiver.incomingLinks()
+                    .forEach((sender, state) -> callback.call(
+                            state == LinkState.UP ? 1 : 0,
+                            sender,
+                            receiver.member().name()));
         }
     }
 

@@ -23,9 +23,13 @@ public final class NodeMonitor implements Closeable {
     private static final long SAMPLE_INTERVAL_MILLIS = 50;
 
     /** {@code commitLatencies} returns the microseconds of the commits since its last call. */
-    public record Sources(Supplier<Observation> observations, Supplier<Map<String, String>> statusVariables, Supplier<Histogram> commitLatencies) {}
+    public record Sources(
+            Supplier<Observation> observations,
+            Supplier<Map<String, String>> statusVariables,
+            Supplier<Histogram> commitLatencies) {}
 
-    private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("monitor").daemon().factory());
+    private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("monitor").daemon().factory());
     private final SymptomDetector symptomDetector = new SymptomDetector();
     private final BlipTracker blipTracker = new BlipTracker();
     private final Sources sources;
@@ -86,7 +90,9 @@ public final class NodeMonitor implements Closeable {
             Histogram latencies = sources.commitLatencies().get();
             List<Symptom> symptoms = symptomDetector.findSymptoms(status, nowMillis);
             isLagging = symptoms.stream().anyMatch(symptom -> symptom.subject().equals(status.name()));
-            blipTracker.trackSample(status, symptoms, latencies.getMaxValue(), nowMillis).ifPresent(this::reportBlip);
+            blipTracker
+                    .trackSample(status, symptoms, latencies.getMaxValue(), nowMillis)
+                    .ifPresent(this::reportBlip);
             trafficMeter.recordCommits(latencies, nowMillis);
             metrics.recordCommits(latencies);
         } catch (RuntimeException e) {

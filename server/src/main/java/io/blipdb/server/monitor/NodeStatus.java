@@ -10,7 +10,22 @@ import java.util.Map;
  *
  * @param obstacle why the node cannot serve or commit; empty if it can
  */
-public record NodeStatus(String name, boolean ready, String obstacle, long viewId, long epoch, String sequencer, long committedSeqno, List<MemberState> members) {
+public record NodeStatus(
+        String name,
+        boolean ready,
+        String obstacle,
+        long viewId,
+        long epoch,
+        String sequencer,
+        long committedSeqno,
+        List<MemberState> members) {
     /** {@code incomingLinks} is keyed by the sender's name, and empty if the member is not reachable. */
-    public record MemberState(Member member, boolean inView, boolean voting, boolean reachable, long durableSeqno, long appliedSeqno, Map<String, LinkState> incomingLinks) {}
+    public record MemberState(
+            Member member,
+            boolean inView,
+            boolean voting,
+            boolean reachable,
+            long durableSeqno,
+            long appliedSeqno,
+            Map<String, LinkState> incomingLinks) {}
 }

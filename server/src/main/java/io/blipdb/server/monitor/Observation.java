@@ -10,7 +10,13 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** The state of a node's layers at one moment. */
-public record Observation(Member local, GroupStatus group, ReplicationStatus replication, Topology topology, long logSizeBytes, boolean isDraining) {
+public record Observation(
+        Member local,
+        GroupStatus group,
+        ReplicationStatus replication,
+        Topology topology,
+        long logSizeBytes,
+        boolean isDraining) {
 
     boolean isReady() {
         return replication.isReady() && !isDraining;
@@ -18,12 +24,23 @@ public record Observation(Member local, GroupStatus group, ReplicationStatus rep
 
     /** Returns an empty string while no sequencer is known. */
     String getSequencerName() {
-        return group.members().stream().map(MemberStatus::member).filter(member -> member.id() == group.sequencerId()).map(Member::name).findFirst().orElse("");
+        return group.members().stream()
+                .map(MemberStatus::member)
+                .filter(member -> member.id() == group.sequencerId())
+                .map(Member::name)
+                .findFirst()
+                .orElse("");
     }
 
     NodeStatus toStatus() {
         return new NodeStatus(
-                local.name(), isReady(), describeObstacle(), group.view().id(), group.epoch(), getSequencerName(), group.committedSeqno(),
+                local.name(),
+                isReady(),
+                describeObstacle(),
+                group.view().id(),
+                group.epoch(),
+                getSequencerName(),
+                group.committedSeqno(),
                 group.members().stream().map(this::describeMember).toList());
     }
 
@@ -32,9 +49,11 @@ public record Observation(Member local, GroupStatus group, ReplicationStatus rep
             return "shutting down";
         }
         return switch (replication.state()) {
-            case RECEIVING_SNAPSHOT -> "receiving a full copy: %d of %d MiB".formatted(
-                    replication.counters().getOrDefault("snapshot_received_bytes", 0L) >> 20,
-                    replication.counters().getOrDefault("snapshot_total_bytes", 0L) >> 20);
+            case RECEIVING_SNAPSHOT ->
+                "receiving a full copy: %d of %d MiB"
+                        .formatted(
+                                replication.counters().getOrDefault("snapshot_received_bytes", 0L) >> 20,
+                                replication.counters().getOrDefault("snapshot_total_bytes", 0L) >> 20);
             case CATCHING_UP -> "catching up";
             case STOPPED -> "stopped";
             case NON_PRIMARY, SYNCED -> group.waitingReason();
@@ -47,9 +66,18 @@ public record Observation(Member local, GroupStatus group, ReplicationStatus rep
         Map<String, LinkState> incomingLinks = new LinkedHashMap<>();
         for (MemberStatus sender : group.members()) {
             if (isReachable && sender.member().id() != member.id()) {
-                incomingLinks.put(sender.member().name(), topology.getLinkState(sender.member().id(), member.id()));
+                incomingLinks.put(
+                        sender.member().name(),
+                        topology.getLinkState(sender.member().id(), member.id()));
             }
         }
-        return new NodeStatus.MemberState(member, group.view().memberIds().contains(member.id()), status.voting(), isReachable, status.durableSeqno(), status.appliedSeqno(), incomingLinks);
+        return new NodeStatus.MemberState(
+                member,
+                group.view().memberIds().contains(member.id()),
+                status.voting(),
+                isReachable,
+                status.durableSeqno(),
+                status.appliedSeqno(),
+                incomingLinks);
     }
 }

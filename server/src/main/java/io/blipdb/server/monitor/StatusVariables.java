@@ -42,11 +42,17 @@ public final class StatusVariables {
     }
 
     private static long countComponentMembers(GroupStatus group) {
-        return group.primary() ? group.view().memberIds().size() : group.members().stream().filter(GroupStatus.MemberStatus::reachable).count();
+        return group.primary()
+                ? group.view().memberIds().size()
+                : group.members().stream()
+                        .filter(GroupStatus.MemberStatus::reachable)
+                        .count();
     }
 
     private static GaleraState getGaleraState(Observation observation) {
-        return switch (observation.isDraining() ? ReplicationStatus.State.STOPPED : observation.replication().state()) {
+        return switch (observation.isDraining()
+                ? ReplicationStatus.State.STOPPED
+                : observation.replication().state()) {
             case NON_PRIMARY, STOPPED -> new GaleraState(0, "Initialized");
             case RECEIVING_SNAPSHOT -> new GaleraState(1, "Joining");
             case CATCHING_UP -> new GaleraState(3, "Joined");

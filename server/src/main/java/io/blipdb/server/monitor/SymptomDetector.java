@@ -48,7 +48,8 @@ final class SymptomDetector {
         while (nowMillis - recentProgress.getFirst().timeMillis() >= MAX_LAG_MILLIS) {
             expectedSeqno = recentProgress.removeFirst().committedSeqno();
         }
-        List<MemberState> viewMembers = status.members().stream().filter(MemberState::inView).toList();
+        List<MemberState> viewMembers =
+                status.members().stream().filter(MemberState::inView).toList();
         for (MemberState member : viewMembers) {
             if (!member.reachable()) {
                 symptoms.add(new Symptom(Kind.UNREACHABLE, member.member().name(), nowMillis));
@@ -56,8 +57,12 @@ final class SymptomDetector {
                 symptoms.add(new Symptom(Kind.LAGGING, member.member().name(), nowMillis - MAX_LAG_MILLIS));
             }
             for (MemberState sender : viewMembers) {
-                if (sender.reachable() && member.incomingLinks().get(sender.member().name()) == LinkState.SILENT) {
-                    symptoms.add(new Symptom(Kind.SILENT_LINK, sender.member().name() + "->" + member.member().name(), nowMillis));
+                if (sender.reachable()
+                        && member.incomingLinks().get(sender.member().name()) == LinkState.SILENT) {
+                    symptoms.add(new Symptom(
+                            Kind.SILENT_LINK,
+                            sender.member().name() + "->" + member.member().name(),
+                            nowMillis));
                 }
             }
         }

@@ -18,7 +18,12 @@ public final class Timeline {
     public record Event(long timeMillis, GroupEvent.Kind kind, String message) {}
 
     /** The local node's traffic during the second before {@code timeMillis}. */
-    public record Sample(long timeMillis, long commitsPerSecond, long statementsPerSecond, long commitP50Micros, long commitP99Micros) {}
+    public record Sample(
+            long timeMillis,
+            long commitsPerSecond,
+            long statementsPerSecond,
+            long commitP50Micros,
+            long commitP99Micros) {}
 
     /** The body of {@code /history}, oldest first. */
     public record History(List<Event> events, List<Sample> samples) {}
@@ -40,7 +45,8 @@ public final class Timeline {
     }
 
     synchronized void recordEvent(GroupEvent.Kind kind, String message) {
-        LOGGER.atLevel(kind == GroupEvent.Kind.WARNING ? Level.WARN : Level.INFO).log("{}", message);
+        LOGGER.atLevel(kind == GroupEvent.Kind.WARNING ? Level.WARN : Level.INFO)
+                .log("{}", message);
         events.add(new Event(System.currentTimeMillis(), kind, message));
     }
 

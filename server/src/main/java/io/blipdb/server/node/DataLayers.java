@@ -5,6 +5,7 @@ import io.blipdb.group.GroupEvent;
 import io.blipdb.group.log.LogOptions;
 import io.blipdb.group.runtime.GroupRuntime;
 import io.blipdb.group.transport.tcp.PeerTls;
+import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.node.Replica;
 import io.blipdb.replication.node.ReplicaOptions;
 import io.blipdb.server.config.CredentialFiles;
@@ -53,22 +54,27 @@ final class DataLayers implements Closeable {
     GroupRuntime openGroup(boolean forceNewCluster, Consumer<GroupEvent> events) throws IOException {
         CredentialFiles credentials = config.getCredentials();
         SecretFiles.checkOwnerOnly(credentials.getKeyFile());
-        int segmentBytes = (int) Math.min(LogOptions.DEFAULT_SEGMENT_BYTES, resources.logRetentionBytes() / MIN_RETAINED_SEGMENT_COUNT);
+        int segmentBytes = (int)
+                Math.min(LogOptions.DEFAULT_SEGMENT_BYTES, resources.logRetentionBytes() / MIN_RETAINED_SEGMENT_COUNT);
         GroupRuntime.Options options = new GroupRuntime.Options(
                 logDirectory,
                 new LogOptions(segmentBytes, resources.logRetentionBytes(), resources.getLogTailBytes()),
                 config.resolveListenAddress(config.local().ports().peer()),
-                PeerTls.load(credentials.getAuthorityFile(), credentials.getCertificateFile(), credentials.getKeyFile()));
-        return closer.register(new GroupRuntime(config.toGroupConfig(forceNewCluster), options, events, failure::completeExceptionally));
+                PeerTls.load(
+                        credentials.getAuthorityFile(), credentials.getCertificateFile(), credentials.getKeyFile()));
+        return closer.register(new GroupRuntime(
+                config.toGroupConfig(forceNewCluster), options, events, failure::completeExceptionally));
     }
 
     /** Opens the store and starts the group at its position. */
     Replica startReplica(GroupRuntime runtime) {
-        RocksStore store = RocksStore.open(storeDirectory, new RocksSettings(resources.getStoreMemoryBytes(), resources.coreCount()));
+        RocksStore store = RocksStore.open(
+                storeDirectory, new RocksSettings(resources.getStoreMemoryBytes(), resources.coreCount()));
         ReplicaOptions options = new ReplicaOptions(
                 config.dataDirectory().resolve("transfer"),
                 config.limits().snapshotBytesPerSecond().orElse(ReplicaOptions.DEFAULT_TRANSFER_BYTES_PER_SECOND));
-        Replica replica = Replica.start(store, runtime.getGroup(), DELTA_EVALUATOR, options, failure::completeExceptionally);
+        Replica replica = Replica.start(
+                store, runtime.getGroup(), DeltaEvaluator.REJECT_ALL, options, failure::completeExceptionally);
         closer.register(replica::close);
         return replica;
     }
@@ -76,7 +82,8 @@ final class DataLayers implements Closeable {
     /** Fills the empty store from a backup and returns its seqno. */
     long restoreStore(Path backupDirectory) {
         if (Files.exists(logDirectory)) {
-            throw new IllegalArgumentException(config.dataDirectory() + " already holds data; restore needs an empty data directory");
+            throw new IllegalArgumentException(
+                    config.dataDirectory() + " already holds data; restore needs an empty data directory");
         }
         return RocksStore.restoreCheckpoint(backupDirectory, storeDirectory);
     }

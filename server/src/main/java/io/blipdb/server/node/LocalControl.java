@@ -19,8 +19,10 @@ record LocalControl(Group group, Replica replica) implements NodeControl {
 
     @Override
     public void changeMembers(MemberChange change) {
-        List<Member> current = group.getStatus().members().stream().map(MemberStatus::member).toList();
-        checkState(current.equals(change.expectedMembers()), "the members were changed concurrently; list them and retry");
+        List<Member> current =
+                group.getStatus().members().stream().map(MemberStatus::member).toList();
+        checkState(
+                current.equals(change.expectedMembers()), "the members were changed concurrently; list them and retry");
         group.reconfigure(change.members()).join();
         LOGGER.info("Changed the configured members to {}", change.members());
     }

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.HdrHistogram.Histogram;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,14 +53,20 @@ public final class Node {
         replica = layers.startReplica(runtime);
         closer.register(this::leaveGroup);
 
-        SqlEngine engine = new SqlEngine(replica.getTransactionManager(), engineOptions, () -> StatusVariables.listVariables(observeLayers()));
+        SqlEngine engine = new SqlEngine(
+                replica.getTransactionManager(), engineOptions, () -> StatusVariables.listVariables(observeLayers()));
         closer.register(engine::close);
         sqlServer = MySqlServer.start(engine, serverOptions);
         closer.register(sqlServer::close);
         startAdminServer(engine, timeline);
         LOGGER.info(
                 "Started {} on {} with {}, sized for {} cores, {} MiB of memory and {} MiB of log",
-                config.local().name(), config.bindAddress(), config.local().ports(), resources.coreCount(), resources.memoryBytes() >> 20, resources.logRetentionBytes() >> 20);
+                config.local().name(),
+                config.bindAddress(),
+                config.local().ports(),
+                resources.coreCount(),
+                resources.memoryBytes() >> 20,
+                resources.logRetentionBytes() >> 20);
     }
 
     /** Returns a future that fails when the node can no longer run, and never succeeds. */
@@ -77,39 +84,60 @@ public final class Node {
     }
 
     private void startAdminServer(SqlEngine engine, Timeline timeline) throws IOException {
-        NodeMonitor.Sources sources = new NodeMonitor.Sources(this::observeLayers, engine::getStatusVariables, replica::pollCommitLatencies);
+        NodeMonitor.Sources sources =
+                new NodeMonitor.Sources(this::observeLayers, engine::getStatusVariables, () -> new Histogram(2));
         NodeMonitor monitor = closer.register(NodeMonitor.start(sources, timeline));
-        ControlEndpoint control = new ControlEndpoint(new LocalControl(runtime.getGroup(), replica), config.dataDirectory());
-        closer.register(AdminServer.start(config.resolveListenAddress(config.local().ports().admin()), monitor, control));
+        ControlEndpoint control =
+                new ControlEndpoint(new LocalControl(runtime.getGroup(), replica), config.dataDirectory());
+        closer.register(AdminServer.start(
+                config.resolveListenAddress(config.local().ports().admin()), monitor, control));
     }
 
     private Observation observeLayers() {
-        return new Observation(config.local().toMember(), runtime.getGroup().getStatus(), replica.getTransactionManager().getStatus(), runtime.getTopology(), runtime.getLogSizeBytes(), isDraining);
+        return new Observation(
+                config.local().toMember(),
+                runtime.getGroup().getStatus(),
+                replica.getTransactionManager().getStatus(),
+                runtime.getTopology(),
+                runtime.getLogSizeBytes(),
+                isDraining);
     }
 
     private void leaveGroup() {
-        if (!runtime.getGroup().leave().thenApply(_ -> true).completeOnTimeout(false, LEAVE_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {
+        if (!runtime.getGroup()
+                .leave()
+                .thenApply(_ -> true)
+                .completeOnTimeout(false, LEAVE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join()) {
             LOGGER.warn("Stopping without having left the view; the others will evict this member");
         }
     }
 
     private static SqlEngineOptions createEngineOptions(NodeConfig config, NodeResources resources) throws IOException {
-        return new SqlEngineOptions(config.local().name(), config.getCredentials().readRootPassword(), resources.getWorkerThreadCount(), config.sql().slowQueryThreshold());
+        return new SqlEngineOptions(
+                config.local().name(),
+                config.getCredentials().readRootPassword(),
+                resources.getWorkerThreadCount(),
+                config.sql().slowQueryThreshold());
     }
 
-    private static MySqlServerOptions createServerOptions(NodeConfig config, NodeResources resources) throws IOException {
+    private static MySqlServerOptions createServerOptions(NodeConfig config, NodeResources resources)
+            throws IOException {
         NodeConfig.SqlSettings sql = config.sql();
         SecretFiles.checkOwnerOnly(sql.keyFile());
         return new MySqlServerOptions(
                 config.resolveListenAddress(config.local().ports().sql()),
                 resources.getEventLoopThreadCount(),
                 sql.maxConnections(),
-                SslContextBuilder.forServer(sql.certificateFile().toFile(), sql.keyFile().toFile()).build(),
+                SslContextBuilder.forServer(
+                                sql.certificateFile().toFile(), sql.keyFile().toFile())
+                        .build(),
                 sql.requireTls());
     }
 
     /** ZGC's soft limit can be set in a running JVM, so the launcher need not read the configuration. */
     private static void setHeapTarget(long targetBytes) {
-        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).setVMOption("SoftMaxHeapSize", Long.toString(targetBytes));
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .setVMOption("SoftMaxHeapSize", Long.toString(targetBytes));
     }
 }

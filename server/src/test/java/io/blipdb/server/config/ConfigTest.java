@@ -39,7 +39,8 @@ class ConfigTest {
         NodeConfig config = ConfigReader.readConfig(moved.resolve("blipdb.toml"));
 
         assertThat(config.members()).isEqualTo(MEMBERS);
-        assertThat(config.local()).isEqualTo(new MemberConfig(0, "a", "127.0.0.1", "east", 2, new MemberConfig.Ports(3306, 4567, 9200)));
+        assertThat(config.local())
+                .isEqualTo(new MemberConfig(0, "a", "127.0.0.1", "east", 2, new MemberConfig.Ports(3306, 4567, 9200)));
         assertThat(config.dataDirectory()).isEqualTo(moved.resolve("data"));
         assertThat(config.getCredentials().readRootPassword()).isEqualTo(" p\"w ");
     }
@@ -47,13 +48,16 @@ class ConfigTest {
     @Test
     void secretsAreOwnerOnlyAndAreRefusedOtherwise() throws IOException {
         for (String name : List.of("ca.key", "root-password", "a/node.key", "a/root-password")) {
-            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(name)))).isEqualTo("rw-------");
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(name))))
+                    .isEqualTo("rw-------");
         }
         assertThat(directory.resolve("a/ca.key")).doesNotExist();
 
-        Files.setPosixFilePermissions(directory.resolve("a/root-password"), PosixFilePermissions.fromString("rw-r--r--"));
+        Files.setPosixFilePermissions(
+                directory.resolve("a/root-password"), PosixFilePermissions.fromString("rw-r--r--"));
 
-        assertThatThrownBy(ConfigReader.readConfig(file).getCredentials()::readRootPassword).hasMessageContaining("chmod 600");
+        assertThatThrownBy(ConfigReader.readConfig(file).getCredentials()::readRootPassword)
+                .hasMessageContaining("chmod 600");
     }
 
     @Test
@@ -96,7 +100,8 @@ class ConfigTest {
     void invalidSettingIsRefusedByName(String original, String replacement, String expectedMessage) throws IOException {
         Files.writeString(file, Files.readString(file).replaceFirst(original, replacement));
 
-        assertThatThrownBy(() -> ConfigReader.readConfig(file)).hasMessageContainingAll(file.toString(), expectedMessage);
+        assertThatThrownBy(() -> ConfigReader.readConfig(file))
+                .hasMessageContainingAll(file.toString(), expectedMessage);
     }
 
     @ParameterizedTest
@@ -111,7 +116,8 @@ class ConfigTest {
             d=127.0.0.1             | 127.0.0.1:3306 is used twice
             """)
     void invalidMemberIsRefused(String specification, String expectedMessage) {
-        assertThatThrownBy(() -> ConfigGenerator.generateMember(directory, specification, null)).hasMessageContaining(expectedMessage);
+        assertThatThrownBy(() -> ConfigGenerator.generateMember(directory, specification, null))
+                .hasMessageContaining(expectedMessage);
     }
 
     @Test
@@ -119,11 +125,14 @@ class ConfigTest {
         MemberConfig added = ConfigGenerator.generateMember(directory, "d=::1", "c");
 
         assertThat(added.id()).isEqualTo(3);
-        assertThat(ConfigReader.readConfig(ConfigGenerator.getConfigFile(directory, "d")).members()).containsExactly(MEMBERS.get(0), MEMBERS.get(1), added);
+        assertThat(ConfigReader.readConfig(ConfigGenerator.getConfigFile(directory, "d"))
+                        .members())
+                .containsExactly(MEMBERS.get(0), MEMBERS.get(1), added);
     }
 
     @Test
     void existingCredentialsAreNeverOverwritten() {
-        assertThatThrownBy(() -> ConfigGenerator.generateCluster(directory, MEMBERS, "other", Map.of())).hasMessageContaining("already holds");
+        assertThatThrownBy(() -> ConfigGenerator.generateCluster(directory, MEMBERS, "other", Map.of()))
+                .hasMessageContaining("already holds");
     }
 }

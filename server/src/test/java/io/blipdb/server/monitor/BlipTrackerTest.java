@@ -12,7 +12,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class BlipTrackerTest {
-    private enum PeerCondition { HEALTHY, UNREACHABLE, LINK_SILENT, DISK_STALLED, OUT_OF_VIEW }
+    private enum PeerCondition {
+        HEALTHY,
+        UNREACHABLE,
+        LINK_SILENT,
+        DISK_STALLED,
+        OUT_OF_VIEW
+    }
 
     private final SymptomDetector detector = new SymptomDetector();
     private final BlipTracker tracker = new BlipTracker();
@@ -33,7 +39,9 @@ class BlipTrackerTest {
         runSamples(PeerCondition.UNREACHABLE, 1900, 2);
         runSamples(PeerCondition.HEALTHY, 5000, 2);
 
-        assertThat(reports).containsExactly("blip of 1.9 s: unreachable [b]; slowest commit on this node 130 ms, elections 1, view changes 0");
+        assertThat(reports)
+                .containsExactly(
+                        "blip of 1.9 s: unreachable [b]; slowest commit on this node 130 ms, elections 1, view changes 0");
     }
 
     @Test
@@ -76,12 +84,37 @@ class BlipTrackerTest {
         for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis += 50) {
             long seqno = nowMillis;
             peerSeqno = condition == PeerCondition.DISK_STALLED ? peerSeqno : seqno;
-            LinkState link = condition == PeerCondition.HEALTHY || condition == PeerCondition.DISK_STALLED ? LinkState.UP : LinkState.SILENT;
+            LinkState link = condition == PeerCondition.HEALTHY || condition == PeerCondition.DISK_STALLED
+                    ? LinkState.UP
+                    : LinkState.SILENT;
             boolean isInView = condition != PeerCondition.OUT_OF_VIEW;
-            NodeStatus status = new NodeStatus("a", true, "", 1, epoch, "a", seqno, List.of(
-                    new MemberState(new Member(0, "a", "", 0, "", 1), true, true, true, seqno, seqno, Map.of("b", link)),
-                    new MemberState(new Member(1, "b", "", 0, "", 1), isInView, true, isInView && condition != PeerCondition.UNREACHABLE, peerSeqno, seqno, Map.of())));
-            tracker.trackSample(status, detector.findSymptoms(status, nowMillis), 1000 * commitMillis, nowMillis).ifPresent(reports::add);
+            NodeStatus status = new NodeStatus(
+                    "a",
+                    true,
+                    "",
+                    1,
+                    epoch,
+                    "a",
+                    seqno,
+                    List.of(
+                            new MemberState(
+                                    new Member(0, "a", "", 0, "", 1),
+                                    true,
+                                    true,
+                                    true,
+                                    seqno,
+                                    seqno,
+                                    Map.of("b", link)),
+                            new MemberState(
+                                    new Member(1, "b", "", 0, "", 1),
+                                    isInView,
+                                    true,
+                                    isInView && condition != PeerCondition.UNREACHABLE,
+                                    peerSeqno,
+                                    seqno,
+                                    Map.of())));
+            tracker.trackSample(status, detector.findSymptoms(status, nowMillis), 1000 * commitMillis, nowMillis)
+                    .ifPresent(reports::add);
         }
     }
 }

@@ -48,8 +48,6 @@ final class BookingWriter implements AutoCloseable {
         assertThat(serverErrors).isEmpty();
     }
 
-    
-
     @Override
     public void close() {
         executor.close();

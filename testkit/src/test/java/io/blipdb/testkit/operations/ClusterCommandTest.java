@@ -16,20 +16,25 @@ class ClusterCommandTest {
     @Test
     void stoppedClusterStartsAgainWithItsData(@TempDir Path root) throws Exception {
         Path directory = root.resolve("name with spaces");
-        String startOutput = runBlipDb(0, "cluster", "start", "--nodes", 1, "--base-port", FreePorts.findPort(), "--data-dir", directory);
+        String startOutput = runBlipDb(
+                0, "cluster", "start", "--nodes", 1, "--base-port", FreePorts.findPort(), "--data-dir", directory);
         try (LocalCluster cluster = LocalCluster.open(directory)) {
             LocalNode node = cluster.getNode("node1");
             BookingWriter.createTable(node);
             executeSql(node, "INSERT INTO shop.bookings VALUES (7)");
-            assertThat(runBlipDb(1, "node", "start", Operator.formatConfigOption(node))).contains("in use by a running node");
-            assertThat(runBlipDb(1, "cluster", "start", "--nodes", 3, "--data-dir", directory)).contains("has --nodes 1, not 3");
+            assertThat(runBlipDb(1, "node", "start", Operator.formatConfigOption(node)))
+                    .contains("in use by a running node");
+            assertThat(runBlipDb(1, "cluster", "start", "--nodes", 3, "--data-dir", directory))
+                    .contains("has --nodes 1, not 3");
 
             runBlipDb(0, "cluster", "stop", "--data-dir", directory);
-            assertThat(runBlipDb(1, "cluster", "status", "--data-dir", directory)).contains("stopped");
+            assertThat(runBlipDb(1, "cluster", "status", "--data-dir", directory))
+                    .contains("stopped");
             runBlipDb(0, "cluster", "start", "--data-dir", directory);
 
             assertThat(executeSql(node, "SELECT id FROM shop.bookings")).containsExactly("7");
-            assertThat(startOutput + Files.readString(node.getLogFile())).doesNotContain(Operator.ROOT_PASSWORD, "ERROR");
+            assertThat(startOutput + Files.readString(node.getLogFile()))
+                    .doesNotContain(Operator.ROOT_PASSWORD, "ERROR");
         }
     }
 }

@@ -29,7 +29,8 @@ class DisasterRecoveryTest {
             try (BookingWriter writer = new BookingWriter(original.getNodes())) {
                 idsBeforeBackup = executeSql(node, "SELECT id FROM shop.bookings");
                 runBlipDb(0, "backup", "create", formatConfigOption(node), backup);
-                assertThat(runBlipDb(1, "backup", "create", formatConfigOption(node), backup)).contains("already exists");
+                assertThat(runBlipDb(1, "backup", "create", formatConfigOption(node), backup))
+                        .contains("already exists");
                 writer.assertNothingLost(node);
             }
         }
@@ -41,7 +42,9 @@ class DisasterRecoveryTest {
             restored.start();
 
             executeSql(restored.getNode("node2"), "INSERT INTO shop.bookings VALUES (0)");
-            assertThat(executeSql(restored.getNode("node1"), "SELECT id FROM shop.bookings")).containsAll(idsBeforeBackup).contains("0");
+            assertThat(executeSql(restored.getNode("node1"), "SELECT id FROM shop.bookings"))
+                    .containsAll(idsBeforeBackup)
+                    .contains("0");
             runBlipDb(0, "verify", config);
         }
     }
@@ -59,11 +62,13 @@ class DisasterRecoveryTest {
             Directories.deleteRecursively(cluster.getNode("node1").getConfig().dataDirectory());
             Directories.deleteRecursively(cluster.getNode("node3").getConfig().dataDirectory());
 
-            assertThat(runBlipDb(1, "node", "recover", formatConfigOption(survivor))).contains("loses every later commit", "Nothing was changed");
+            assertThat(runBlipDb(1, "node", "recover", formatConfigOption(survivor)))
+                    .contains("loses every later commit", "Nothing was changed");
             runBlipDb(0, "node", "recover", formatConfigOption(survivor), "--confirm-data-loss");
             cluster.start();
 
-            assertThat(executeSql(cluster.getNode("node3"), "SELECT id FROM shop.bookings ORDER BY id")).isEqualTo(ids);
+            assertThat(executeSql(cluster.getNode("node3"), "SELECT id FROM shop.bookings ORDER BY id"))
+                    .isEqualTo(ids);
             assertThat(executeSql(survivor, CLUSTER_ID_QUERY)).isNotEqualTo(oldClusterId);
         }
     }

@@ -45,17 +45,26 @@ class MonitoringTest {
 
     @Test
     void metricsCoverCommitsLinksAndLag() throws Exception {
-        waitUntil("commits are sampled", () -> !node.getAdminClient().fetchText("/metrics").contains("blipdb_commit_duration_seconds_count 0\n"));
+        waitUntil(
+                "commits are sampled",
+                () -> !node.getAdminClient()
+                        .fetchText("/metrics")
+                        .contains("blipdb_commit_duration_seconds_count 0\n"));
 
         assertThat(node.getAdminClient().fetchText("/metrics"))
-                .contains("blipdb_ready 1.0", "blipdb_view_members 3.0", "blipdb_link_up{", "blipdb_member_lag_entries{member=\"node3\",zone=\"zone-c\"}")
+                .contains(
+                        "blipdb_ready 1.0",
+                        "blipdb_view_members 3.0",
+                        "blipdb_link_up{",
+                        "blipdb_member_lag_entries{member=\"node3\",zone=\"zone-c\"}")
                 .containsPattern("\nblipdb_commits_total [1-9]")
                 .containsPattern("\nblipdb_commit_duration_seconds_count [1-9]");
     }
 
     @Test
     void controlRequestWithoutTheTokenIsRefused() {
-        assertThatThrownBy(() -> node.getAdminClient().fetchText("/control/checksums")).hasMessageContaining("control token");
+        assertThatThrownBy(() -> node.getAdminClient().fetchText("/control/checksums"))
+                .hasMessageContaining("control token");
     }
 
     @Test
@@ -82,14 +91,27 @@ class MonitoringTest {
         Thread.sleep(1500);
         sendSignal("CONT", paused);
         String report = "blip of [0-9.]+ s: [^;]*unreachable \\[[^]]*node3]";
-        waitUntil("the blip is logged", () -> Files.readString(node.getLogFile()).matches("(?s).*" + report + ".*"));
+        waitUntil(
+                "the blip is logged", () -> Files.readString(node.getLogFile()).matches("(?s).*" + report + ".*"));
 
-        String page = Operator.runProcess(0, new ProcessBuilder(
-                "chromium", "--headless", "--no-sandbox", "--disable-gpu", "--disable-background-networking", "--no-proxy-server",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir=" + directory.resolve("browser"),
-                "--virtual-time-budget=900", "--dump-dom", "http://" + node.getMember().getAdminAddress()));
+        String page = Operator.runProcess(
+                0,
+                new ProcessBuilder(
+                        "chromium",
+                        "--headless",
+                        "--no-sandbox",
+                        "--disable-gpu",
+                        "--disable-background-networking",
+                        "--no-proxy-server",
+                        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+                        "--user-data-dir=" + directory.resolve("browser"),
+                        "--virtual-time-budget=900",
+                        "--dump-dom",
+                        "http://" + node.getMember().getAdminAddress()));
 
-        assertThat(page).contains(">Ready<", "3 of 3", "<td>zone-c</td>", ">sequencer<", "<polyline").containsPattern(report);
+        assertThat(page)
+                .contains(">Ready<", "3 of 3", "<td>zone-c</td>", ">sequencer<", "<polyline")
+                .containsPattern(report);
     }
 
     @Test
@@ -97,7 +119,9 @@ class MonitoringTest {
         HostAndPort address = HostAndPort.fromParts("127.0.0.1", FreePorts.findPort());
         Process haproxy = startHaproxy(address);
         try {
-            waitUntil("HAProxy listens", () -> catchThrowable(() -> Operator.openConnection(address).close()) == null);
+            waitUntil(
+                    "HAProxy listens",
+                    () -> catchThrowable(() -> Operator.openConnection(address).close()) == null);
             List<Connection> connections = new ArrayList<>();
             for (int index = 0; index < 6; index++) {
                 connections.add(Operator.openConnection(address));
@@ -111,7 +135,8 @@ class MonitoringTest {
                 connection.commit();
                 connection.close();
             }
-            assertThat(executeSql(node, "SELECT id FROM shop.bookings WHERE id <= 0")).hasSize(6);
+            assertThat(executeSql(node, "SELECT id FROM shop.bookings WHERE id <= 0"))
+                    .hasSize(6);
         } finally {
             haproxy.destroyForcibly();
         }
@@ -122,7 +147,9 @@ class MonitoringTest {
         long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(8);
         sendSignal("STOP", paused);
         try {
-            waitUntil("the advisory check fails", () -> catchThrowable(() -> node.getAdminClient().fetchText("/advisory")) != null);
+            waitUntil(
+                    "the advisory check fails",
+                    () -> catchThrowable(() -> node.getAdminClient().fetchText("/advisory")) != null);
             assertThat(node.getAdminClient().fetchText("/ready")).startsWith("ready");
             TimeUnit.NANOSECONDS.sleep(endNanos - System.nanoTime());
         } finally {
@@ -131,14 +158,18 @@ class MonitoringTest {
     }
 
     private static Process startHaproxy(HostAndPort address) throws IOException {
-        String config = Files.readString(Operator.HOME.resolve("docs/examples/haproxy.cfg")).replace("bind :3306", "bind " + address);
+        String config = Files.readString(Operator.HOME.resolve("docs/examples/haproxy.cfg"))
+                .replace("bind :3306", "bind " + address);
         for (LocalNode backend : cluster.getNodes()) {
             config = config.replace(
                     "db" + (backend.getMember().id() + 1) + ".example.com:3306",
-                    backend.getMember().getSqlAddress() + " port " + backend.getMember().ports().admin());
+                    backend.getMember().getSqlAddress() + " port "
+                            + backend.getMember().ports().admin());
         }
         Path file = Files.writeString(directory.resolve("haproxy.cfg"), config.replaceAll(".*example\\.com.*\n", ""));
         return new ProcessBuilder("/usr/sbin/haproxy", "-db", "-f", file.toString())
-                .redirectErrorStream(true).redirectOutput(directory.resolve("haproxy.log").toFile()).start();
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("haproxy.log").toFile())
+                .start();
     }
 }

@@ -43,12 +43,14 @@ class OnlineChangeTest {
                 LocalNode other = cluster.getNodes().get((node.getMember().id() + 1) % 3);
                 writer.waitForCommits();
                 writer.assertNothingLost(other);
-                assertThat(executeSql(other, "SHOW STATUS LIKE 'wsrep_cluster_size'")).contains("2");
+                assertThat(executeSql(other, "SHOW STATUS LIKE 'wsrep_cluster_size'"))
+                        .contains("2");
                 cluster.start();
                 writer.assertNothingLost(node);
             }
             LocalNode first = cluster.getNode("node1");
-            assertThat(executeSql(first, "SELECT id FROM shop.bookings WHERE id <= 0")).hasSize(3);
+            assertThat(executeSql(first, "SELECT id FROM shop.bookings WHERE id <= 0"))
+                    .hasSize(3);
             assertThat(runBlipDb(0, "verify", formatConfigOption(first))).contains("All replicas are identical");
         }
     }
@@ -58,7 +60,8 @@ class OnlineChangeTest {
         String config = formatConfigOption(cluster.getNode("node1"));
         try (BookingWriter writer = new BookingWriter(cluster.getNodes())) {
             String fourth = createSpecification("node4");
-            assertThat(runBlipDb(0, "config", "add-member", "--output-dir", directory, "--member", fourth)).contains("--id 3");
+            assertThat(runBlipDb(0, "config", "add-member", "--output-dir", directory, "--member", fourth))
+                    .contains("--id 3");
             runBlipDb(0, "member", "add", config, "--id", 3, "--member", fourth);
             writer.assertNothingLost(startNewMember("node4"));
 
@@ -74,8 +77,13 @@ class OnlineChangeTest {
             runBlipDb(0, "member", "reweight", config, "node5", 2);
             runBlipDb(0, "member", "remove", config, "node3");
             writer.waitForCommits();
-            waitUntil("node3 is out of the view", () -> executeSql(replacement, "SHOW STATUS LIKE 'wsrep_cluster_size'").contains("3"));
-            assertThat(runBlipDb(0, "member", "list", config)).containsPattern("node5 +\\S+ +default +2 +true").doesNotContain("node2", "node3");
+            waitUntil(
+                    "node3 is out of the view",
+                    () -> executeSql(replacement, "SHOW STATUS LIKE 'wsrep_cluster_size'")
+                            .contains("3"));
+            assertThat(runBlipDb(0, "member", "list", config))
+                    .containsPattern("node5 +\\S+ +default +2 +true")
+                    .doesNotContain("node2", "node3");
 
             cluster.kill();
             executeSql(replacement, "INSERT INTO shop.bookings VALUES (0)");
@@ -86,9 +94,13 @@ class OnlineChangeTest {
     private static void commitDuringShutdown(LocalNode node) throws Exception {
         try (Connection connection = Operator.openConnection(node)) {
             connection.setAutoCommit(false);
-            executeSql(connection, "INSERT INTO shop.bookings VALUES (" + -node.getMember().id() + ")");
+            executeSql(
+                    connection,
+                    "INSERT INTO shop.bookings VALUES (" + -node.getMember().id() + ")");
             node.findProcess().orElseThrow().destroy();
-            waitUntil("the node drains", () -> !node.getAdminClient().fetchStatus().ready());
+            waitUntil(
+                    "the node drains",
+                    () -> !node.getAdminClient().fetchStatus().ready());
             connection.commit();
         }
         node.stop();
@@ -103,10 +115,13 @@ class OnlineChangeTest {
 
     private static void waitForVote(LocalNode node) throws Exception {
         node.awaitReady(LocalCluster.READY_TIMEOUT);
-        waitUntil("all members vote", () -> node.getAdminClient().fetchStatus().members().stream().allMatch(MemberState::voting));
+        waitUntil(
+                "all members vote",
+                () -> node.getAdminClient().fetchStatus().members().stream().allMatch(MemberState::voting));
     }
 
     private static String createSpecification(String name) throws IOException {
-        return "%s=127.0.0.1,sql_port=%d,peer_port=%d,admin_port=%d".formatted(name, FreePorts.findPort(), FreePorts.findPort(), FreePorts.findPort());
+        return "%s=127.0.0.1,sql_port=%d,peer_port=%d,admin_port=%d"
+                .formatted(name, FreePorts.findPort(), FreePorts.findPort(), FreePorts.findPort());
     }
 }

@@ -28,12 +28,19 @@ final class Operator {
     private Operator() {}
 
     static LocalCluster createCluster(Path directory, int nodeCount) throws IOException {
-        return LocalCluster.create(directory, LocalCluster.createLoopbackMembers(nodeCount), ROOT_PASSWORD, Map.of("drain_timeout", "\"50s\""));
+        return LocalCluster.create(
+                directory,
+                LocalCluster.createLoopbackMembers(nodeCount),
+                ROOT_PASSWORD,
+                Map.of("drain_timeout", "\"50s\""));
     }
 
     /** Runs {@code ./blipdb}, checks its exit code and returns its output. */
     static String runBlipDb(int expectedExitCode, Object... arguments) throws Exception {
-        ProcessBuilder builder = new ProcessBuilder(Stream.concat(Stream.of(HOME.resolve("blipdb")), Stream.of(arguments)).map(Object::toString).toList());
+        ProcessBuilder builder =
+                new ProcessBuilder(Stream.concat(Stream.of(HOME.resolve("blipdb")), Stream.of(arguments))
+                        .map(Object::toString)
+                        .toList());
         builder.environment().put("BLIPDB_ROOT_PASSWORD", ROOT_PASSWORD);
         return runProcess(expectedExitCode, builder);
     }
@@ -67,7 +74,8 @@ final class Operator {
     static List<String> executeSql(Connection connection, String sql) throws SQLException {
         List<String> values = new ArrayList<>();
         try (Statement statement = connection.createStatement()) {
-            for (ResultSet rows = statement.execute(sql) ? statement.getResultSet() : null; rows != null && rows.next(); ) {
+            for (ResultSet rows = statement.execute(sql) ? statement.getResultSet() : null;
+                    rows != null && rows.next(); ) {
                 for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
                     values.add(rows.getString(column));
                 }

@@ -12,14 +12,14 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 
 /** Chooses Netty's epoll implementation where its native library loads, and NIO elsewhere. */
-final class SocketBackend {
+public final class SocketBackend {
     private SocketBackend() {}
 
-    static IoHandlerFactory createIoHandlerFactory() {
+    public static IoHandlerFactory createIoHandlerFactory() {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
-    static ServerSocketChannel createServerChannel() {
+    public static ServerSocketChannel createServerChannel() {
         return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     }
 
