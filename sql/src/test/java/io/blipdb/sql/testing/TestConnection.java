@@ -1,0 +1,111 @@
+package io.blipdb.sql.testing;
+
+import com.google.common.base.Joiner;
+import com.google.common.collect.Iterables;
+import io.blipdb.replication.BlockingTransactions;
+import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.Login;
+import io.blipdb.sql.session.PasswordProof;
+import io.blipdb.sql.session.SqlEngine;
+import io.blipdb.sql.type.Collation;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A session that runs SQL text. A failed statement throws its {@link SqlException}. */
+public final class TestConnection implements AutoCloseable {
+    private final RecordingClient client;
+
+    public TestConnection(SqlEngine engine) {
+        client = new RecordingClient(engine);
+    }
+
+    public void logIn(String user, String password, @Nullable String database) {
+        Login.Result result = new Login.PluginMismatch("");
+        while (result instanceof Login.PluginMismatch(String pluginName)) {
+            Login login =
+                    new Login(user, new PlainPassword(pluginName, password), database, Collation.DEFAULT, false, false);
+            result = awaitResult(client.logIn(login));
+        }
+    }
+
+    /** Runs one or more statements, separated by semicolons, and returns the answer to the last. */
+    public TestResult execute(String sql) {
+        return awaitResult(submit(sql));
+    }
+
+    /** Starts {@code sql} without waiting for it, as a statement that blocks needs. */
+    public CompletableFuture<TestResult> submit(String sql) {
+        return client.submitRequest(session -> session.executeText(sql));
+    }
+
+    /** Prepares {@code sql} and executes it once. */
+    public TestResult executePrepared(String sql, @Nullable Object... parameters) {
+        return awaitResult(client.submitRequest(session -> session.prepareStatement(
+                sql,
+                statement -> {
+                    try (statement) {
+                        session.executePrepared(statement, parameters);
+                    }
+                },
+                client::finishWithError)));
+    }
+
+    /** Returns each row as its values joined by {@code |}, with {@code NULL} for SQL NULL. */
+    public List<String> query(String sql) {
+        return execute(sql).rows().stream()
+                .map(Joiner.on('|').useForNull("NULL")::join)
+                .toList();
+    }
+
+    /** Returns the only row in the form of {@link #query}. */
+    public String queryRow(String sql) {
+        return Iterables.getOnlyElement(query(sql));
+    }
+
+    /** Returns the number of the error with which {@code sql} fails, or 0 if it succeeds. */
+    public int getErrorNumber(String sql) {
+        return getErrorNumber(submit(sql));
+    }
+
+    /** Waits for a submitted statement, and returns its error number, or 0 if it succeeds. */
+    public static int getErrorNumber(CompletableFuture<TestResult> statement) {
+        try {
+            awaitResult(statement);
+            return 0;
+        } catch (SqlException error) {
+            return error.getCode().getNumber();
+        }
+    }
+
+    @Override
+    public void close() {
+        awaitResult(client.closeSession());
+    }
+
+    private static <T> T awaitResult(CompletableFuture<T> future) {
+        BlockingTransactions.awaitCompletion(future.orTimeout(2, TimeUnit.MINUTES));
+        return future.join();
+    }
+
+    private record PlainPassword(String pluginName, String password) implements PasswordProof {
+        @Override
+        public String getPluginName() {
+            return pluginName;
+        }
+
+        @Override
+        public boolean isEmpty() {
+            return password.isEmpty();
+        }
+
+        @Override
+        public boolean matchesCredential(Credential credential) {
+            return Arrays.equals(
+                    Credential.ofPassword(credential.plugin(), password).digest(), credential.digest());
+        }
+    }
+}

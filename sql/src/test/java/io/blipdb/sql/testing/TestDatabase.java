@@ -1,0 +1,67 @@
+package io.blipdb.sql.testing;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.blipdb.replication.TransactionManager;
+import io.blipdb.replication.node.StandaloneReplica;
+import io.blipdb.sql.session.SqlEngine;
+import io.blipdb.sql.session.SqlEngineOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** A single in-memory node with an empty database called {@code test}, for tests that run SQL text. */
+public final class TestDatabase implements AutoCloseable {
+    private final StandaloneReplica replica = StandaloneReplica.open((value, delta) -> null);
+    private final SqlEngine engine = new SqlEngine(
+            replica.getTransactionManager(), new SqlEngineOptions("test-node", "", 2, Duration.ofMinutes(1)), Map::of);
+    private final List<TestConnection> connections = new CopyOnWriteArrayList<>();
+
+    public TestDatabase() {
+        try (TestConnection connection = connect("root", "", null)) {
+            connection.execute("CREATE DATABASE test");
+        }
+    }
+
+    /** Connects as root, with {@code test} as the default database. */
+    public TestConnection connect() {
+        return connect("root", "", "test");
+    }
+
+    /** Connects from the loopback address, or throws the {@link SqlException} of a refused login. */
+    public TestConnection connect(String user, String password, @Nullable String database) {
+        TestConnection connection = new TestConnection(engine);
+        connections.add(connection);
+        connection.logIn(user, password, database);
+        return connection;
+    }
+
+    /** Waits until the process list shows a session in {@code state}, such as "waiting for row lock". */
+    public void awaitSessionState(String state) {
+        try (TestConnection observer = connect()) {
+            for (int attempt = 0;
+                    observer.query("SHOW PROCESSLIST").stream().noneMatch(row -> row.contains(state));
+                    attempt++) {
+                checkState(attempt < 6000, "No session is in the state '%s'", state);
+                observer.execute("DO SLEEP(0.01)");
+            }
+        }
+    }
+
+    public TransactionManager getTransactionManager() {
+        return replica.getTransactionManager();
+    }
+
+    public SqlEngine getEngine() {
+        return engine;
+    }
+
+    @Override
+    public void close() {
+        connections.forEach(TestConnection::close);
+        engine.close();
+        replica.close();
+    }
+}
