@@ -5,7 +5,6 @@ import io.blipdb.group.GroupEvent;
 import io.blipdb.group.log.LogOptions;
 import io.blipdb.group.runtime.GroupRuntime;
 import io.blipdb.group.transport.tcp.PeerTls;
-import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.node.Replica;
 import io.blipdb.replication.node.ReplicaOptions;
 import io.blipdb.server.config.CredentialFiles;
@@ -13,6 +12,7 @@ import io.blipdb.server.config.DataDirectoryLock;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.config.NodeResources;
 import io.blipdb.server.config.SecretFiles;
+import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
 import io.blipdb.storage.rocks.RocksSettings;
 import io.blipdb.storage.rocks.RocksStore;
 import java.io.Closeable;
@@ -74,7 +74,7 @@ final class DataLayers implements Closeable {
                 config.dataDirectory().resolve("transfer"),
                 config.limits().snapshotBytesPerSecond().orElse(ReplicaOptions.DEFAULT_TRANSFER_BYTES_PER_SECOND));
         Replica replica = Replica.start(
-                store, runtime.getGroup(), DeltaEvaluator.REJECT_ALL, options, failure::completeExceptionally);
+                store, runtime.getGroup(), new RowDeltaEvaluator(), options, failure::completeExceptionally);
         closer.register(replica::close);
         return replica;
     }
