@@ -1,10 +1,8 @@
 package io.blipdb.sql.catalog;
 
 import com.google.common.primitives.Ints;
-import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
-import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Accounts;
@@ -25,8 +23,7 @@ final class CatalogLoader {
     Catalog loadCatalog(Transaction transaction) {
         Map<ByteBuffer, Object> previousObjects = objectsByEncoding;
         Map<ByteBuffer, Object> objects = new LinkedHashMap<>();
-        try (Cursor cursor = transaction.scan(
-                Keys.getKeyspaceStart(0), Keys.getKeyspaceEnd(0), false, ColumnMask.ALL, LockMode.PLAIN)) {
+        try (Cursor cursor = transaction.scanCatalog()) {
             while (cursor.next()) {
                 ByteBuffer encoding = ByteBuffer.wrap(cursor.getValue());
                 Object previous = previousObjects.get(encoding);

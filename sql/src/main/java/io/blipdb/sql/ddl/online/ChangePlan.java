@@ -32,7 +32,11 @@ final class ChangePlan implements RowChangeListener {
         boolean rebuilds = converter.isRebuild();
         this.writer = rebuilds
                 ? new TableCopier(source, target, converter, change.id())
-                : new IndexBuilder(source, target, converter);
+                : new IndexBuilder(
+                        source,
+                        target,
+                        converter,
+                        !change.validatedForeignKeys().isEmpty());
         List<PendingForeignKey> foreignKeys = target.getForeignKeys().stream()
                 .filter(key -> change.validatedForeignKeys().contains(key.name()))
                 .map(key -> new PendingForeignKey(

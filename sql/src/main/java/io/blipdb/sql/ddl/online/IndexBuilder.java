@@ -19,8 +19,16 @@ final class IndexBuilder implements TargetWriter {
     private final RowConverter converter;
     private final List<IndexLayout> newIndexes;
     private final long columnMask;
+    private final boolean hasReaders;
 
-    IndexBuilder(Table source, Table target, RowConverter converter) {
+    /**
+     * Creates a builder for the indexes of {@code target} that {@code source} lacks.
+     *
+     * @param hasReaders whether a {@link PendingForeignKey} scans the incomplete indexes. Only then must a backfilled
+     *     non-unique entry conflict with clients.
+     */
+    IndexBuilder(Table source, Table target, RowConverter converter, boolean hasReaders) {
+        this.hasReaders = hasReaders;
         this.target = target;
         this.converter = converter;
         List<Integer> existingIds = Lists.transform(source.getIndexes(), Index::keyspaceId);
@@ -59,7 +67,9 @@ final class IndexBuilder implements TargetWriter {
         @Nullable Object[] row = target.getLayout().decodeRow(value);
         for (IndexLayout index : newIndexes) {
             IndexEntry entry = index.encodeEntry(row, key);
-            if (!entry.isUnique() || !containsEntry(transaction, entry)) {
+            if (!entry.isUnique() && !hasReaders) {
+                transaction.putUncertified(entry.key(), entry.value());
+            } else if (!entry.isUnique() || !containsEntry(transaction, entry)) {
                 TargetEntries.addEntry(transaction, target, index, entry, row);
             }
         }
