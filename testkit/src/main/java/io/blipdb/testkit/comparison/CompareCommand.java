@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
         name = "compare",
         sortOptions = false,
         description =
-                "Runs the same workloads on five-node clusters of each system in turn, on equal cores. Needs root and the packages mariadb-server, galera-4 and sysbench.")
+                "Runs the same workloads on five-node clusters of each system in turn, on equal cores. Needs root and the packages mariadb-server, mariadb-backup, galera-4 and sysbench.")
 public final class CompareCommand implements Callable<Integer> {
     private static final int NODE_COUNT = 5;
     private static final String BLIP_WORKLOAD = "blip";

@@ -155,6 +155,7 @@ final class WorkloadRunner {
                 "--auto_inc=off",
                 "--rand-type=uniform",
                 "--percentile=99",
+                "--mysql-ignore-errors=1213,1020,1205,3101",
                 "--threads=" + threadCount,
                 "--time=" + time.toSeconds(),
                 action);
