@@ -1,7 +1,6 @@
 package io.blipdb.replication;
 
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -76,10 +75,8 @@ public interface Transaction extends AutoCloseable {
     /**
      * Optionally precedes a SKIP_LOCKED read. It locks the first {@code rowCount} available rows with one request to
      * the lock server, where {@link #lockRow} alone needs a request and a restart for each row that it examines.
-     *
-     * @param candidateKeys the keys of the rows that pass the filter, in result order; consumed only as far as needed
      */
-    void reserveRows(Iterator<byte[]> candidateKeys, long rowCount, LockMode mode);
+    RowReservation beginReservation(long rowCount, LockMode mode);
 
     /** Reads {@code key} without a lock or certification, to evaluate the filter of a SKIP_LOCKED read. */
     byte @Nullable [] getUncertified(byte[] key);

@@ -187,7 +187,9 @@ class RowLockTest extends ClusterFixture {
         Cursor cursor = transaction.scan(
                 createKey(0), createKey(9), false, ColumnMask.ALL, LockMode.EXCLUSIVE, LockWaitPolicy.SKIP_LOCKED);
         List<byte[]> keys = listIds(cursor).stream().map(Rows::createKey).toList();
-        transaction.reserveRows(keys.iterator(), 1, LockMode.EXCLUSIVE);
+        RowReservation reservation = transaction.beginReservation(1, LockMode.EXCLUSIVE);
+        keys.forEach(reservation::offerKey);
+        reservation.complete();
         byte[] lockedKey = keys.stream()
                 .filter(key -> transaction.lockRow(key, LockMode.EXCLUSIVE, LockWaitPolicy.SKIP_LOCKED))
                 .findFirst()

@@ -1,8 +1,6 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.certification.Access;
-import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.LockMessage.Acquire;
 import io.blipdb.replication.lock.LockMessage.Outcome;
 import io.blipdb.replication.lock.LockMessage.TryAcquire;
@@ -118,11 +116,10 @@ final class LockServer {
     }
 
     private List<Integer> takeAvailableKeys(RemoteOwner owner, TryAcquire request) {
-        AccessKind kind = request.mode() == RowLockMode.SHARED ? AccessKind.SHARED : AccessKind.EXCLUSIVE;
         List<Integer> grantedIndexes = new ArrayList<>();
         for (int index = 0; index < request.keys().size() && grantedIndexes.size() < request.rowCount(); index++) {
             RowKey key = request.keys().get(index);
-            Access access = Access.ofKey(kind, key.bytes(), ColumnMask.ALL);
+            Access access = request.mode().createAccess(key.bytes());
             if (!appliedState.getWindow().hasConflict(access, request.sinceSeqno())
                     && table.tryAcquireLock(owner, key, request.mode())) {
                 grantedIndexes.add(index);

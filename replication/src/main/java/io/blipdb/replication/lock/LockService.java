@@ -21,7 +21,7 @@ public final class LockService {
         var outbox = new LockOutbox(group, appliedState, controlExecutor);
         this.contention = new ContentionTracker(outbox, ticker);
         this.manager = new LockManager(new LockClient(outbox), contention, appliedState, counters, ticker);
-        this.reserver = new RowReserver(manager);
+        this.reserver = new RowReserver(manager, appliedState);
         this.server = new LockServer(outbox, appliedState);
         this.ticker = ticker;
     }

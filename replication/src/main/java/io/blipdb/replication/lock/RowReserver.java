@@ -1,7 +1,8 @@
 package io.blipdb.replication.lock;
 
+import io.blipdb.replication.RowReservation;
+import io.blipdb.replication.snapshot.AppliedState;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -14,46 +15,61 @@ public final class RowReserver {
     private static final int MAX_REQUEST_BYTES = 64 << 10;
 
     private final LockManager locks;
+    private final AppliedState appliedState;
 
-    /** A decaying maximum of the keys denied per statement. Lost updates are harmless. */
+    /** A decaying maximum of the keys denied per statement. */
     private final AtomicInteger expectedDeniedCount = new AtomicInteger();
 
-    RowReserver(LockManager locks) {
+    RowReserver(LockManager locks, AppliedState appliedState) {
         this.locks = locks;
+        this.appliedState = appliedState;
     }
 
-    /**
-     * Returns when {@code rowCount} candidates are held or none is left to ask for, and otherwise throws {@link
-     * RestartStatementException}. Rows that were locked by a commit after {@code sinceSeqno} are not granted.
-     */
-    public void reserveRows(
-            LockOwner owner, Iterator<byte[]> candidates, long rowCount, RowLockMode mode, long sinceSeqno) {
-        if (!locks.isServerAvailable()) {
-            return;
-        }
+    /** Starts to reserve {@code rowCount} rows that no commit after {@code sinceSeqno} has locked. */
+    public RowReservation beginReservation(LockOwner owner, long rowCount, RowLockMode mode, long sinceSeqno) {
         int deniedCount = locks.getDeniedCount(owner);
-        int expectedCount =
-                expectedDeniedCount.updateAndGet(count -> Math.max(deniedCount, count - Math.ceilDiv(count, 64)));
-        int spareCount = MIN_SPARE_COUNT + expectedCount + expectedCount / 4;
-        int missingCount = (int) Math.min(rowCount, LockOwner.MAX_LOCK_COUNT);
-        List<RowKey> keys = new ArrayList<>();
-        int requestBytes = 0;
-        while (missingCount > 0
-                && keys.size() < missingCount + spareCount
-                && requestBytes < MAX_REQUEST_BYTES
-                && candidates.hasNext()) {
-            var key = new RowKey(candidates.next());
-            switch (locks.getAvailability(owner, key, mode)) {
-                case HELD -> missingCount--;
-                case UNAVAILABLE -> {}
-                case UNKNOWN -> {
-                    keys.add(key);
-                    requestBytes += key.bytes().length;
+        expectedDeniedCount.updateAndGet(count -> Math.max(deniedCount, count - Math.ceilDiv(count, 64)));
+        int missingCount = locks.isServerAvailable() ? (int) Math.min(rowCount, LockOwner.MAX_LOCK_COUNT) : 0;
+        return new Reservation(owner, missingCount, mode, sinceSeqno);
+    }
+
+    private final class Reservation implements RowReservation {
+        private final LockOwner owner;
+        private final RowLockMode mode;
+        private final long sinceSeqno;
+        private final int spareCount = MIN_SPARE_COUNT + expectedDeniedCount.get() * 5 / 4;
+        private final List<RowKey> keys = new ArrayList<>();
+        private int missingCount;
+        private int requestBytes;
+
+        Reservation(LockOwner owner, int missingCount, RowLockMode mode, long sinceSeqno) {
+            this.owner = owner;
+            this.missingCount = missingCount;
+            this.mode = mode;
+            this.sinceSeqno = sinceSeqno;
+        }
+
+        @Override
+        public boolean offerKey(byte[] key) {
+            if (!appliedState.getWindow().hasConflict(mode.createAccess(key), sinceSeqno)) {
+                var rowKey = new RowKey(key);
+                switch (locks.getAvailability(owner, rowKey, mode)) {
+                    case HELD -> missingCount--;
+                    case UNAVAILABLE -> {}
+                    case UNKNOWN -> {
+                        keys.add(rowKey);
+                        requestBytes += key.length;
+                    }
                 }
             }
+            return missingCount > 0 && keys.size() < missingCount + spareCount && requestBytes < MAX_REQUEST_BYTES;
         }
-        if (missingCount > 0 && !keys.isEmpty()) {
-            locks.requestAvailableKeys(owner, keys, missingCount, mode, sinceSeqno);
+
+        @Override
+        public void complete() {
+            if (missingCount > 0 && !keys.isEmpty()) {
+                locks.requestAvailableKeys(owner, keys, missingCount, mode, sinceSeqno);
+            }
         }
     }
 }

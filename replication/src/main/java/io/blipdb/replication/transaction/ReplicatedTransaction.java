@@ -10,6 +10,7 @@ import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
+import io.blipdb.replication.RowReservation;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.certification.Access;
@@ -20,7 +21,6 @@ import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -140,8 +140,8 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     }
 
     @Override
-    public void reserveRows(Iterator<byte[]> candidateKeys, long rowCount, LockMode mode) {
-        data.getLocks().reserveRows(candidateKeys, rowCount, getLockingKind(mode));
+    public RowReservation beginReservation(long rowCount, LockMode mode) {
+        return data.getLocks().beginReservation(rowCount, getLockingKind(mode));
     }
 
     @Override

@@ -1,11 +1,10 @@
 package io.blipdb.replication.transaction;
 
-import com.google.common.collect.Iterators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.BlockingTransactions;
-import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.RowReservation;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessIndex;
@@ -17,7 +16,6 @@ import io.blipdb.replication.metrics.Counter;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
@@ -108,16 +106,11 @@ final class TransactionLocks {
         throw restartAtSeqno.apply(seqno);
     }
 
-    void reserveRows(Iterator<byte[]> candidateKeys, long rowCount, AccessKind kind) {
-        if (!restartAllowed) {
-            return;
-        }
+    RowReservation beginReservation(long rowCount, AccessKind kind) {
         restarted = true;
-        Iterator<byte[]> unchangedKeys = Iterators.filter(
-                candidateKeys, key -> !wasLockedDuringStatement(Access.ofKey(kind, key, ColumnMask.ALL)));
-        services.locks()
+        return services.locks()
                 .getReserver()
-                .reserveRows(getOwner(), unchangedKeys, rowCount, getLockMode(kind), getStatementSeqno());
+                .beginReservation(getOwner(), restartAllowed ? rowCount : 0, getLockMode(kind), getStatementSeqno());
     }
 
     void releaseAll(long commitSeqno, CompletionBatch completions) {
