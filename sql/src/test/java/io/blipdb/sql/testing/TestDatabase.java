@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.node.StandaloneReplica;
+import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
 import java.time.Duration;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A single in-memory node with an empty database called {@code test}, for tests that run SQL text. */
 public final class TestDatabase implements AutoCloseable {
-    private final StandaloneReplica replica = StandaloneReplica.open((value, delta) -> null);
+    private final StandaloneReplica replica = StandaloneReplica.open(new RowDeltaEvaluator());
     private final SqlEngine engine = new SqlEngine(
             replica.getTransactionManager(), new SqlEngineOptions("test-node", "", 2, Duration.ofMinutes(1)), Map::of);
     private final List<TestConnection> connections = new CopyOnWriteArrayList<>();

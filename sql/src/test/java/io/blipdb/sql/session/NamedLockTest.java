@@ -1,0 +1,61 @@
+package io.blipdb.sql.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.sql.testing.TestConnection;
+import io.blipdb.sql.testing.TestDatabase;
+import io.blipdb.sql.testing.TestResult;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class NamedLockTest {
+    @AutoClose
+    private final TestDatabase database = new TestDatabase();
+
+    private final TestConnection holder = database.connect();
+    private final TestConnection other = database.connect();
+
+    @Test
+    void lockIsFreeOnlyAfterAsManyReleasesAsAcquisitions() {
+        assertThat(holder.queryRow("SELECT GET_LOCK('a', 0), GET_LOCK('A', 0), RELEASE_LOCK('a')"))
+                .isEqualTo("1|1|1");
+        assertThat(other.queryRow("SELECT GET_LOCK('a', 0), RELEASE_LOCK('a'), IS_USED_LOCK('a')"))
+                .isEqualTo("0|0|" + holder.queryRow("SELECT CONNECTION_ID()"));
+        assertThat(holder.queryRow("SELECT RELEASE_ALL_LOCKS()")).isEqualTo("1");
+        assertThat(other.queryRow("SELECT IS_FREE_LOCK('a'), RELEASE_LOCK('a'), GET_LOCK('a', 0)"))
+                .isEqualTo("1|NULL|1");
+    }
+
+    @Test
+    void disconnectReleasesTheLock() {
+        holder.execute("DO GET_LOCK('a', 0)");
+        holder.close();
+        assertThat(other.queryRow("SELECT GET_LOCK('a', 60)")).isEqualTo("1");
+    }
+
+    @Test
+    void moreWaitersThanWorkerThreadsAllGetTheLock() {
+        holder.execute("DO GET_LOCK('a', 0)");
+        List<CompletableFuture<TestResult>> waiters = Stream.generate(
+                        () -> database.connect().submit("SELECT GET_LOCK('a', 60), RELEASE_LOCK('a')"))
+                .limit(12)
+                .toList();
+        holder.execute("DO RELEASE_LOCK('a')");
+        assertThat(waiters)
+                .allSatisfy(waiter -> assertThat(waiter.join().rows()).containsExactly(List.of("1", "1")));
+    }
+
+    @Test
+    void tableWriteLocksExcludeEachOtherAndUnlockCommits() {
+        holder.execute(
+                "CREATE TABLE t (id INT PRIMARY KEY); SET autocommit = 0; LOCK TABLES t WRITE; INSERT INTO t VALUES (1)");
+        assertThat(other.getErrorNumber("SET lock_wait_timeout = 1; LOCK TABLES t WRITE"))
+                .isEqualTo(1205);
+        holder.execute("UNLOCK TABLES");
+        assertThat(other.query("SET lock_wait_timeout = 60; LOCK TABLES t WRITE; SELECT id FROM t"))
+                .containsExactly("1");
+    }
+}
