@@ -12,7 +12,13 @@ class ArchitectureTest {
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("io.blipdb");
-    private static final String[] PROTOCOL_CORE = {"io.blipdb.group.order..", "io.blipdb.group.membership.."};
+    private static final String[] PROTOCOL_CORE = {
+        "io.blipdb.group.order..",
+        "io.blipdb.group.membership..",
+        "io.blipdb.group.format..",
+        "io.blipdb.group.state..",
+        "io.blipdb.group.protocol.."
+    };
 
     @Test
     void eachModuleIsUsedOnlyByTheModulesAboveIt() {

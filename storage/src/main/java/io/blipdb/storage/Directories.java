@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -51,8 +52,11 @@ public final class Directories {
         }
     }
 
-    /** Calls fsync on a file or directory. */
+    /** Calls fsync on a file or directory. An in-memory file system has nothing to sync. */
     public static void syncPath(Path path) {
+        if (!path.getFileSystem().equals(FileSystems.getDefault())) {
+            return;
+        }
         executeUnchecked(() -> {
             try (FileChannel channel = FileChannel.open(path)) {
                 channel.force(true);

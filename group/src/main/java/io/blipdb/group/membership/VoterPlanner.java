@@ -12,7 +12,6 @@ import io.blipdb.group.state.Peers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Computes the voters that the sequencer should move to: new incarnations, newcomers, removals and weights. */
 final class VoterPlanner {
@@ -35,30 +34,33 @@ final class VoterPlanner {
             return isCaughtUp(peer) ? voter.withIncarnation(peer.getIncarnation()) : voter;
         });
         VoterSet configured = planConfiguredVoters(membership, refreshed);
-        if (configured != null && canCommit(configured)) {
+        if (canCommit(configured)) {
             return configured;
         }
         return canCommit(refreshed) ? refreshed : current;
     }
 
-    /** Returns null while a newcomer is catching up, so that a replacement never lowers the number of copies. */
-    private @Nullable VoterSet planConfiguredVoters(Membership membership, VoterSet current) {
+    private VoterSet planConfiguredVoters(Membership membership, VoterSet current) {
         List<Voter> voters = new ArrayList<>();
         for (Member member : membership.members()) {
             Voter voter = current.findVoter(member.id());
             Peer peer = peers.getPeer(member.id());
-            if (voter == null && !isCaughtUp(peer)) {
-                return null;
+            if (voter != null || isCaughtUp(peer)) {
+                voters.add(new Voter(
+                        member.id(), voter == null ? peer.getIncarnation() : voter.incarnation(), member.weight()));
             }
-            voters.add(new Voter(
-                    member.id(), voter == null ? peer.getIncarnation() : voter.incarnation(), member.weight()));
         }
-        // A sequencer that is being removed keeps its vote and resigns; its successor completes the change.
-        Voter local = current.findVoter(context.config().localId());
-        if (local != null && !membership.isConfigured(local.memberId())) {
-            voters.add(local);
-            voters.sort(Comparator.comparingInt(Voter::memberId));
+        // Removals wait for the newcomers, so that a replacement never lowers the number of copies.
+        boolean newcomerPending = voters.size() < membership.members().size();
+        for (Voter voter : current.voters()) {
+            // A sequencer that is being removed keeps its vote and resigns; its successor completes the change.
+            boolean retained =
+                    newcomerPending || voter.memberId() == context.config().localId();
+            if (retained && !membership.isConfigured(voter.memberId())) {
+                voters.add(voter);
+            }
         }
+        voters.sort(Comparator.comparingInt(Voter::memberId));
         return new VoterSet(voters);
     }
 

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox {
     /** A message is accepted while less than this is waiting, so the bound is this plus one message. */
     private static final long MAX_WAITING_BYTES = 512 << 20;
+    /** A large message keeps its window full, and other origins' entries queue behind that much on every link. */
+    private static final int LARGE_MESSAGE_WINDOW_BYTES = 1 << 20;
 
     private record Broadcast(byte[] payload, Object context) {}
 
@@ -148,7 +150,7 @@ public final class Outbox {
     }
 
     private void fillWindow() {
-        while (!waiting.isEmpty() && window.getSizeBytes() < windowLimitBytes) {
+        while (!waiting.isEmpty() && window.getSizeBytes() < getWindowLimitBytes()) {
             byte[] fragment = Payloads.createFragment(
                     context.config().localId(),
                     joinViewId,
@@ -163,6 +165,10 @@ public final class Outbox {
                     last ? waiting.removeFirst().context() : null,
                     context.clock().getNowNanos());
         }
+    }
+
+    private int getWindowLimitBytes() {
+        return firstWaitingOffset == 0 ? windowLimitBytes : Math.min(windowLimitBytes, LARGE_MESSAGE_WINDOW_BYTES);
     }
 
     private void observeLog() {

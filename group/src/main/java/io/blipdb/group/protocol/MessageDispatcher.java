@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class MessageDispatcher {
     private final Components components;
     private final NodeContext context;
+    private final HeartbeatSender heartbeats;
 
-    MessageDispatcher(Components components) {
+    MessageDispatcher(Components components, HeartbeatSender heartbeats) {
         this.components = components;
         this.context = components.context;
+        this.heartbeats = heartbeats;
     }
 
     void onFrame(int senderId, ByteBuffer encoded) {
@@ -71,6 +73,10 @@ final class MessageDispatcher {
     }
 
     private void onHeartbeat(Peer sender, Message.Heartbeat heartbeat) {
+        if (!sender.isHeardWithin(2 * context.timeouts().heartbeatNanos())) {
+            // After a reroute the sender is close to its timeout and needs an echo now.
+            heartbeats.requestHeartbeat();
+        }
         sender.recordHeartbeat(heartbeat);
         components.rollbackGuard.onEcho(sender, heartbeat.echo());
         components.election.onStatus(sender);

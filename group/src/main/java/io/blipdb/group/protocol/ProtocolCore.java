@@ -22,8 +22,8 @@ final class ProtocolCore implements HostedProtocol {
     ProtocolCore(Components components, Consumer<GroupStatus> statusConsumer) {
         this.components = components;
         this.context = components.context;
-        this.dispatcher = new MessageDispatcher(components);
         this.heartbeats = new HeartbeatSender(components);
+        this.dispatcher = new MessageDispatcher(components, heartbeats);
         this.statusPublisher = new StatusPublisher(components, statusConsumer);
         this.housekeepingTimer =
                 new IntervalTimer(context.clock(), context.timeouts().heartbeatNanos());

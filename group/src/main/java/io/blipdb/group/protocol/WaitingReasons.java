@@ -56,16 +56,21 @@ final class WaitingReasons {
     }
 
     private String describeMissingQuorum() {
-        String absent = listNames(peer -> !peer.isInContact());
+        String absent = listNames(peer -> !isPresent(peer));
         if (context.replica().getMembership().clusterId() == Membership.NO_CLUSTER) {
             return "waiting for %s, because this member's disk is empty: it needs a running cluster, or every member to form a new one"
                     .formatted(absent);
         }
-        String nonVoting = listNames(peer -> peer.isInContact() && !peers.isVoter(peer));
+        String nonVoting = listNames(peer -> isPresent(peer) && !peers.isVoter(peer));
         return "waiting for %s, because the reachable voters are not a majority of both members and weight%s"
                 .formatted(
                         absent,
                         nonVoting.isEmpty() ? "" : "; a new, restored or damaged disk has no vote: " + nonVoting);
+    }
+
+    /** A member with an empty disk echoes nothing until it has learned the cluster id. */
+    private boolean isPresent(Peer peer) {
+        return peer.isInContact() || (peer.isHeard() && !peers.isVoter(peer));
     }
 
     private String listNames(Predicate<Peer> condition) {

@@ -54,7 +54,11 @@ public final class Peer {
 
     /** Returns whether a heartbeat arrived within the handover timeout. */
     public boolean isHeard() {
-        return local || !clock.hasElapsed(heardNanos, timeouts.handoverNanos());
+        return isHeardWithin(timeouts.handoverNanos());
+    }
+
+    public boolean isHeardWithin(long durationNanos) {
+        return local || !clock.hasElapsed(heardNanos, durationNanos);
     }
 
     /** Returns whether the peer recently answered a recent heartbeat, which a delayed frame cannot fake. */

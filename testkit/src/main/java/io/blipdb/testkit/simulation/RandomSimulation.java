@@ -1,0 +1,92 @@
+package io.blipdb.testkit.simulation;
+
+import com.google.common.collect.Sets;
+import io.blipdb.testkit.simulation.cluster.ClusterProfile;
+import io.blipdb.testkit.simulation.cluster.SimulatedCluster;
+import io.blipdb.testkit.simulation.cluster.SimulatedNode;
+import io.blipdb.testkit.simulation.cluster.Variant;
+import io.blipdb.testkit.simulation.environment.Scheduler;
+import io.blipdb.testkit.simulation.environment.Trace;
+import io.blipdb.testkit.simulation.fault.FailureBudget;
+import io.blipdb.testkit.simulation.fault.FaultSchedule;
+import io.blipdb.testkit.simulation.workload.Operation;
+import io.blipdb.testkit.simulation.workload.Workload;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The simulation that a seed stands for: random faults, then progress on a bare quorum, then on all nodes. */
+public final class RandomSimulation {
+    private static final Duration FAULT_PHASE = Duration.ofSeconds(5);
+    /** Long enough for the restarts that end the last faults. */
+    private static final Duration RESTART_PHASE = Duration.ofMillis(400);
+
+    private RandomSimulation() {}
+
+    /** Runs {@code seed}, passing a line per event to {@code traceOutput} if that is not null. */
+    public static SeedResult runSeed(long seed, Variant variant, @Nullable Consumer<String> traceOutput) {
+        Scheduler scheduler = new Scheduler(seed);
+        Trace trace = new Trace(scheduler, traceOutput);
+        ClusterProfile profile = ClusterProfile.drawRandom(scheduler);
+        trace.recordEvent("cluster of %d nodes".formatted(profile.weights().size()), profile);
+        Throwable failure = null;
+        try (Simulation simulation = new Simulation(scheduler, profile, variant, trace)) {
+            runPhases(simulation);
+            simulation
+                    .getWorkload()
+                    .getHistory()
+                    .forEach(record -> trace.getCounts().add("transaction " + record.getOutcome()));
+        } catch (RuntimeException exception) {
+            failure = exception;
+        }
+        return new SeedResult(
+                seed, scheduler.getEventCount(), Duration.ofNanos(scheduler.getNowNanos()), trace.getCounts(), failure);
+    }
+
+    private static void runPhases(Simulation simulation) {
+        Scheduler scheduler = simulation.getScheduler();
+        simulation.startAllNodes();
+        if (scheduler.drawChance(0.85)) {
+            simulation.awaitCondition("the cluster has formed", simulation.getCluster()::areAllPrimary);
+        }
+        simulation
+                .getWorkload()
+                .start(new Workload.Profile(
+                        scheduler.drawElement(List.of(30, 100, 300)),
+                        List.of(Operation.Kind.values()),
+                        scheduler.drawChance(0.1) ? 0.02 : 0));
+        FaultSchedule faults = new FaultSchedule(simulation.getCluster());
+        faults.start();
+        scheduler.runFor(FAULT_PHASE);
+        faults.stop();
+        scheduler.runFor(RESTART_PHASE);
+        checkProgressOfBareQuorum(simulation, faults.getBudget());
+        simulation.startAllNodes();
+        simulation.awaitCommits();
+        simulation.verifyHistory();
+    }
+
+    private static void checkProgressOfBareQuorum(Simulation simulation, FailureBudget budget) {
+        SimulatedCluster cluster = simulation.getCluster();
+        boolean formed = cluster.getContext().invariants().oneOrder().getHighestSeqno() > 0;
+        if (!formed || !budget.toleratesLossOf(Set.of())) {
+            return;
+        }
+        List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes());
+        Collections.shuffle(nodes, simulation.getScheduler().getRandom());
+        Set<Integer> stoppedIds = new TreeSet<>();
+        for (SimulatedNode node : nodes) {
+            if (budget.toleratesLossOf(Sets.union(stoppedIds, Set.of(node.getId())))) {
+                stoppedIds.add(node.getId());
+                node.losePower();
+            }
+        }
+        cluster.getContext().trace().recordEvent("bare quorum left", stoppedIds);
+        simulation.awaitCommits();
+    }
+}

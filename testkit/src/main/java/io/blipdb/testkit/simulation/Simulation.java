@@ -1,0 +1,80 @@
+package io.blipdb.testkit.simulation;
+
+import io.blipdb.testkit.simulation.cluster.ClusterProfile;
+import io.blipdb.testkit.simulation.cluster.SimulatedCluster;
+import io.blipdb.testkit.simulation.cluster.SimulatedNode;
+import io.blipdb.testkit.simulation.cluster.SimulationContext;
+import io.blipdb.testkit.simulation.cluster.Variant;
+import io.blipdb.testkit.simulation.environment.Scheduler;
+import io.blipdb.testkit.simulation.environment.Trace;
+import io.blipdb.testkit.simulation.invariant.Progress;
+import io.blipdb.testkit.simulation.workload.RegisterSchema;
+import io.blipdb.testkit.simulation.workload.Workload;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** A cluster with clients, and the steps that both random and scripted simulations consist of. */
+public final class Simulation implements AutoCloseable {
+    private final Scheduler scheduler;
+    private final SimulatedCluster cluster;
+    private final Workload workload;
+
+    public Simulation(Scheduler scheduler, ClusterProfile profile, Variant variant, Trace trace) {
+        this.scheduler = scheduler;
+        this.cluster = new SimulatedCluster(
+                new SimulationContext(scheduler, profile, variant, trace, RegisterSchema.DELTA_EVALUATOR));
+        this.workload = new Workload(cluster);
+    }
+
+    public Scheduler getScheduler() {
+        return scheduler;
+    }
+
+    public SimulatedCluster getCluster() {
+        return cluster;
+    }
+
+    public Workload getWorkload() {
+        return workload;
+    }
+
+    public void startAllNodes() {
+        cluster.getNodes().forEach(cluster::startNode);
+    }
+
+    public void awaitCondition(String description, BooleanSupplier condition) {
+        Progress.awaitCondition(scheduler, description, condition, cluster);
+    }
+
+    /** Waits until the workload has committed a new write on every running member. */
+    public void awaitCommits() {
+        long startNanos = scheduler.getNowNanos();
+        awaitCondition(
+                "every running member commits",
+                () -> findRunningMembers().stream().allMatch(node -> workload.hasCommittedSince(node, startNanos)));
+    }
+
+    /** Stops the workload, lets the running members converge, and checks the history against their stores. */
+    public void verifyHistory() {
+        workload.stop();
+        awaitCondition(
+                "every transaction is answered", () -> workload.findUnanswered().isEmpty());
+        awaitCondition(
+                "every running member has applied everything",
+                () -> findRunningMembers().stream()
+                        .allMatch(node -> node.getStatus().appliedSeqno()
+                                == cluster.getContext().invariants().oneOrder().getHighestSeqno()));
+        workload.verifyHistory(findRunningMembers());
+    }
+
+    @Override
+    public void close() {
+        cluster.close();
+    }
+
+    private List<SimulatedNode> findRunningMembers() {
+        return cluster.findConfiguredNodes().stream()
+                .filter(SimulatedNode::isRunning)
+                .toList();
+    }
+}

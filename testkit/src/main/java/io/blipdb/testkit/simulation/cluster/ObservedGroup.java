@@ -1,0 +1,157 @@
+package io.blipdb.testkit.simulation.cluster;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import io.blipdb.group.BroadcastFailure;
+import io.blipdb.group.Channel;
+import io.blipdb.group.Delivery;
+import io.blipdb.group.DeliveryBatch;
+import io.blipdb.group.DeliveryPosition;
+import io.blipdb.group.Group;
+import io.blipdb.group.GroupListener;
+import io.blipdb.group.format.ResumePoint;
+import io.blipdb.testkit.simulation.invariant.GroupInvariants;
+import io.blipdb.testkit.simulation.invariant.OrderedEvent;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+
+/** Sits between the group and the replication layer of one process, tags each broadcast, and feeds the invariants. */
+final class ObservedGroup extends ForwardingGroup {
+    private record TaggedContext(long broadcastId, Object context) {}
+
+    private final SimulatedNode node;
+    private final SimulationContext context;
+    private final GroupInvariants invariants;
+    private final Executor coreThread;
+    private long deliveredSeqno;
+    private long primarySeqno;
+
+    ObservedGroup(Group group, SimulatedNode node, SimulationContext context, Executor coreThread) {
+        super(group);
+        this.node = node;
+        this.context = context;
+        this.invariants = context.invariants();
+        this.coreThread = coreThread;
+    }
+
+    @Override
+    public void start(DeliveryPosition position, GroupListener listener) {
+        deliveredSeqno = position.seqno();
+        super.start(position, new Observer(listener));
+    }
+
+    @Override
+    public void broadcast(byte[] payload, Object broadcastContext) {
+        long broadcastId = invariants.exactlyOnce().allocateBroadcastId();
+        coreThread.execute(() -> invariants.sameViewDelivery().recordBroadcast(broadcastId, primarySeqno));
+        super.broadcast(
+                Bytes.concat(Longs.toByteArray(broadcastId), payload),
+                new TaggedContext(broadcastId, broadcastContext));
+    }
+
+    @Override
+    public void installSnapshot(DeliveryPosition position) {
+        context.trace()
+                .recordEvent(
+                        position.seqno() > deliveredSeqno ? "snapshot installed" : "snapshot transfer failed",
+                        node,
+                        position.seqno());
+        deliveredSeqno = position.seqno();
+        super.installSnapshot(position);
+    }
+
+    private void checkBatch(DeliveryBatch batch) {
+        NavigableMap<Long, OrderedEvent> events = new TreeMap<>();
+        batch.deliveries().forEach(delivery -> events.put(delivery.seqno(), describeDelivery(delivery)));
+        long lastSeqno = batch.position().seqno();
+        if (lastSeqno > invariants.oneOrder().getHighestSeqno()) {
+            invariants
+                    .quorumDurability()
+                    .checkDelivered(
+                            ResumePoint.decode(batch.position(), List.of()).position());
+        }
+        invariants
+                .oneOrder()
+                .checkBatch(node.getId(), deliveredSeqno, lastSeqno, events)
+                .forEach(invariants::checkNewEvent);
+        deliveredSeqno = lastSeqno;
+    }
+
+    private static OrderedEvent describeDelivery(Delivery delivery) {
+        return switch (delivery) {
+            case Delivery.ViewChange change -> new OrderedEvent.NewView(change.view());
+            case Delivery.Message message ->
+                new OrderedEvent.Broadcast(
+                        message.originId(), Longs.fromByteArray(message.payload()), Arrays.hashCode(message.payload()));
+        };
+    }
+
+    private Delivery removeTag(Delivery delivery) {
+        if (!(delivery instanceof Delivery.Message message)) {
+            return delivery;
+        }
+        Object originalContext = null;
+        if (message.context() instanceof TaggedContext tagged) {
+            invariants.exactlyOnce().checkCompletion(tagged.broadcastId(), null);
+            originalContext = tagged.context();
+        }
+        byte[] payload = Arrays.copyOfRange(message.payload(), Long.BYTES, message.payload().length);
+        Delivery.Message original = new Delivery.Message(message.seqno(), message.originId(), payload, originalContext);
+        context.messageListeners().forEach(listener -> listener.accept(original));
+        return original;
+    }
+
+    private final class Observer implements GroupListener {
+        private final GroupListener listener;
+
+        Observer(GroupListener listener) {
+            this.listener = listener;
+        }
+
+        @Override
+        public void onDeliver(DeliveryBatch batch) {
+            checkBatch(batch);
+            listener.onDeliver(new DeliveryBatch(
+                    batch.deliveries().stream()
+                            .map(ObservedGroup.this::removeTag)
+                            .toList(),
+                    batch.position()));
+        }
+
+        @Override
+        public void onPrimaryChanged(boolean primary) {
+            if (primary) {
+                invariants.onePrimaryComponent().checkPrimary(node.getId(), deliveredSeqno);
+                primarySeqno = deliveredSeqno;
+                node.markDiskIntact();
+            }
+            listener.onPrimaryChanged(primary);
+        }
+
+        @Override
+        public void onBroadcastFailed(Object broadcastContext, BroadcastFailure failure) {
+            TaggedContext tagged = (TaggedContext) broadcastContext;
+            invariants.exactlyOnce().checkCompletion(tagged.broadcastId(), failure);
+            listener.onBroadcastFailed(tagged.context(), failure);
+        }
+
+        @Override
+        public void onSnapshotNeeded(List<Integer> donorIds) {
+            context.trace().recordEvent("snapshot needed", node, donorIds);
+            listener.onSnapshotNeeded(donorIds);
+        }
+
+        @Override
+        public void onSequencerChanged(int sequencerId, long epoch) {
+            listener.onSequencerChanged(sequencerId, epoch);
+        }
+
+        @Override
+        public void onDirectMessage(int senderId, Channel channel, byte[] payload) {
+            listener.onDirectMessage(senderId, channel, payload);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package io.blipdb.testkit.simulation.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import io.blipdb.group.GroupConfig;
+import io.blipdb.group.GroupEvent;
+import io.blipdb.group.GroupStatus;
+import io.blipdb.testkit.simulation.environment.Gate;
+import io.blipdb.testkit.simulation.environment.InjectedIoException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A machine, whose storage outlives its processes. */
+public final class SimulatedNode {
+    private final int id;
+    private final SimulationContext context;
+    private final Path transferDirectory;
+    private final Gate logDevice = new Gate();
+    private final Gate storeDevice = new Gate();
+    private final List<GroupEvent> events = new ArrayList<>();
+    private NodeStorage storage;
+    private Gate processGate = new Gate();
+    private @Nullable NodeProcess process;
+    private boolean diskIntact = true;
+
+    SimulatedNode(int id, SimulationContext context, Path transferDirectory) {
+        this.id = id;
+        this.context = context;
+        this.transferDirectory = transferDirectory;
+        this.storage = NodeStorage.createEmpty(context.scheduler().getRandom());
+    }
+
+    public int getId() {
+        return id;
+    }
+
+    public Gate getLogDevice() {
+        return logDevice;
+    }
+
+    public Gate getStoreDevice() {
+        return storeDevice;
+    }
+
+    public NodeStorage getStorage() {
+        return storage;
+    }
+
+    public List<GroupEvent> getEvents() {
+        return events;
+    }
+
+    public boolean isRunning() {
+        return process != null;
+    }
+
+    public NodeProcess getProcess() {
+        return requireNonNull(process, "the node is not running");
+    }
+
+    public GroupStatus getStatus() {
+        return getProcess().getGroup().getStatus();
+    }
+
+    public boolean isPrimary() {
+        return isRunning() && getStatus().primary();
+    }
+
+    /** Returns false from a loss of synced data until the node is primary again. */
+    public boolean isDiskIntact() {
+        return diskIntact;
+    }
+
+    /** Kills the process. The page cache survives. */
+    public void kill() {
+        processGate.terminate();
+        process = null;
+        storage = new NodeStorage(storage.disk(), storage.store().copyDurableState());
+    }
+
+    public void losePower() {
+        kill();
+        storage.disk().losePower(context.scheduler().getRandom());
+    }
+
+    /** Kills the process and substitutes storage that may lack synced data. */
+    public void replaceStorage(NodeStorage replacement) {
+        storage = replacement;
+        diskIntact = false;
+        kill();
+    }
+
+    @Override
+    public String toString() {
+        return "node" + id;
+    }
+
+    void startProcess(GroupConfig config) {
+        processGate = new Gate();
+        try {
+            process = new NodeProcess(this, context, processGate, config);
+        } catch (IOException failure) {
+            onLogFailure(failure);
+        }
+    }
+
+    Path getTransferDirectory() {
+        return transferDirectory;
+    }
+
+    void markDiskIntact() {
+        diskIntact = true;
+    }
+
+    void recordGroupEvent(GroupEvent event) {
+        events.add(event);
+        context.trace().recordEvent("event " + event.kind(), this, event.message());
+    }
+
+    /** After a failed write the kernel may have dropped any dirty page, which is what a power loss does. */
+    void onLogFailure(Throwable failure) {
+        if (Throwables.getRootCause(failure) instanceof InjectedIoException) {
+            context.trace().recordEvent("stopped in the middle of a write", this);
+            losePower();
+        } else {
+            reportUnexpectedFailure(failure);
+        }
+    }
+
+    /** Throws from the scheduler, because the caller may be inside a future that would swallow the exception. */
+    void reportUnexpectedFailure(Throwable failure) {
+        context.scheduler().scheduleAfter(0, () -> {
+            throw new IllegalStateException(this + " failed: " + failure, failure);
+        });
+    }
+}

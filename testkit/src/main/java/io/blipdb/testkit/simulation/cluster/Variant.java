@@ -1,0 +1,22 @@
+package io.blipdb.testkit.simulation.cluster;
+
+import io.blipdb.group.Group;
+import io.blipdb.group.log.Log;
+import io.blipdb.replication.Transaction;
+
+/** Lets a test break the system on purpose, to show that the invariants notice. */
+public interface Variant {
+    Variant PRODUCTION = new Variant() {};
+
+    default Log decorateLog(int nodeId, Log log) {
+        return log;
+    }
+
+    default Group decorateGroup(Group group) {
+        return group;
+    }
+
+    default Transaction decorateTransaction(Transaction transaction) {
+        return transaction;
+    }
+}

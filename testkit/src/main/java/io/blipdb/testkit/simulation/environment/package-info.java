@@ -1,0 +1,2 @@
+/** Simulated time, threads, network and disks. All randomness comes from one seed. */
+package io.blipdb.testkit.simulation.environment;

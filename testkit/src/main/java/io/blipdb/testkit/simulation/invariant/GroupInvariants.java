@@ -1,0 +1,34 @@
+package io.blipdb.testkit.simulation.invariant;
+
+import io.blipdb.group.View;
+
+/** The invariants that watch the group layer while it runs. */
+public record GroupInvariants(
+        OneOrder oneOrder,
+        OnePrimaryComponent onePrimaryComponent,
+        SameViewDelivery sameViewDelivery,
+        ExactlyOnce exactlyOnce,
+        QuorumDurability quorumDurability) {
+    public GroupInvariants() {
+        this(
+                new OneOrder(),
+                new OnePrimaryComponent(),
+                new SameViewDelivery(),
+                new ExactlyOnce(),
+                new QuorumDurability());
+    }
+
+    /** Checks an event when the first node delivers it. */
+    public void checkNewEvent(long seqno, OrderedEvent event) {
+        switch (event) {
+            case OrderedEvent.NewView(View view) -> {
+                onePrimaryComponent.checkView(seqno, view);
+                sameViewDelivery.recordView(seqno, view);
+            }
+            case OrderedEvent.Broadcast broadcast -> {
+                exactlyOnce.checkDelivery(broadcast);
+                sameViewDelivery.checkDelivery(broadcast);
+            }
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package io.blipdb.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import io.blipdb.group.BarrierCallback;
+import io.blipdb.group.Group;
+import io.blipdb.group.log.Log;
+import io.blipdb.group.log.LogRecovery;
+import io.blipdb.replication.Transaction;
+import io.blipdb.testkit.simulation.cluster.ClusterProfile;
+import io.blipdb.testkit.simulation.cluster.ForwardingGroup;
+import io.blipdb.testkit.simulation.cluster.ForwardingLog;
+import io.blipdb.testkit.simulation.cluster.Variant;
+import io.blipdb.testkit.simulation.invariant.FreshReads;
+import io.blipdb.testkit.simulation.invariant.InvariantViolation;
+import io.blipdb.testkit.simulation.invariant.OneOrder;
+import io.blipdb.testkit.simulation.invariant.QuorumDurability;
+import io.blipdb.testkit.simulation.invariant.Serializability;
+import java.lang.reflect.InvocationTargetException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Shows that the invariants notice when the system is broken on purpose. */
+class BrokenVariantTest {
+    private static final int MAX_SEED_COUNT = 20;
+
+    @Test
+    void acknowledgingBeforeFsyncViolatesQuorumDurability() {
+        assertViolation(QuorumDurability.class, new Variant() {
+            @Override
+            public Log decorateLog(int nodeId, Log log) {
+                return new ForwardingLog(log) {
+                    @Override
+                    public void sync(Runnable onDurable) {
+                        super.sync(() -> {});
+                        onDurable.run();
+                    }
+                };
+            }
+        });
+    }
+
+    @Test
+    void skippingTheBarrierViolatesFreshReads() {
+        assertViolation(FreshReads.class, new Variant() {
+            @Override
+            public Group decorateGroup(Group group) {
+                return new ForwardingGroup(group) {
+                    @Override
+                    public void requestBarrier(BarrierCallback callback) {
+                        callback.onBarrier(0);
+                    }
+                };
+            }
+        });
+    }
+
+    @Test
+    void droppingCertificationKeysViolatesSerializability() {
+        assertViolation(Serializability.class, new Variant() {
+            @Override
+            public Transaction decorateTransaction(Transaction transaction) {
+                return Reflection.newProxy(Transaction.class, (_, method, arguments) -> {
+                    if (method.getName().equals("put")) {
+                        transaction.putUncertified((byte[]) arguments[0], (byte[]) arguments[1]);
+                        return null;
+                    }
+                    try {
+                        return method.invoke(transaction, arguments);
+                    } catch (InvocationTargetException failure) {
+                        throw failure.getCause();
+                    }
+                });
+            }
+        });
+    }
+
+    @Test
+    void lettingARestoredDiskVoteViolatesOneOrder() {
+        Variant trustingEveryDisk = new Variant() {
+            @Override
+            public Log decorateLog(int nodeId, Log log) {
+                return new ForwardingLog(log) {
+                    @Override
+                    public LogRecovery getRecovery() {
+                        LogRecovery actual = super.getRecovery();
+                        return actual.metadata().length == 0
+                                ? actual
+                                : new LogRecovery(LogRecovery.Verdict.INTACT, actual.metadata(), "");
+                    }
+                };
+            }
+        };
+        assertLostCommits(trustingEveryDisk, SimulatedDiskLossTest.Replacement.RESTORED_COPY);
+    }
+
+    @Test
+    void lettingAWipedNodeVoteViolatesOneOrder() {
+        Map<Integer, LogRecovery> recoveryByNodeId = new HashMap<>();
+        Variant keepingTheIncarnation = new Variant() {
+            @Override
+            public Log decorateLog(int nodeId, Log log) {
+                return new ForwardingLog(log) {
+                    @Override
+                    public void writeMetadata(byte[] metadata) {
+                        recoveryByNodeId.put(nodeId, new LogRecovery(LogRecovery.Verdict.INTACT, metadata, ""));
+                        super.writeMetadata(metadata);
+                    }
+
+                    @Override
+                    public LogRecovery getRecovery() {
+                        return recoveryByNodeId.getOrDefault(nodeId, super.getRecovery());
+                    }
+                };
+            }
+        };
+        assertLostCommits(keepingTheIncarnation, SimulatedDiskLossTest.Replacement.EMPTY_DISK);
+    }
+
+    private static void assertLostCommits(Variant variant, SimulatedDiskLossTest.Replacement replacement) {
+        try (var test = new ScriptedCluster(ClusterProfile.createDefault(5), variant)) {
+            assertThatThrownBy(() -> SimulatedDiskLossTest.loseCommitsOfNodeTwo(test, replacement))
+                    .isInstanceOf(InvariantViolation.class)
+                    .hasMessageStartingWith(OneOrder.class.getSimpleName());
+        }
+    }
+
+    private static void assertViolation(Class<?> invariant, Variant variant) {
+        Optional<Throwable> failure = LongStream.rangeClosed(1, MAX_SEED_COUNT)
+                .mapToObj(seed -> RandomSimulation.runSeed(seed, variant, null).failure())
+                .filter(Objects::nonNull)
+                .findFirst();
+        assertThat(failure.orElseThrow())
+                .isInstanceOf(InvariantViolation.class)
+                .hasMessageStartingWith(invariant.getSimpleName());
+    }
+}

@@ -1,0 +1,47 @@
+package io.blipdb.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.testkit.simulation.cluster.Variant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RandomSimulationTest {
+    private static final int SEED_COUNT = 2000;
+
+    @Test
+    void invariantsHoldUnderRandomFaultsThatReachEveryRecoveryPath() {
+        int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
+        SeedSweep sweep = SeedSweep.runSeeds(1, SEED_COUNT, threadCount, _ -> {});
+        assertThat(sweep.getFailures())
+                .map(result -> "seed " + result.seed() + ": " + result.failure())
+                .isEmpty();
+        assertThat(sweep.getCounts().elementSet())
+                .contains(
+                        "log truncated",
+                        "log reset to the store's position",
+                        "log opened as DAMAGED",
+                        "log opened as RESTORED_COPY",
+                        "stopped in the middle of a write",
+                        "snapshot installed",
+                        "joint membership appended",
+                        "reconfiguration committed",
+                        "transaction UNKNOWN",
+                        "cluster of 3 nodes",
+                        "cluster of 9 nodes");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5})
+    void seedReplaysIdentically(long seed) {
+        List<String> firstTrace = new ArrayList<>();
+        List<String> secondTrace = new ArrayList<>();
+        SeedResult first = RandomSimulation.runSeed(seed, Variant.PRODUCTION, firstTrace::add);
+        SeedResult second = RandomSimulation.runSeed(seed, Variant.PRODUCTION, secondTrace::add);
+        assertThat(secondTrace).isNotEmpty().isEqualTo(firstTrace);
+        assertThat(second.eventCount()).isEqualTo(first.eventCount());
+    }
+}

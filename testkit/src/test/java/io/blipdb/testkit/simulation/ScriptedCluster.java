@@ -1,0 +1,96 @@
+package io.blipdb.testkit.simulation;
+
+import io.blipdb.group.GroupStatus;
+import io.blipdb.testkit.simulation.cluster.ClusterProfile;
+import io.blipdb.testkit.simulation.cluster.SimulatedCluster;
+import io.blipdb.testkit.simulation.cluster.SimulatedNode;
+import io.blipdb.testkit.simulation.cluster.Variant;
+import io.blipdb.testkit.simulation.environment.Scheduler;
+import io.blipdb.testkit.simulation.environment.Trace;
+import io.blipdb.testkit.simulation.fault.NetworkFaults;
+import io.blipdb.testkit.simulation.invariant.TransactionRecord;
+import io.blipdb.testkit.simulation.workload.Operation;
+import io.blipdb.testkit.simulation.workload.Workload;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/** A simulated cluster under a conflict-free load, for tests that script their faults. All times are virtual. */
+final class ScriptedCluster implements AutoCloseable {
+    private static final Workload.Profile LOAD =
+            new Workload.Profile(400, List.of(Operation.Kind.INSERT, Operation.Kind.READ), 0);
+
+    final Scheduler scheduler;
+    final Trace trace;
+    final Simulation simulation;
+    final SimulatedCluster cluster;
+    final NetworkFaults network;
+
+    ScriptedCluster(int nodeCount) {
+        this(ClusterProfile.createDefault(nodeCount), Variant.PRODUCTION);
+    }
+
+    ScriptedCluster(ClusterProfile profile, Variant variant) {
+        scheduler = new Scheduler(Long.getLong("simulation.seed", 1));
+        trace = new Trace(scheduler, Boolean.getBoolean("simulation.trace") ? System.out::println : null);
+        simulation = new Simulation(scheduler, profile, variant, trace);
+        cluster = simulation.getCluster();
+        network = new NetworkFaults(cluster);
+        simulation.startAllNodes();
+        simulation.awaitCondition("the cluster has formed", cluster::areAllPrimary);
+        startLoad();
+        runForMillis(1000);
+    }
+
+    void startLoad() {
+        simulation.getWorkload().start(LOAD);
+    }
+
+    void runForMillis(long millis) {
+        scheduler.runFor(Duration.ofMillis(millis));
+    }
+
+    SimulatedNode getSequencer() {
+        return cluster.findSequencer().orElseThrow();
+    }
+
+    List<SimulatedNode> getFollowers() {
+        return cluster.getNodes().stream()
+                .filter(node -> !node.equals(getSequencer()))
+                .toList();
+    }
+
+    List<SimulatedNode> getNodes(int... ids) {
+        return Arrays.stream(ids).mapToObj(cluster::getNode).toList();
+    }
+
+    /** Returns the status of the current sequencer. */
+    GroupStatus getStatus() {
+        return getSequencer().getStatus();
+    }
+
+    List<TransactionRecord> getHistory() {
+        return simulation.getWorkload().getHistory();
+    }
+
+    /** Returns the worst latency so far on the nodes other than {@code excluded}. */
+    Duration findMaxLatency(List<SimulatedNode> excluded) {
+        return getHistory().stream()
+                .filter(record -> !excluded.contains(cluster.getNode(record.getNodeId())))
+                .map(TransactionRecord::getLatency)
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    /** Checks that all running members commit, and then the whole history. */
+    void verifyRecovery() {
+        simulation.awaitCommits();
+        simulation.verifyHistory();
+    }
+
+    @Override
+    public void close() {
+        simulation.close();
+    }
+}

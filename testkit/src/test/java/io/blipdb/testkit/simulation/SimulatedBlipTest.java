@@ -1,0 +1,121 @@
+package io.blipdb.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.group.GroupStatus;
+import io.blipdb.testkit.simulation.cluster.SimulatedNode;
+import io.blipdb.testkit.simulation.fault.ProcessFaults;
+import io.blipdb.testkit.simulation.invariant.TransactionRecord;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The cost of an 8 s blip in virtual time, with a 2 ms round trip and a 1 ms fsync. */
+class SimulatedBlipTest {
+    private static final int BLIP_MILLIS = 8000;
+
+    enum Blip {
+        PAUSE,
+        CPU_STARVATION,
+        DISK_STALL,
+        ISOLATION,
+        INBOUND_CUT,
+        OUTBOUND_CUT;
+
+        Runnable injectInto(ScriptedCluster test, SimulatedNode node) {
+            return switch (this) {
+                case PAUSE -> ProcessFaults.pauseNode(node);
+                case CPU_STARVATION -> new ProcessFaults(test.cluster).starveNode(node);
+                case DISK_STALL -> ProcessFaults.stallDevice(node.getLogDevice());
+                case ISOLATION -> test.network.isolateNode(node);
+                case INBOUND_CUT -> test.network.cutLinks((_, receiverId) -> receiverId == node.getId());
+                case OUTBOUND_CUT -> test.network.cutLinks((senderId, _) -> senderId == node.getId());
+            };
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void blipThatMissesTheSequencerCostsTheOthersNothing(Blip blip) {
+        try (var test = new ScriptedCluster(5)) {
+            SimulatedNode target = test.getFollowers().getFirst();
+            assertThat(countHandovers(test, blip.injectInto(test, target))).isZero();
+            assertThat(test.findMaxLatency(List.of(target))).isLessThan(Duration.ofMillis(25));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void blipOnTheSequencerCostsOneHandover(Blip blip) {
+        try (var test = new ScriptedCluster(5)) {
+            SimulatedNode target = test.getSequencer();
+            assertThat(countHandovers(test, blip.injectInto(test, target))).isOne();
+            assertThat(test.findMaxLatency(List.of(target))).isLessThan(Duration.ofMillis(160));
+        }
+    }
+
+    @Test
+    void isolatedZoneWithTheSequencerAndItsSuccessorCostsOneHandover() {
+        try (var test = new ScriptedCluster(9)) {
+            List<SimulatedNode> zone =
+                    List.of(test.getSequencer(), test.getFollowers().getLast());
+            Runnable repair = test.network.partitionNodes(
+                    Set.of(zone.getFirst().getId(), zone.getLast().getId()));
+            assertThat(countHandovers(test, repair)).isOne();
+            assertThat(test.findMaxLatency(zone)).isLessThan(Duration.ofMillis(160));
+        }
+    }
+
+    @Test
+    void starKeepsEveryNodeServingAndMovesTheSequencerToItsCenter() {
+        try (var test = new ScriptedCluster(5)) {
+            SimulatedNode center = test.getFollowers().getFirst();
+            assertThat(countHandovers(test, test.network.reduceToStar(center))).isOne();
+            assertThat(test.getSequencer()).isEqualTo(center);
+            assertThat(test.findMaxLatency(List.of())).isLessThan(Duration.ofMillis(160));
+        }
+    }
+
+    @Test
+    void commitsResumeRightAfterABlipOnAllLinks() {
+        try (var test = new ScriptedCluster(5)) {
+            assertThat(countHandovers(test, test.network.cutLinks((_, _) -> true)))
+                    .isLessThanOrEqualTo(1);
+            assertThat(test.findMaxLatency(List.of())).isLessThan(Duration.ofMillis(BLIP_MILLIS + 200));
+        }
+    }
+
+    @Test
+    void flappingSequencerCausesOneHandoverAndNoViewChange() {
+        try (var test = new ScriptedCluster(5)) {
+            GroupStatus before = test.getStatus();
+            SimulatedNode target = test.getSequencer();
+            for (int cycle = 0; cycle < 20; cycle++) {
+                Runnable repair = test.network.isolateNode(target);
+                test.runForMillis(300);
+                repair.run();
+                test.runForMillis(300);
+            }
+            test.verifyRecovery();
+            assertThat(test.getStatus().epoch()).isEqualTo(before.epoch() + 1);
+            assertThat(test.getStatus().view()).isEqualTo(before.view());
+        }
+    }
+
+    /** Lets the blip pass, checks that it caused no error and no view change, and returns the number of handovers. */
+    private static long countHandovers(ScriptedCluster test, Runnable repair) {
+        GroupStatus before = test.getStatus();
+        test.runForMillis(BLIP_MILLIS);
+        repair.run();
+        test.runForMillis(3000);
+        test.verifyRecovery();
+        assertThat(test.getHistory())
+                .extracting(TransactionRecord::getOutcome)
+                .containsOnly(TransactionRecord.Outcome.COMMITTED);
+        assertThat(test.getStatus().view()).isEqualTo(before.view());
+        return test.getStatus().epoch() - before.epoch();
+    }
+}

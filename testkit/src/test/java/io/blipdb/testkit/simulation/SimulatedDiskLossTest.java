@@ -1,0 +1,124 @@
+package io.blipdb.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.blipdb.group.Member;
+import io.blipdb.testkit.simulation.cluster.NodeStorage;
+import io.blipdb.testkit.simulation.cluster.SimulatedNode;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class SimulatedDiskLossTest {
+    enum Replacement {
+        EMPTY_DISK,
+        RESTORED_COPY
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void clusterWaitsForAMemberThatHoldsTheCommitsAndSaysWhy(Replacement replacement) {
+        try (var test = new ScriptedCluster(5)) {
+            loseCommitsOfNodeTwo(test, replacement);
+            assertThat(test.cluster.getNodes()).noneMatch(SimulatedNode::isPrimary);
+            assertThat(test.cluster.getNode(3).getStatus().waitingReason())
+                    .startsWith("waiting for node0, node1")
+                    .endsWith("has no vote: node2");
+            test.cluster.startNode(test.cluster.getNode(0));
+            test.verifyRecovery();
+        }
+    }
+
+    /** Commits on nodes 0, 1 and 2 only, stops all, replaces the disk of node 2, and starts nodes 2, 3 and 4. */
+    static void loseCommitsOfNodeTwo(ScriptedCluster test, Replacement replacement) {
+        SimulatedNode victim = test.cluster.getNode(2);
+        RandomGenerator random = test.scheduler.getRandom();
+        NodeStorage storage = replacement == Replacement.EMPTY_DISK
+                ? NodeStorage.createEmpty(random)
+                : victim.getStorage().copyFiles(random);
+        test.getNodes(3, 4).forEach(SimulatedNode::losePower);
+        test.simulation.awaitCommits();
+        test.cluster.getNodes().forEach(SimulatedNode::losePower);
+        test.runForMillis(100);
+        victim.replaceStorage(storage);
+        test.getNodes(2, 3, 4).forEach(test.cluster::startNode);
+        test.runForMillis(5000);
+    }
+
+    @Test
+    void peersExposeAVolumeThatWasRolledBackInPlace() {
+        try (var test = new ScriptedCluster(3)) {
+            SimulatedNode victim = test.getFollowers().getFirst();
+            NodeStorage snapshot = victim.getStorage().snapshotVolume();
+            test.runForMillis(500);
+            victim.replaceStorage(snapshot);
+            test.cluster.startNode(victim);
+            test.verifyRecovery();
+            assertThat(victim.getEvents()).anyMatch(event -> event.message().startsWith("the disk was rolled back"));
+        }
+    }
+
+    @Test
+    void bestPresentLogWinsAfterAColdStartWithAnUndetectedRollback() {
+        try (var test = new ScriptedCluster(3)) {
+            SimulatedNode victim = test.cluster.getNode(1);
+            NodeStorage snapshot = victim.getStorage().snapshotVolume();
+            test.cluster.getNode(2).losePower();
+            test.simulation.awaitCommits();
+            test.cluster.getNode(0).losePower();
+            victim.replaceStorage(snapshot);
+            test.runForMillis(100);
+            test.getNodes(1, 2).forEach(test.cluster::startNode);
+            test.runForMillis(500);
+            test.simulation.startAllNodes();
+            test.verifyRecovery();
+        }
+    }
+
+    @Test
+    void dataDirectoryOfAnotherClusterIsIgnoredWithAWarning() {
+        try (var test = new ScriptedCluster(3);
+                var other = new ScriptedCluster(4)) {
+            SimulatedNode stranger = test.cluster.getNode(0);
+            stranger.replaceStorage(other.cluster.getNode(0).getStorage().snapshotVolume());
+            test.cluster.startNode(stranger);
+            test.runForMillis(3000);
+            assertThat(stranger.isPrimary()).isFalse();
+            assertThat(stranger.getEvents()).anyMatch(event -> event.message().contains("belongs to cluster"));
+            stranger.kill();
+            test.verifyRecovery();
+        }
+    }
+
+    @Test
+    void dataDirectoryOfAnotherMemberStopsTheNode() {
+        try (var test = new ScriptedCluster(3)) {
+            test.cluster
+                    .getNode(0)
+                    .replaceStorage(test.cluster.getNode(1).getStorage().snapshotVolume());
+            test.simulation.startAllNodes();
+            assertThatThrownBy(() -> test.runForMillis(100)).hasMessageContaining("belongs to member id 1");
+        }
+    }
+
+    @Test
+    void forcedRecoveryKeepsTheSurvivorsDataUnderANewClusterId() {
+        try (var test = new ScriptedCluster(5)) {
+            long clusterId = test.getStatus().clusterId();
+            List<Member> newMembers = test.cluster.findConfiguredMembers().subList(0, 3);
+            test.simulation.verifyHistory();
+            test.cluster.getNodes().forEach(SimulatedNode::kill);
+            test.getNodes(1, 2)
+                    .forEach(node -> node.replaceStorage(NodeStorage.createEmpty(test.scheduler.getRandom())));
+            test.getNodes(0, 1, 2).forEach(node -> test.cluster.startNode(node, newMembers, node.getId() == 0));
+            test.startLoad();
+            test.simulation.awaitCondition("the new cluster has formed", test.cluster.getNode(2)::isPrimary);
+            test.verifyRecovery();
+            assertThat(test.getStatus().clusterId()).isNotEqualTo(clusterId);
+            assertThat(test.getStatus().view().memberIds()).containsExactly(0, 1, 2);
+        }
+    }
+}
