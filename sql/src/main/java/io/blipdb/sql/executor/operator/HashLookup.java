@@ -5,6 +5,7 @@ import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,6 +39,11 @@ public record HashLookup(RowSource input, HashKey buildKey, HashKey probeKey, Fr
             probeParts.add(Coercions.coerceTo(probeValues.get(index), type));
         }
         return new HashLookup(input, new HashKey(buildParts), new HashKey(probeParts), slots, stateSlot);
+    }
+
+    /** Creates a source that runs {@code input} once, and from then on repeats the values of its {@code columns}. */
+    public static RowSource ofAllRows(RowSource input, List<RowValue> columns, int stateSlot) {
+        return of(input, List.of(), List.of(), FrameSlots.ofColumns(columns), stateSlot);
     }
 
     @Override

@@ -14,7 +14,7 @@ public record RowLimit(Expression count, Expression offset) {
     }
 
     /** Returns the number of input rows that are needed: offset plus count. */
-    long evaluateEnd(@Nullable Object[] frame, StatementContext context) {
+    public long evaluateEnd(@Nullable Object[] frame, StatementContext context) {
         return LongMath.saturatedAdd(evaluateOperand(count, frame, context), evaluateOffset(frame, context));
     }
 

@@ -2,7 +2,7 @@ package io.blipdb.sql.executor.scan;
 
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
-import io.blipdb.replication.LockMode;
+import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.IndexLayout;
 import io.blipdb.sql.catalog.RowDecoder;
@@ -50,25 +50,34 @@ public record IndexScan(
     private boolean readPoint(byte[] key, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         Transaction transaction = context.getTransaction();
         byte[] value = transaction.get(key, getEntryMask(), access.lockMode(), access.waitPolicy());
-        return value == null || !loadRow(key, value, access.lockMode(), transaction, frame) || consumer.acceptRow();
+        return value == null || !loadRow(key, value, true, transaction, frame) || consumer.acceptRow();
     }
 
     private boolean readRange(
             KeyRange range, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         Transaction transaction = context.getTransaction();
-        // REFERENCED takes no lock, yet certifies at every isolation level the columns on which the filter decides.
-        LockMode fetchMode = access.isLocking() ? LockMode.REFERENCED : access.lockMode();
+
         try (Cursor cursor = transaction.scan(
                 range.from(), range.to(), reverse, getEntryMask(), access.lockMode(), access.waitPolicy())) {
             while (cursor.next()) {
                 context.countExaminedRow();
-                if (loadRow(cursor.getKey(), cursor.getValue(), fetchMode, transaction, frame)
-                        && !consumer.acceptRow()) {
+                if (loadRow(cursor.getKey(), cursor.getValue(), false, transaction, frame) && !consumer.acceptRow()) {
                     return false;
                 }
             }
         }
         return true;
+    }
+
+    private byte @Nullable [] fetchRow(byte[] key, boolean isPoint, Transaction transaction) {
+        if (isPoint || !access.isLocking()) {
+            return transaction.get(key, columnMask, access.lockMode(), access.waitPolicy());
+        }
+        if (access.waitPolicy() != LockWaitPolicy.SKIP_LOCKED) {
+            // A row that fails the filter is not locked, but it must not come to pass the filter before the commit.
+            transaction.requireUnchanged(key, columnMask);
+        }
+        return transaction.getUncertified(key);
     }
 
     private long getEntryMask() {
@@ -77,9 +86,9 @@ public record IndexScan(
 
     /** Writes the row of an index entry to {@code frame}. Returns false if SKIP LOCKED skips the row. */
     private boolean loadRow(
-            byte[] entryKey, byte[] entryValue, LockMode fetchMode, Transaction transaction, @Nullable Object[] frame) {
+            byte[] entryKey, byte[] entryValue, boolean isPoint, Transaction transaction, @Nullable Object[] frame) {
         byte[] key = fetchesRow ? layout.getPrimaryKey(entryKey, entryValue) : entryKey;
-        byte[] value = fetchesRow ? transaction.get(key, columnMask, fetchMode, access.waitPolicy()) : entryValue;
+        byte[] value = fetchesRow ? fetchRow(key, isPoint, transaction) : entryValue;
         if (value == null) {
             return false;
         }

@@ -40,6 +40,7 @@ final class CommonTableBinder {
     private final With.CommonTable definition;
     private final boolean mayRecurse;
     private final Environment environment;
+    private final int resultSlot;
     private @Nullable Recursion activeRecursion;
 
     CommonTableBinder(QueryBinder queries, With.CommonTable definition, boolean mayRecurse, Environment environment) {
@@ -47,6 +48,12 @@ final class CommonTableBinder {
         this.definition = definition;
         this.mayRecurse = mayRecurse;
         this.environment = environment;
+        this.resultSlot = queries.getState().allocateSlot();
+    }
+
+    /** Returns the frame slot through which all uses share the rows of a volatile query. */
+    int getResultSlot() {
+        return resultSlot;
     }
 
     List<String> getColumnNames() {

@@ -11,6 +11,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.operator.FrameSlots;
+import io.blipdb.sql.executor.operator.HashLookup;
 import io.blipdb.sql.metadata.VirtualTable;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.LockingClause;
@@ -23,6 +24,7 @@ import io.blipdb.sql.planner.optimizer.ComputedRelation;
 import io.blipdb.sql.planner.optimizer.Dependencies;
 import io.blipdb.sql.planner.optimizer.DerivedRelation;
 import io.blipdb.sql.planner.optimizer.Explanation;
+import io.blipdb.sql.planner.optimizer.Plan;
 import io.blipdb.sql.planner.optimizer.PlanningState;
 import io.blipdb.sql.planner.optimizer.Relation;
 import io.blipdb.sql.planner.optimizer.RelationColumn;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +75,9 @@ final class TableBinder {
         if (commonTable != null) {
             return new NamedRelation(
                     new TableName(null, alias),
-                    renameColumns(scope.trackDependencies(commonTable::bindUse), commonTable.getColumnNames()));
+                    renameColumns(
+                            materializeIfVolatile(commonTable::bindUse, commonTable.getResultSlot()),
+                            commonTable.getColumnNames()));
         }
         QualifiedName name = environment.qualifyName(table.name(), context);
         return new NamedRelation(
@@ -142,7 +147,7 @@ final class TableBinder {
         if (environment.views().contains(view)) {
             throw createViewError(ErrorCode.VIEW_RECURSIVE, view);
         }
-        BlockScope.Tracked<Relation> query;
+        Relation query;
         try {
             query = bindQuery(SqlParser.parseQuery(view.queryText()), environment.enterView(view, locking));
         } catch (SqlException error) {
@@ -150,7 +155,7 @@ final class TableBinder {
                     ? createViewError(ErrorCode.VIEW_INVALID, view).withCause(error)
                     : error;
         }
-        List<String> queryNames = getColumnNames(query.value());
+        List<String> queryNames = getColumnNames(query);
         if (queryNames.equals(view.queryColumnNames())) {
             return renameColumns(query, view.columnNames());
         }
@@ -166,9 +171,26 @@ final class TableBinder {
         return new SqlException(code, view.name().database(), view.name().name());
     }
 
-    private BlockScope.Tracked<Relation> bindQuery(Query query, Environment inner) {
-        return scope.trackDependencies(
-                () -> scope.getQueryBinder().bindBody(query, inner, Explanation.SelectType.DERIVED));
+    private Relation bindQuery(Query query, Environment inner) {
+        return materializeIfVolatile(
+                () -> scope.getQueryBinder().bindBody(query, inner, Explanation.SelectType.DERIVED),
+                state.allocateSlot());
+    }
+
+    /** Binds a query. One with RAND() or a side effect is evaluated as written, and only once unless it is correlated. */
+    private Relation materializeIfVolatile(Supplier<Relation> binding, int resultSlot) {
+        BlockScope.Tracked<Relation> bound = scope.trackDependencies(binding);
+        Relation query = bound.value();
+        if ((bound.dependencies() & Dependencies.VOLATILE) == 0) {
+            return query;
+        }
+        Plan plan = query.planAccess(List.of());
+        return new ComputedRelation(
+                query.getColumns(),
+                plan.rowCount(),
+                () -> bound.dependencies() == Dependencies.VOLATILE
+                        ? HashLookup.ofAllRows(plan.buildSource(), query.getValues(), resultSlot)
+                        : plan.buildSource());
     }
 
     private static List<String> getColumnNames(Relation relation) {
@@ -177,29 +199,27 @@ final class TableBinder {
                 .toList();
     }
 
-    private static Relation renameColumns(BlockScope.Tracked<Relation> query, List<String> declaredNames) {
-        List<String> names = declaredNames.isEmpty() ? getColumnNames(query.value()) : declaredNames;
-        if (names.size() != query.value().getColumns().size()) {
+    private static Relation renameColumns(Relation query, List<String> declaredNames) {
+        List<String> names = declaredNames.isEmpty() ? getColumnNames(query) : declaredNames;
+        if (names.size() != query.getColumns().size()) {
             throw new SqlException(ErrorCode.VIEW_WRONG_LIST);
         }
         return selectColumns(query, IntStream.range(0, names.size()).boxed().toList(), names);
     }
 
-    private static Relation selectColumns(
-            BlockScope.Tracked<Relation> query, List<Integer> positions, List<String> names) {
+    private static Relation selectColumns(Relation query, List<Integer> positions, List<String> names) {
         Set<String> distinctNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         List<RelationColumn> columns = new ArrayList<>();
         for (String name : names) {
             if (!distinctNames.add(name)) {
                 throw new SqlException(ErrorCode.DUP_FIELDNAME, name);
             }
-            RelationColumn source = query.value().getColumns().get(positions.get(columns.size()));
+            RelationColumn source = query.getColumns().get(positions.get(columns.size()));
             ResultColumn description = source.description();
             columns.add(new RelationColumn(
                     new ResultColumn(name, description.type(), description.nullable(), description.origin()),
                     source.slot()));
         }
-        return new DerivedRelation(
-                query.value(), columns, positions, (query.dependencies() & Dependencies.VOLATILE) != 0);
+        return new DerivedRelation(query, columns, positions);
     }
 }

@@ -10,6 +10,8 @@ import io.blipdb.sql.executor.operator.Projection;
 import io.blipdb.sql.executor.operator.RowLimit;
 import io.blipdb.sql.executor.operator.Slice;
 import io.blipdb.sql.executor.operator.Sort;
+import io.blipdb.sql.executor.scan.BatchReservation;
+import io.blipdb.sql.executor.scan.RangeSizeChoice;
 import io.blipdb.sql.executor.scan.RowAccess;
 import io.blipdb.sql.executor.scan.RowLocking;
 import io.blipdb.sql.expression.Constant;
@@ -43,13 +45,38 @@ final class BlockPlanner {
     }
 
     Plan planBlock() {
-        Plan rows = groups == null ? joins.planJoin(1) : groups.planGroups();
+        boolean mayStopEarly = block.order().isEmpty()
+                && (block.limit() != null || block.id().selectType() != Explanation.SelectType.PRIMARY);
+        Plan rows =
+                groups != null ? groups.planGroups() : mayStopEarly ? joins.planJoin(1) : joins.planExhaustiveJoin();
         if (block.order().isEmpty()) {
             return completePipeline(
                     rows, false, groups == null && block.windows().isEmpty());
         }
         List<ColumnOrder> order = ColumnOrder.fromSortKeys(block.order());
-        return Plan.chooseCheaper(order == null ? null : planStreamedBlock(order), completePipeline(rows, true, false));
+        Plan streamed = order == null ? null : planStreamedBlock(order);
+        Plan sorted = completePipeline(rows, true, false);
+        return streamed == null ? sorted : chooseOrdering(streamed, sorted);
+    }
+
+    /**
+     * Chooses between an index that provides the order and one that evaluates the conditions. Under LIMIT the first is
+     * better if many rows match, but reads the whole table if few do, so the choice is left to each execution.
+     */
+    private Plan chooseOrdering(Plan streamed, Plan sorted) {
+        IndexPath orderPath = streamed.drivingPath();
+        IndexPath filterPath = sorted.drivingPath();
+        if (block.limit() == null
+                || orderPath == null
+                || filterPath == null
+                || !filterPath.hasUnpredictableSize()
+                || streamed.usedConditions().containsAll(sorted.usedConditions())) {
+            return Plan.chooseCheaper(streamed, sorted);
+        }
+        // With m matches, sorting costs m point reads, and streaming reads rowCount * limit / m rows.
+        long breakEvenCount = Math.round(Math.sqrt(orderPath.getRowCount() * estimateLimit() / Costs.POINT_READ));
+        return sorted.addOperator(source ->
+                new RangeSizeChoice(filterPath.createRanges(), breakEvenCount, source, streamed.buildSource()));
     }
 
     /** Returns a plan that takes {@code order} from an index instead of sorting, or null if there is none. */
@@ -104,7 +131,7 @@ final class BlockPlanner {
                     source, block.order(), FrameSlots.of(liveSlots), locksLast && skipsLockedRows() ? null : limit);
         }
         if (locksLast) {
-            source = addLocking(source);
+            source = addLocking(addReservation(source, liveSlots));
         }
         return addProjection(limit == null ? source : new Slice(source, limit), OutputColumn.Stage.LAST, liveSlots);
     }
@@ -128,6 +155,15 @@ final class BlockPlanner {
 
     private boolean skipsLockedRows() {
         return findLockedTables().stream().anyMatch(access -> access.waitPolicy() == LockWaitPolicy.SKIP_LOCKED);
+    }
+
+    private RowSource addReservation(RowSource source, BitSet liveSlots) {
+        List<RowAccess> tables = findLockedTables();
+        return tables.size() == 1
+                        && skipsLockedRows()
+                        && (block.limit() != null || block.id().selectType() == Explanation.SelectType.PRIMARY)
+                ? new BatchReservation(source, tables.getFirst(), block.limit(), FrameSlots.of(liveSlots))
+                : source;
     }
 
     private RowSource addLocking(RowSource source) {

@@ -8,10 +8,8 @@ import org.jspecify.annotations.Nullable;
  * A query that is used as a table, under new column names.
  *
  * @param queryPositions the position in {@code query} of each of {@code columns}
- * @param isVolatile whether evaluating the query on other rows, or in another order, could change its result
  */
-public record DerivedRelation(
-        Relation query, List<RelationColumn> columns, List<Integer> queryPositions, boolean isVolatile)
+public record DerivedRelation(Relation query, List<RelationColumn> columns, List<Integer> queryPositions)
         implements Relation {
     @Override
     public List<RelationColumn> getColumns() {
@@ -20,12 +18,12 @@ public record DerivedRelation(
 
     @Override
     public Plan planAccess(List<Restriction> restrictions) {
-        return query.planAccess(isVolatile ? List.of() : restrictions);
+        return query.planAccess(restrictions);
     }
 
     @Override
     public @Nullable Plan planOrderedAccess(List<Restriction> restrictions, List<ColumnOrder> order) {
-        return isVolatile ? null : query.planOrderedAccess(restrictions, order);
+        return query.planOrderedAccess(restrictions, order);
     }
 
     @Override

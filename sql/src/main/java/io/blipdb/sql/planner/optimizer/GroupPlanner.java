@@ -45,7 +45,7 @@ final class GroupPlanner {
     }
 
     Plan planGroups() {
-        Plan input = joins.planJoin(1).addOperator(locking);
+        Plan input = joins.planExhaustiveJoin().addOperator(locking);
         if (grouping.keys().isEmpty()) {
             return Plan.chooseCheaper(planExtremeRows(), input)
                     .addOperator(1, 0, source -> new ScalarAggregation(source, layout));

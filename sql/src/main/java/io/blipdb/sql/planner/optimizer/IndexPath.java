@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The ranges of one index that a {@link Restriction} selects, with their estimated size and their order. */
 final class IndexPath {
+    private static final double PREDICTABLE_ROW_COUNT = 1000;
+
     private final StoredRelation relation;
     private final IndexLayout layout;
     private final Index index;
@@ -103,7 +105,7 @@ final class IndexPath {
         return estimateRangeCount(pattern) * (1 + (rowsPerRange - 1) * selectivity);
     }
 
-    private boolean fetchesRow() {
+    boolean fetchesRow() {
         return !index.isPrimary() && coveringDecoder == null;
     }
 
@@ -170,17 +172,33 @@ final class IndexPath {
             usedConditions.addAll(pattern.points());
             usedConditions.addAll(pattern.intervals());
         }
-        return new Plan(rowCount, getCost(), usedConditions, () -> {
+        return new Plan(rowCount, getCost(), usedConditions, this, () -> {
             explainAccess(!usedConditions.isEmpty(), reverse);
             return buildScan(reverse, relation.getAccess());
         });
+    }
+
+    /** Returns whether the parameters can make the number of entries very different from its estimate. */
+    boolean hasUnpredictableSize() {
+        return patterns.stream()
+                        .noneMatch(pattern -> pattern.points().isEmpty()
+                                && pattern.intervals().isEmpty())
+                && patterns.stream()
+                        .anyMatch(pattern -> !isUniqueLookup(pattern)
+                                && statistics.estimateRowsPerPrefix(
+                                                layout, pattern.points().size())
+                                        > PREDICTABLE_ROW_COUNT);
+    }
+
+    KeyRanges createRanges() {
+        return new KeyRanges(index.keyspaceId(), parts, index.unique(), patterns);
     }
 
     RowSource buildScan(boolean reverse, RowAccess access) {
         TableLayout tableLayout = relation.getTable().getLayout();
         return new IndexScan(
                 layout,
-                new KeyRanges(index.keyspaceId(), parts, index.unique(), patterns),
+                createRanges(),
                 reverse,
                 fetchesRow(),
                 coveringDecoder != null ? coveringDecoder : tableLayout.createDecoder(relation.getReadColumns()),

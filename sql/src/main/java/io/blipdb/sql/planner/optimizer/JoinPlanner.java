@@ -3,6 +3,7 @@ package io.blipdb.sql.planner.optimizer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.operator.NestedLoopJoin;
 import io.blipdb.sql.executor.operator.SingleRow;
+import io.blipdb.sql.executor.scan.RangeSizeChoice;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Orders the inputs of one {@link JoinGroup}: it tries several as the first, and adds the others greedily. */
 final class JoinPlanner {
     private static final int MAXIMUM_FIRST_INPUT_COUNT = 8;
+    private static final int MINIMUM_WIDE_RANGE_SIZE = 2000;
 
     private record Step(JoinInput input, Plan plan) {
         /** Each row that a step produces costs about one lookup in the next step. */
@@ -43,6 +45,24 @@ final class JoinPlanner {
                 .map(first -> completeJoin(first, runCount))
                 .reduce(Plan::chooseCheaper)
                 .orElseThrow();
+    }
+
+    /** Returns a plan for a join that is read to its end. A range that proves to be wide is replaced by a table scan. */
+    Plan planExhaustiveJoin() {
+        Plan indexed = planJoin(1);
+        IndexPath path = indexed.drivingPath();
+        if (path == null
+                || !path.fetchesRow()
+                || !path.hasUnpredictableSize()
+                || inputs.size() > 1
+                || !(inputs.getFirst() instanceof TableInput table)
+                || table.isLocking()) {
+            return indexed;
+        }
+        Plan scan = completeJoin(new Step(table, table.planTableScan(externalDependencies)), 1);
+        long maximumEntryCount = Math.round(Math.max(MINIMUM_WIDE_RANGE_SIZE, scan.cost() / Costs.SEEK));
+        return indexed.addOperator(
+                source -> new RangeSizeChoice(path.createRanges(), maximumEntryCount, source, scan.buildSource()));
     }
 
     /** Returns the cheapest plan that streams its rows in {@code order}, or null if there is none. */
@@ -82,7 +102,7 @@ final class JoinPlanner {
             cost += rowCount * next.plan.cost();
             rowCount *= next.plan.rowCount();
         }
-        return new Plan(rowCount, cost, () -> buildJoin(steps));
+        return new Plan(rowCount, cost, first.plan.usedConditions(), first.plan.drivingPath(), () -> buildJoin(steps));
     }
 
     private RowSource buildJoin(List<Plan> steps) {

@@ -13,10 +13,16 @@ import org.jspecify.annotations.Nullable;
  * One way to produce rows, with estimates for one run. Only the chosen plan is built.
  *
  * @param usedConditions the conditions that {@code rowCount} already accounts for
+ * @param drivingPath the index through which the first table is read, if there is exactly one
  */
-public record Plan(double rowCount, double cost, Set<KeyCondition> usedConditions, Supplier<RowSource> builder) {
+public record Plan(
+        double rowCount,
+        double cost,
+        Set<KeyCondition> usedConditions,
+        @Nullable IndexPath drivingPath,
+        Supplier<RowSource> builder) {
     Plan(double rowCount, double cost, Supplier<RowSource> builder) {
-        this(rowCount, cost, Set.of(), builder);
+        this(rowCount, cost, Set.of(), null, builder);
     }
 
     /** Returns the cheaper plan, and {@code first} on a tie. */
@@ -30,7 +36,7 @@ public record Plan(double rowCount, double cost, Set<KeyCondition> usedCondition
         restrictions.stream()
                 .flatMap(Restriction::streamPredicates)
                 .forEach(predicate -> conditions.add(predicate.condition()));
-        return new Plan(rowCount, cost, conditions, builder);
+        return new Plan(rowCount, cost, conditions, null, builder);
     }
 
     public RowSource buildSource() {
@@ -40,7 +46,11 @@ public record Plan(double rowCount, double cost, Set<KeyCondition> usedCondition
     /** Adds an operator that produces {@code outputRowCount} rows and costs {@code costPerRow} per input row. */
     Plan addOperator(double outputRowCount, double costPerRow, UnaryOperator<RowSource> operator) {
         return new Plan(
-                outputRowCount, cost + rowCount * costPerRow, usedConditions, () -> operator.apply(buildSource()));
+                outputRowCount,
+                cost + rowCount * costPerRow,
+                usedConditions,
+                drivingPath,
+                () -> operator.apply(buildSource()));
     }
 
     Plan addOperator(UnaryOperator<RowSource> operator) {
@@ -51,6 +61,6 @@ public record Plan(double rowCount, double cost, Set<KeyCondition> usedCondition
     Plan stopAfter(double neededRowCount) {
         return neededRowCount >= rowCount
                 ? this
-                : new Plan(neededRowCount, cost * neededRowCount / rowCount, usedConditions, builder);
+                : new Plan(neededRowCount, cost * neededRowCount / rowCount, usedConditions, drivingPath, builder);
     }
 }

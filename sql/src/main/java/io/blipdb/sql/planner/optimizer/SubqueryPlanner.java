@@ -129,9 +129,7 @@ public final class SubqueryPlanner {
     }
 
     private RowSource retainRows(RowSource rows) {
-        return isCorrelated
-                ? rows
-                : HashLookup.of(rows, List.of(), List.of(), FrameSlots.ofColumns(columns), state.allocateSlot());
+        return isCorrelated ? rows : HashLookup.ofAllRows(rows, columns, state.allocateSlot());
     }
 
     private Expression retainValue(Expression expression) {

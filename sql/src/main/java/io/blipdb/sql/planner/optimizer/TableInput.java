@@ -54,30 +54,28 @@ final class TableInput implements JoinInput {
             return direct;
         }
         Plan build = planDirectAccess(Dependencies.NONE);
+        boolean hasKeys = !findHashKeys(available).isEmpty();
+        boolean hasLookup = direct.cost() < build.cost();
+        boolean mayBuffer = build.rowCount() <= MAXIMUM_OPTIONAL_HASH_ROW_COUNT && !isLocking();
+        boolean usesHashTable = hasLookup ? hasKeys && mayBuffer : hasKeys || mayBuffer;
+        return usesHashTable ? planHashJoin(direct, build, available, runCount) : direct;
+    }
+
+    /**
+     * Index lookups continue until they have cost as much as the hash table would. Whatever the true number of outer
+     * rows, the join then costs at most twice the optimum, and a small one certifies no full scan.
+     */
+    private Plan planHashJoin(Plan direct, Plan build, long available, double runCount) {
         List<Conjunct.Equality> keys = findHashKeys(available);
-        // A volatile derived table must show the same rows to every outer row.
-        boolean allowsDirect = table.getDependencies() == Dependencies.NONE;
-        boolean hasLookup = allowsDirect && direct.cost() < build.cost();
-        if (allowsDirect
-                && (hasLookup || keys.isEmpty())
-                && (build.rowCount() > MAXIMUM_OPTIONAL_HASH_ROW_COUNT || isLocking())) {
-            return direct;
-        }
+        boolean hasLookup = direct.cost() < build.cost();
         // Without an index, assume a foreign key join: the smaller side has no duplicate keys.
         double matchCount = hasLookup || keys.isEmpty()
                 ? direct.rowCount()
                 : Math.min(direct.rowCount(), Math.max(1, build.rowCount() / runCount));
         double buildCost = build.cost() + build.rowCount() * Costs.HASH_INSERTION;
         double probeCost = (1 + (keys.isEmpty() ? build.rowCount() : matchCount)) * Costs.BUFFERED_ROW;
-        if (hasLookup && (keys.isEmpty() || probeCost >= direct.cost())) {
-            return direct;
-        }
-        // Direct reads continue until they have cost as much as the hash table would. Whatever the true number of
-        // outer rows, the join then costs at most twice the optimum, and a small one certifies no full scan.
-        long directRunCount = hasLookup ? Math.round(buildCost / direct.cost()) : allowsDirect && runCount < 2 ? 1 : 0;
-        double cost = runCount <= directRunCount
-                ? direct.cost()
-                : Math.min(direct.cost(), (directRunCount * direct.cost() + buildCost) / runCount + probeCost);
+        long directRunCount = hasLookup ? Math.round(buildCost / direct.cost()) : runCount < 2 ? 1 : 0;
+        double cost = Math.min(direct.cost(), (directRunCount * direct.cost() + buildCost) / runCount + probeCost);
         return new Plan(matchCount, cost, () -> {
             if (!hasLookup) {
                 state.getExplanation().addNote(relation, "Using join buffer (hash join)");
@@ -92,6 +90,13 @@ final class TableInput implements JoinInput {
         });
     }
 
+    Plan planTableScan(long available) {
+        return addFilter(
+                relation.planAccess(List.of()),
+                available,
+                planDirectAccess(available).rowCount());
+    }
+
     /** Plans the table as the first of a join that has to produce {@code order}. Returns null if it cannot. */
     @Nullable
     Plan planOrderedStep(long available, List<ColumnOrder> order) {
@@ -104,7 +109,7 @@ final class TableInput implements JoinInput {
                 : addFilter(access, available, planDirectAccess(available).rowCount());
     }
 
-    private boolean isLocking() {
+    boolean isLocking() {
         return relation instanceof StoredRelation stored && stored.getAccess().isLocking();
     }
 
