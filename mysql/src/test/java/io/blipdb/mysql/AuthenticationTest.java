@@ -1,0 +1,69 @@
+package io.blipdb.mysql;
+
+import static io.blipdb.mysql.JdbcClient.assertFailsWith;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mysql.cj.NativeSession;
+import com.mysql.cj.jdbc.JdbcConnection;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AuthenticationTest {
+    @AutoClose
+    private final TestServer server;
+
+    AuthenticationTest() throws Exception {
+        server = new TestServer();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "caching_sha2_password, DISABLED",
+        "caching_sha2_password, REQUIRED",
+        "mysql_native_password, DISABLED",
+        "mysql_native_password, REQUIRED"
+    })
+    void firstLoginNeedsOnlyTheRightPassword(String plugin, String sslMode) throws Exception {
+        try (JdbcClient root = server.connect("")) {
+            root.execute("CREATE USER clerk IDENTIFIED WITH " + plugin + " BY 'secret'");
+        }
+        String properties = "?sslMode=" + sslMode;
+        try (JdbcClient clerk = new JdbcClient(server.getPort(), properties, "clerk", "secret")) {
+            assertThat(clerk.queryRow("SELECT CURRENT_USER()")).containsExactly("clerk@%");
+        }
+        assertFailsWith(1045, () -> new JdbcClient(server.getPort(), properties, "clerk", "wrong"));
+        assertFailsWith(1045, () -> new JdbcClient(server.getPort(), properties, "clerk", ""));
+        assertFailsWith(1045, () -> new JdbcClient(server.getPort(), properties, "nobody", "secret"));
+        assertFailsWith(1045, () -> new JdbcClient(server.getPort(), properties, "guest", "secret"));
+        assertFailsWith(1044, () -> new JdbcClient(server.getPort(), "test" + properties, "clerk", "secret"));
+    }
+
+    @Test
+    void loginToAnUnknownDatabaseIsRefused() {
+        assertFailsWith(1049, () -> new JdbcClient(server.getPort(), "missing", "root", TestServer.ROOT_PASSWORD));
+    }
+
+    @Test
+    void serverThatRequiresTlsRefusesPlainConnections() throws Exception {
+        try (TestServer strictServer = new TestServer(10, true)) {
+            assertFailsWith(3159, () -> strictServer.connect("sslMode=DISABLED"));
+        }
+    }
+
+    @Test
+    void changeUserAndResetDiscardTheSessionState() throws Exception {
+        try (JdbcClient client = server.connect("allowMultiQueries=true")) {
+            JdbcConnection connection = client.getConnection().unwrap(JdbcConnection.class);
+            client.execute("CREATE TABLE t (id INT); BEGIN; INSERT INTO t VALUES (1); SET @v = GET_LOCK('a', 0)");
+            connection.changeUser("guest", "");
+            assertThat(client.queryRow("SELECT CURRENT_USER(), @v, IS_FREE_LOCK('a'), COUNT(*) FROM t"))
+                    .containsExactly("guest@%", null, 1L, 0L);
+            client.execute("SET @v = 1");
+            ((NativeSession) connection.getSession()).resetSessionState();
+            assertThat(client.queryRow("SELECT DATABASE(), @v")).containsExactly("test", null);
+            assertFailsWith(1045, () -> connection.changeUser("root", "wrong"));
+        }
+    }
+}

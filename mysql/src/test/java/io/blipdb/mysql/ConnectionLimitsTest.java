@@ -1,0 +1,116 @@
+package io.blipdb.mysql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Closer;
+import com.google.common.primitives.Bytes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class ConnectionLimitsTest {
+    private static final int COM_QUERY = 3;
+
+    @AutoClose
+    private final TestServer server;
+
+    @AutoClose
+    private final JdbcClient root;
+
+    @AutoClose
+    private final RawClient client;
+
+    ConnectionLimitsTest() throws Exception {
+        server = new TestServer(8, false);
+        root = server.connect("");
+        client = new RawClient(server.getPort());
+    }
+
+    @Test
+    void oversizedLoginIsRefusedByItsHeaderAlone() throws Exception {
+        client.readPayload();
+        client.sendBytes(new byte[] {-1, -1, -1, 1});
+        assertThat(client.readErrorNumber()).isEqualTo(1153);
+        assertThat(client.readToEnd()).isEmpty();
+    }
+
+    @Test
+    void clientThatSendsAnOversizedRequestInFullReceivesTheError() throws Exception {
+        root.execute("SET GLOBAL max_allowed_packet = 65536");
+        client.logIn();
+        client.sendPayload(RawClient.encodeCommand(COM_QUERY, "SELECT '" + "x".repeat(1 << 20) + "'"));
+        assertThat(client.readErrorNumber()).isEqualTo(1153);
+    }
+
+    @Test
+    void connectionBeyondTheLimitIsRefused() throws Exception {
+        List<Integer> greetingErrors = new ArrayList<>();
+        try (Closer closer = Closer.create()) {
+            for (int i = 0; i < 8; i++) {
+                RawClient extra = new RawClient(server.getPort());
+                closer.register(extra::close);
+                greetingErrors.add(extra.readErrorNumber());
+            }
+        }
+        assertThat(greetingErrors).startsWith(0).endsWith(1040, 1040);
+        assertThat(root.queryRow("SELECT 1")).containsExactly(1L);
+    }
+
+    @Test
+    void clientThatDoesNotLogInIsDisconnected() throws Exception {
+        root.execute("SET GLOBAL connect_timeout = 1");
+        client.readPayload();
+        assertThat(client.readToEnd()).isEmpty();
+    }
+
+    @Test
+    void idleClientIsDisconnectedAfterWaitTimeout() throws Exception {
+        client.logIn();
+        client.sendPayload(RawClient.encodeCommand(COM_QUERY, "SET wait_timeout = 1"));
+        assertThat(client.readErrorNumber()).isZero();
+        assertThat(client.readToEnd()).isEmpty();
+    }
+
+    @Test
+    void clientThatStopsReadingAnEndlessResultIsDisconnected() throws Exception {
+        client.logIn();
+        client.sendPayload(
+                RawClient.encodeCommand(COM_QUERY, "SET net_write_timeout = 1, @locked = GET_LOCK('reader', 0)"));
+        assertThat(client.readErrorNumber()).isZero();
+        client.sendPayload(RawClient.encodeCommand(COM_QUERY, """
+                WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 900)
+                SELECT REPEAT('x', 1000) FROM n a, n b, n c
+                """));
+        assertThat(root.queryRow("SELECT GET_LOCK('reader', 60)")).containsExactly(1L);
+    }
+
+    @Test
+    void pipelinedRequestsAreAnsweredInOrder() throws Exception {
+        root.execute("CREATE TABLE t (id INT PRIMARY KEY)");
+        client.logIn();
+        client.sendBytes(Bytes.concat(IntStream.range(0, 1000)
+                .mapToObj(i -> RawClient.encodePacket(
+                        RawClient.encodeCommand(COM_QUERY, "INSERT INTO t VALUES (" + i / 2 + ")" + " ".repeat(100))))
+                .toArray(byte[][]::new)));
+        for (int i = 0; i < 1000; i++) {
+            assertThat(client.readErrorNumber()).isEqualTo(i % 2 == 0 ? 0 : 1062);
+        }
+    }
+
+    @Test
+    void drainClosesIdleConnectionsAndLetsTransactionsCommit() throws Exception {
+        client.logIn();
+        root.execute("CREATE TABLE t (id INT PRIMARY KEY)");
+        root.execute("BEGIN");
+        CompletableFuture<Void> drained = CompletableFuture.runAsync(server::drain);
+        assertThat(client.readToEnd()).isEmpty();
+        root.execute("INSERT INTO t VALUES (1)");
+        assertThat(drained).isNotDone();
+        root.execute("COMMIT");
+        assertThat(drained).succeedsWithin(Duration.ofSeconds(50));
+    }
+}

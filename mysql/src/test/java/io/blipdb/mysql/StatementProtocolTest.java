@@ -1,0 +1,159 @@
+package io.blipdb.mysql;
+
+import static io.blipdb.mysql.JdbcClient.assertFailsWith;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Date;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLTimeoutException;
+import java.sql.Statement;
+import java.sql.Time;
+import java.sql.Timestamp;
+import java.time.LocalDateTime;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StatementProtocolTest {
+    private static final String TEXT_PROTOCOL = "useServerPrepStmts=false";
+    private static final String BINARY_PROTOCOL = "useServerPrepStmts=true&emulateUnsupportedPstmts=false";
+
+    @AutoClose
+    private final TestServer server;
+
+    StatementProtocolTest() throws Exception {
+        server = new TestServer();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {TEXT_PROTOCOL, BINARY_PROTOCOL})
+    void valueOfEachTypeComesBackUnchanged(String protocol) throws Exception {
+        Map<String, Object> valuesByType = Map.ofEntries(
+                Map.entry("BOOL", true),
+                Map.entry("TINYINT", -128),
+                Map.entry("SMALLINT UNSIGNED", 65_535),
+                Map.entry("MEDIUMINT", -8_388_608),
+                Map.entry("INT UNSIGNED", 4_294_967_295L),
+                Map.entry("BIGINT", Long.MIN_VALUE),
+                Map.entry("BIGINT UNSIGNED", new BigInteger("18446744073709551615")),
+                Map.entry("DECIMAL(10, 3)", new BigDecimal("-12.340")),
+                Map.entry("FLOAT", 1.5f),
+                Map.entry("DOUBLE", 1e-300),
+                Map.entry("VARCHAR(20)", "it's \\ é 😀"),
+                Map.entry("TEXT CHARACTER SET latin1", "é"),
+                Map.entry("VARBINARY(4)", new byte[] {0, -1, '\'', -128}),
+                Map.entry("BIT(16)", new byte[] {1, 2}),
+                Map.entry("ENUM('a', 'b')", "b"),
+                Map.entry("DATE", Date.valueOf("2024-02-29")),
+                Map.entry("TIME", Time.valueOf("23:59:58")),
+                Map.entry("DATETIME(6)", LocalDateTime.parse("2024-02-29T01:02:03.000004")),
+                Map.entry("TIMESTAMP(3)", Timestamp.valueOf("2024-02-29 00:00:00.5")),
+                Map.entry("JSON", "{\"a\": [1, \"é\"]}"));
+        try (JdbcClient client = server.connect(protocol)) {
+            for (Map.Entry<String, Object> entry : valuesByType.entrySet()) {
+                client.execute("CREATE TABLE t (absent %1$s NULL, present %1$s)".formatted(entry.getKey()));
+                client.execute("INSERT INTO t VALUES (?, ?)", null, entry.getValue());
+                assertThat(client.queryRow("SELECT * FROM t"))
+                        .as(entry.getKey())
+                        .containsExactly(null, entry.getValue());
+                client.execute("DROP TABLE t");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {TEXT_PROTOCOL, BINARY_PROTOCOL})
+    void valueLongerThanOnePacketComesBackUnchanged(String protocol) throws Exception {
+        byte[] value = new byte[17 << 20];
+        new Random(1).nextBytes(value);
+        try (JdbcClient client = server.connect(protocol)) {
+            client.execute("CREATE TABLE t (content LONGBLOB)");
+            client.execute("INSERT INTO t VALUES (?)", new ByteArrayInputStream(value));
+            assertThat(Arrays.mismatch(
+                            (byte[]) client.queryRow("SELECT content FROM t").getFirst(), value))
+                    .isNegative();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {TEXT_PROTOCOL, BINARY_PROTOCOL, "useCursorFetch=true&defaultFetchSize=10"})
+    void largeResultHasEachRowOnce(String protocol) throws Exception {
+        try (JdbcClient client = server.connect(protocol);
+                ResultSet rows = client.prepare("""
+                        WITH RECURSIVE n (i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 299)
+                        SELECT a.i * 300 + b.i AS number FROM n a, n b ORDER BY number LIMIT ?
+                        """, 80_000).executeQuery()) {
+            int rowCount = 0;
+            while (rows.next()) {
+                assertThat(rows.getInt(1)).isEqualTo(rowCount++);
+            }
+            assertThat(rowCount).isEqualTo(80_000);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"useAffectedRows=false, 2", "useAffectedRows=true, 1"})
+    void okPacketCarriesGeneratedKeysAndTheRequestedRowCount(String properties, int expectedCount) throws Exception {
+        try (JdbcClient client = server.connect(properties)) {
+            client.execute("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, v INT)");
+            PreparedStatement insert = client.prepare("INSERT INTO t (v) VALUES (1), (2)");
+            insert.execute();
+            ResultSet keys = insert.getGeneratedKeys();
+            assertThat(keys.next()).isTrue();
+            assertThat(client.queryRow("SELECT v FROM t WHERE id = ?", keys.getInt(1)))
+                    .containsExactly(1);
+            assertThat(client.prepare("UPDATE t SET v = 2").executeUpdate()).isEqualTo(expectedCount);
+        }
+    }
+
+    @Test
+    void multipleStatementsNeedTheCapabilityAndStopAtTheFirstError() throws Exception {
+        try (JdbcClient single = server.connect("");
+                JdbcClient multiple = server.connect("allowMultiQueries=true")) {
+            assertFailsWith(1064, () -> single.execute("SET @a = 1; SET @a = 2"));
+            assertThat(single.queryRow("SELECT @a")).containsOnlyNulls();
+            assertFailsWith(1054, () -> multiple.execute("SELECT 1; SET @a = 1; SELECT missing; SET @a = 2"));
+            assertThat(multiple.queryRow("SELECT @a")).containsExactly(1L);
+        }
+    }
+
+    @Test
+    void loadDataLocalNeedsTheClientsConsent(@TempDir Path directory) throws Exception {
+        Path file = Files.write(
+                directory.resolve("ids.txt"),
+                IntStream.range(0, 50_000).mapToObj(Integer::toString).toList());
+        String load = "LOAD DATA LOCAL INFILE '" + file + "' INTO TABLE t";
+        try (JdbcClient consenting = server.connect("allowLoadLocalInfile=true");
+                JdbcClient refusing = server.connect("")) {
+            consenting.execute("CREATE TABLE t (id INT PRIMARY KEY)");
+            assertFailsWith(3948, () -> refusing.execute(load));
+            consenting.execute(load);
+            assertThat(refusing.queryRow("SELECT COUNT(*) FROM t")).containsExactly(50_000L);
+        }
+    }
+
+    @Test
+    void queryTimeoutCancelsTheStatementAndKeepsTheConnection() throws Exception {
+        try (JdbcClient client = server.connect("");
+                Statement statement = client.getConnection().createStatement()) {
+            statement.setQueryTimeout(1);
+            assertThatThrownBy(() -> statement.executeQuery("SELECT SLEEP(600)"))
+                    .isInstanceOf(SQLTimeoutException.class);
+            assertThat(client.queryRow("SELECT 1")).containsExactly(1L);
+        }
+    }
+}
