@@ -1,10 +1,10 @@
 package io.blipdb.mysql;
 
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -58,7 +58,8 @@ final class JdbcClient implements AutoCloseable {
         PreparedStatement statement = connection.prepareStatement(sql, PreparedStatement.RETURN_GENERATED_KEYS);
         for (int i = 0; i < parameters.length; i++) {
             // Connector/J truncates a BigInteger to a signed BIGINT.
-statement.setObject(i + 1, parameters[i] instanceof BigInteger number ? new BigDecimal(number) : parameters[i]);
+            statement.setObject(
+                    i + 1, parameters[i] instanceof BigInteger number ? new BigDecimal(number) : parameters[i]);
         }
         return statement;
     }

@@ -34,7 +34,11 @@ public final class Catalog {
                 .filter(table -> table.getPendingChange() != null)
                 .toList();
         databases.forEach(database -> this.databases.put(database.name(), database));
-        Database.SYSTEM_NAMES.forEach(name -> this.databases.put(name, new Database(name, Collation.DEFAULT)));
+        Database.SYSTEM_NAMES.forEach(name -> this.databases.put(
+                name,
+                new Database(
+                        name,
+                        name.equals(Database.INFORMATION_SCHEMA) ? Collation.UTF8MB3_GENERAL_CI : Collation.DEFAULT)));
         for (Table child : tables) {
             for (ForeignKey foreignKey : child.getForeignKeys()) {
                 ResolvedForeignKey resolved =

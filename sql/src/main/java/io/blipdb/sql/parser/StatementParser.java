@@ -4,10 +4,12 @@ import com.google.common.collect.ImmutableSet;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.SchemaStatement.MaintenanceOperation;
+import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.SessionStatement.CreateSavepoint;
 import io.blipdb.sql.parser.tree.SessionStatement.Use;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.With;
+import java.util.List;
 import java.util.function.Function;
 
 /** Chooses the grammar rule of a statement by its first keyword. */
@@ -22,7 +24,11 @@ final class StatementParser {
     /** Parses one statement up to its semicolon or the end of the text. */
     static Statement parseStatement(TokenCursor tokens) {
         if (tokens.isAt(TokenType.END)) {
-            throw new SqlException(ErrorCode.EMPTY_QUERY);
+            if (tokens.isBlankText()) {
+                throw new SqlException(ErrorCode.EMPTY_QUERY);
+            }
+            // Clients send the comments of a script as statements, which succeed and do nothing.
+            return new SessionStatement.SetVariables(List.of());
         }
         Statement statement;
         if (DATA_STATEMENTS.contains(tokens.peekKeyword())) {

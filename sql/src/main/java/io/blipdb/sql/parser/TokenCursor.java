@@ -1,5 +1,6 @@
 package io.blipdb.sql.parser;
 
+import com.google.common.base.CharMatcher;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.ExpressionNode.Parameter;
@@ -205,6 +206,11 @@ final class TokenCursor {
     /** Returns the mutable targets of the statement's INTO clause, which can stand in several places of a query. */
     List<String> getIntoVariables() {
         return intoVariables;
+    }
+
+    /** Returns whether the text has neither tokens nor comments. */
+    boolean isBlankText() {
+        return CharMatcher.whitespace().or(CharMatcher.is(';')).matchesAllOf(reader.getSql());
     }
 
     /** Returns at most {@code maxLength} characters of the text from {@code start} through the last consumed token. */

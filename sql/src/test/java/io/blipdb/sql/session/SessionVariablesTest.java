@@ -29,8 +29,10 @@ class SessionVariablesTest {
             SET auto_increment_increment = 5        | 1235
             SET NAMES latin1 COLLATE utf8mb4_bin    | 1253
             EXECUTE missing                         | 1243
+            ;                                       | 1065
+            /* only a comment */                    | 0
             """)
-    void invalidStatementGetsMySqlsError(String statement, int expectedError) {
+    void statementGetsMySqlsErrorNumber(String statement, int expectedError) {
         assertThat(connection.getErrorNumber(statement)).isEqualTo(expectedError);
     }
 
