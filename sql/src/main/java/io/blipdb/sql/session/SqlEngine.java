@@ -93,6 +93,10 @@ public final class SqlEngine implements AutoCloseable {
     }
 
     /** Stops the engine's threads. Close the sessions first and the transaction manager afterwards. */
+    public CatalogService getCatalogService() {
+        return catalogService;
+    }
+
     @Override
     public void close() {
         catalogService.close();

@@ -47,7 +47,7 @@ final class BatchExecutor {
                 sizeBytes += value.length;
                 if (!backfills) {
                     plan.getValidator()
-                            .validateRow(snapshot, plan.getTarget().getLayout().decodeRow(value), LockMode.PLAIN);
+                            .validateRow(snapshot, plan.getTarget().getLayout().decodeRow(value));
                 } else if (!plan.getWriter().isBackfilled(snapshot, key, value)) {
                     backfillRow(transaction, plan.getWriter(), key);
                 }

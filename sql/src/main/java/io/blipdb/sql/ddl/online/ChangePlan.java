@@ -2,7 +2,6 @@ package io.blipdb.sql.ddl.online;
 
 import static java.util.Objects.requireNonNull;
 
-import io.blipdb.replication.LockMode;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.ResolvedForeignKey;
 import io.blipdb.sql.catalog.SchemaChange;
@@ -30,11 +29,12 @@ final class ChangePlan implements RowChangeListener {
         this.target = new Table(change.target());
         RowConverter converter = new RowConverter(source, target, context);
         boolean rebuilds = converter.isRebuild();
+        TargetEntries entries = new TargetEntries(target, context);
         this.writer = rebuilds
-                ? new TableCopier(source, target, converter, change.id())
+                ? new TableCopier(source, entries, converter, change.id())
                 : new IndexBuilder(
                         source,
-                        target,
+                        entries,
                         converter,
                         !change.validatedForeignKeys().isEmpty());
         List<PendingForeignKey> foreignKeys = target.getForeignKeys().stream()
@@ -75,7 +75,7 @@ final class ChangePlan implements RowChangeListener {
             StatementContext context, @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
         @Nullable Object[] targetRow = writer.applyWrite(context.getTransaction(), oldRow, newRow);
         if (targetRow != null) {
-            validator.validateRow(context.getTransaction(), targetRow, LockMode.REFERENCED);
+            validator.validateRow(context.getTransaction(), targetRow);
         }
     }
 

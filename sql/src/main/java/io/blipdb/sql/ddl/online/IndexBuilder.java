@@ -16,20 +16,22 @@ import org.jspecify.annotations.Nullable;
 /** Fills new secondary indexes of a table whose rows stay where they are. */
 final class IndexBuilder implements TargetWriter {
     private final Table target;
+    private final TargetEntries entries;
     private final RowConverter converter;
     private final List<IndexLayout> newIndexes;
     private final long columnMask;
     private final boolean hasReaders;
 
     /**
-     * Creates a builder for the indexes of {@code target} that {@code source} lacks.
+     * Creates a builder for the indexes of the target that {@code source} lacks.
      *
      * @param hasReaders whether a {@link PendingForeignKey} scans the incomplete indexes. Only then must a backfilled
      *     non-unique entry conflict with clients.
      */
-    IndexBuilder(Table source, Table target, RowConverter converter, boolean hasReaders) {
+    IndexBuilder(Table source, TargetEntries entries, RowConverter converter, boolean hasReaders) {
         this.hasReaders = hasReaders;
-        this.target = target;
+        this.target = entries.target();
+        this.entries = entries;
         this.converter = converter;
         List<Integer> existingIds = Lists.transform(source.getIndexes(), Index::keyspaceId);
         this.newIndexes = target.getLayout().getSecondaryLayouts().stream()
@@ -51,7 +53,7 @@ final class IndexBuilder implements TargetWriter {
         @Nullable Object[] oldTargetRow = oldRow == null ? null : converter.convertRow(transaction, oldRow, null);
         @Nullable Object[] newTargetRow = newRow == null ? null : converter.convertRow(transaction, newRow, null);
         for (IndexLayout index : newIndexes) {
-            TargetEntries.replaceEntry(transaction, target, index, oldTargetRow, newTargetRow);
+            entries.replaceEntry(transaction, index, oldTargetRow, newTargetRow);
         }
         return newTargetRow;
     }
@@ -70,7 +72,7 @@ final class IndexBuilder implements TargetWriter {
             if (!entry.isUnique() && !hasReaders) {
                 transaction.putUncertified(entry.key(), entry.value());
             } else if (!entry.isUnique() || !containsEntry(transaction, entry)) {
-                TargetEntries.addEntry(transaction, target, index, entry, row);
+                entries.addEntry(transaction, index, entry, row);
             }
         }
     }

@@ -12,6 +12,7 @@ import io.blipdb.sql.ddl.table.ForeignKeyRules;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.executor.write.table.ParentCheck;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class PendingForeignKey implements RowChangeListener {
     private final ResolvedForeignKey foreignKey;
     private final Side child;
     private final Side parent;
+    private final ParentCheck parentCheck;
 
     PendingForeignKey(ResolvedForeignKey foreignKey) {
         if (foreignKey.parent() == null
@@ -36,6 +38,7 @@ final class PendingForeignKey implements RowChangeListener {
         this.foreignKey = foreignKey;
         this.child = foreignKey.child();
         this.parent = foreignKey.parent();
+        this.parentCheck = new ParentCheck(foreignKey);
         ForeignKeyRules.checkParent(foreignKey.definition(), child.table(), parent.table());
     }
 
@@ -47,11 +50,8 @@ final class PendingForeignKey implements RowChangeListener {
         return child.columnPositions();
     }
 
-    void checkParentExists(Transaction transaction, @Nullable Object[] childRow, LockMode mode) {
-        byte[] parentKey = encodePrefix(childRow, child, parent);
-        if (parentKey != null && transaction.get(parentKey, ColumnMask.EXISTENCE, mode) == null) {
-            throw new SqlException(ErrorCode.NO_REFERENCED_ROW_2, foreignKey.formatForError());
-        }
+    void checkParentExists(Transaction transaction, @Nullable Object[] childRow) {
+        parentCheck.requireParent(childRow, transaction);
     }
 
     @Override

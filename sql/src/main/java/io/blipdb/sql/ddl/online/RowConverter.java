@@ -1,12 +1,18 @@
 package io.blipdb.sql.ddl.online;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.AutoIncrementCounter;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.HiddenRowId;
 import io.blipdb.sql.catalog.IndexPart;
+import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.table.TableExpressions;
 import io.blipdb.sql.error.ErrorCode;
@@ -96,17 +102,25 @@ final class RowConverter {
         return !isRebuild() || sourceType.equals(column.type()) ? value : assignValue(column, value, sourceType);
     }
 
-    /** The counter changes in the row's own transaction, so a rebuild numbers the rows without gaps, as MySQL does. */
+    /**
+     * A temporary counter changes in the row's own transaction, so a rebuild numbers the rows without gaps. Locking the
+     * table's own counter instead could deadlock, undetected, with a reservation of values after the publication.
+     */
     private @Nullable Object assignAutoIncrement(Transaction transaction, Column column, @Nullable Long value) {
-        long nextValue = AutoIncrementCounter.readNextValue(transaction, target, LockMode.EXCLUSIVE);
-        if (value == null || value == 0) {
-            AutoIncrementCounter.writeNextValue(
-                    transaction, target, AutoIncrementCounter.advancePast(nextValue, nextValue, column.type()));
-            return assignValue(column, nextValue, SqlType.BIGINT_UNSIGNED);
-        }
-        AutoIncrementCounter.writeNextValue(
-                transaction, target, AutoIncrementCounter.advancePast(nextValue, value, column.type()));
-        return value;
+        byte[] counterKey = getCounterKey(requireNonNull(source.getPendingChange()));
+        byte[] stored = transaction.get(counterKey, ColumnMask.ALL, LockMode.EXCLUSIVE);
+        long nextValue = stored == null
+                ? AutoIncrementCounter.readNextValue(transaction, target, LockMode.PLAIN)
+                : Longs.fromByteArray(stored);
+        Object assigned = value == null || value == 0 ? assignValue(column, nextValue, SqlType.BIGINT_UNSIGNED) : value;
+        long advanced = AutoIncrementCounter.advancePast(nextValue, (Long) requireNonNull(assigned), column.type());
+        transaction.put(counterKey, Longs.toByteArray(advanced), ColumnMask.ALL);
+        return assigned;
+    }
+
+    /** Returns the key of the temporary counter, which precedes all other keys of the change's temporary keyspace. */
+    static byte[] getCounterKey(SchemaChange change) {
+        return Keys.getKeyspaceStart(change.id());
     }
 
     private @Nullable Object assignValue(Column column, @Nullable Object value, SqlType type) {

@@ -1,7 +1,6 @@
 package io.blipdb.sql.ddl.online;
 
 import io.blipdb.replication.ColumnMask;
-import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
@@ -65,7 +64,7 @@ final class RowValidator {
         return foreignKeys;
     }
 
-    void validateRow(Transaction transaction, @Nullable Object[] row, LockMode parentLockMode) {
+    void validateRow(Transaction transaction, @Nullable Object[] row) {
         if (notNullPositions.stream().anyMatch(position -> row[position] == null)) {
             throw new SqlException(ErrorCode.INVALID_USE_OF_NULL);
         }
@@ -74,6 +73,6 @@ final class RowValidator {
                 throw new SqlException(ErrorCode.CHECK_CONSTRAINT_VIOLATED, name);
             }
         });
-        foreignKeys.forEach(key -> key.checkParentExists(transaction, row, parentLockMode));
+        foreignKeys.forEach(key -> key.checkParentExists(transaction, row));
     }
 }

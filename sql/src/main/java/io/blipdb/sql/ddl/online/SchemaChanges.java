@@ -71,9 +71,20 @@ public final class SchemaChanges {
     static void publishTarget(CatalogEditor editor, Table table, SchemaChange change) {
         Table target = new Table(change.target());
         if (target.getDefinition().autoIncrementId() != table.getDefinition().autoIncrementId()) {
-            advanceCounterPastRows(editor.getTransaction(), target);
+            initializeCounter(editor.getTransaction(), table, target, change);
         }
         new TableEdits(editor).publishTable(target, change.newName());
+    }
+
+    /** Finding the highest value conflicts with every insertion, so it is avoided or done under the inserters' lock. */
+    private static void initializeCounter(Transaction transaction, Table source, Table target, SchemaChange change) {
+        byte[] temporaryCounter =
+                transaction.get(RowConverter.getCounterKey(change), ColumnMask.ALL, LockMode.EXCLUSIVE);
+        long oldValue = AutoIncrementCounter.readNextValue(transaction, source, LockMode.PLAIN);
+        long requestedValue = AutoIncrementCounter.readNextValue(transaction, target, LockMode.PLAIN);
+        if (temporaryCounter != null || Long.compareUnsigned(requestedValue, oldValue) < 0) {
+            advanceCounterPastRows(transaction, target);
+        }
     }
 
     private static void advanceCounterPastRows(Transaction transaction, Table table) {

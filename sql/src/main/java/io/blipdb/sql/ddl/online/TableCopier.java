@@ -18,12 +18,14 @@ import org.jspecify.annotations.Nullable;
 final class TableCopier implements TargetWriter {
     private final TableLayout sourceLayout;
     private final Table target;
+    private final TargetEntries entries;
     private final RowConverter converter;
     private final int mappingKeyspaceId;
 
-    TableCopier(Table source, Table target, RowConverter converter, int mappingKeyspaceId) {
+    TableCopier(Table source, TargetEntries entries, RowConverter converter, int mappingKeyspaceId) {
         this.sourceLayout = source.getLayout();
-        this.target = target;
+        this.target = entries.target();
+        this.entries = entries;
         this.converter = converter;
         this.mappingKeyspaceId = mappingKeyspaceId;
     }
@@ -44,7 +46,7 @@ final class TableCopier implements TargetWriter {
             addCopy(transaction, sourceLayout.encodePrimaryKey(newRow), newCopy);
         }
         for (IndexLayout index : target.getLayout().getSecondaryLayouts()) {
-            TargetEntries.replaceEntry(transaction, target, index, oldCopy, newCopy);
+            entries.replaceEntry(transaction, index, oldCopy, newCopy);
         }
         return newCopy;
     }
@@ -76,9 +78,12 @@ final class TableCopier implements TargetWriter {
 
     private void addCopy(Transaction transaction, byte[] sourceKey, @Nullable Object[] copy) {
         byte[] targetKey = target.getLayout().encodePrimaryKey(copy);
-        if (!transaction.insert(targetKey, target.getLayout().encodeRow(copy))) {
-            throw TargetEntries.createDuplicateError(target, target.getPrimaryIndex(), copy);
-        }
+        entries.insertUniqueKey(
+                transaction,
+                target.getLayout().getPrimaryLayout(),
+                targetKey,
+                target.getLayout().encodeRow(copy),
+                copy);
         transaction.put(encodeMappingKey(sourceKey), targetKey, ColumnMask.ALL);
     }
 

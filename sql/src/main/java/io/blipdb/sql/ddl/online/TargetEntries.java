@@ -1,61 +1,51 @@
 package io.blipdb.sql.ddl.online;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
-
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
-import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.catalog.IndexEntry;
 import io.blipdb.sql.catalog.IndexLayout;
 import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.type.convert.TextFormat;
-import java.time.ZoneOffset;
+import io.blipdb.sql.executor.write.table.KeyConflict;
+import io.blipdb.sql.type.ConversionContext;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the entries of indexes that are not complete yet. */
-final class TargetEntries {
-    private TargetEntries() {}
-
-    static void replaceEntry(
+/** Writes the entries of the incomplete indexes of {@code target}; {@code context} formats values in errors. */
+record TargetEntries(Table target, ConversionContext context) {
+    void replaceEntry(
             Transaction transaction,
-            Table table,
             IndexLayout index,
             @Nullable Object @Nullable [] oldRow,
             @Nullable Object @Nullable [] newRow) {
-        IndexEntry oldEntry = oldRow == null
-                ? null
-                : index.encodeEntry(oldRow, table.getLayout().encodePrimaryKey(oldRow));
-        if (newRow != null) {
-            IndexEntry newEntry = index.encodeEntry(newRow, table.getLayout().encodePrimaryKey(newRow));
-            if (oldEntry == null || !oldEntry.hasSameBytes(newEntry)) {
-                removeEntry(transaction, oldEntry);
-                addEntry(transaction, table, index, newEntry, newRow);
-            }
-        } else {
+        IndexEntry oldEntry = oldRow == null ? null : encodeEntry(index, oldRow);
+        if (newRow == null) {
             removeEntry(transaction, oldEntry);
+            return;
+        }
+        IndexEntry newEntry = encodeEntry(index, newRow);
+        if (oldEntry == null || !oldEntry.hasSameBytes(newEntry)) {
+            removeEntry(transaction, oldEntry);
+            addEntry(transaction, index, newEntry, newRow);
         }
     }
 
-    static void addEntry(
-            Transaction transaction, Table table, IndexLayout index, IndexEntry entry, @Nullable Object[] row) {
-        if (!entry.isUnique()) {
+    void addEntry(Transaction transaction, IndexLayout index, IndexEntry entry, @Nullable Object[] row) {
+        if (entry.isUnique()) {
+            insertUniqueKey(transaction, index, entry.key(), entry.value(), row);
+        } else {
             transaction.writeIndexEntry(entry.key(), entry.value());
-        } else if (!transaction.insert(entry.key(), entry.value())) {
-            throw createDuplicateError(table, index.getIndex(), row);
         }
     }
 
-    static SqlException createDuplicateError(Table table, Index index, @Nullable Object[] row) {
-        String values = index.getColumnPositions().stream()
-                .map(position -> TextFormat.formatValue(
-                        table.getColumns().get(position).type(), requireNonNull(row[position]), ZoneOffset.UTC))
-                .collect(joining("-"));
-        return new SqlException(ErrorCode.DUP_ENTRY, values, table.getName() + "." + index.name());
+    void insertUniqueKey(Transaction transaction, IndexLayout index, byte[] key, byte[] value, @Nullable Object[] row) {
+        if (!transaction.insert(key, value)) {
+            throw new KeyConflict(index, key).createError(target, row, context);
+        }
+    }
+
+    private IndexEntry encodeEntry(IndexLayout index, @Nullable Object[] row) {
+        return index.encodeEntry(row, target.getLayout().encodePrimaryKey(row));
     }
 
     /**

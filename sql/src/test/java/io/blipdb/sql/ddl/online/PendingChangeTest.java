@@ -1,0 +1,177 @@
+package io.blipdb.sql.ddl.online;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.Cursor;
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.Transaction;
+import io.blipdb.sql.catalog.CatalogKeys;
+import io.blipdb.sql.testing.TestConnection;
+import io.blipdb.sql.testing.TestDatabase;
+import io.blipdb.sql.testing.TestResult;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Interleaves clients with single steps of a schema change. */
+class PendingChangeTest {
+    private final TestDatabase database = new TestDatabase();
+    private final TestConnection client = database.connect();
+
+    @BeforeEach
+    void createTables() {
+        // Otherwise the node would finish a paused change by itself on a slow machine.
+        database.getEngine().getCatalogService().close();
+        client.execute("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT); INSERT INTO t VALUES (1, 1, 0), (2, 2, 0)");
+        client.execute("CREATE TABLE parent (id INT PRIMARY KEY); INSERT INTO parent VALUES (1), (2), (3)");
+    }
+
+    @AfterEach
+    void closeDatabase() {
+        database.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"})
+    void writeThatPrecedesTheChangeCannotCommitAfterIt(String isolationLevel) {
+        client.execute("SET TRANSACTION ISOLATION LEVEL " + isolationLevel + "; BEGIN; INSERT INTO t VALUES (3, 3, 0)");
+
+        database.connect().execute("CREATE INDEX i ON t (a)");
+
+        assertThat(client.getErrorNumber("COMMIT")).isEqualTo(1213);
+    }
+
+    @Test
+    void backfillNeverFailsAWriterOfANonUniqueIndex() {
+        PausedChange change = new PausedChange(database, "CREATE INDEX i ON t (a)");
+        client.execute("BEGIN; UPDATE t SET a = 7 WHERE id = 1; DELETE FROM t WHERE id = 2");
+
+        change.executeStep();
+        client.execute("COMMIT");
+
+        assertThat(change.finishChange()).isZero();
+        assertThat(client.query("SELECT id, a FROM t FORCE INDEX (i) WHERE a > 0"))
+                .containsExactly("1|7");
+    }
+
+    @Test
+    void batchSurvivesAWriteOfAnUnindexedColumn() {
+        Transaction batch = new PausedChange(database, "CREATE INDEX i ON t (a)").prepareBatch();
+
+        client.execute("UPDATE t SET b = b + 1");
+
+        assertThat(batch.commit()).succeedsWithin(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void rowWhoseIndexedColumnKeepsChangingFailsOnlyOneBatch() {
+        PausedChange change = new PausedChange(database, "CREATE INDEX i ON t (a)");
+        Transaction first = change.prepareBatch();
+        client.execute("UPDATE t SET a = a + 1 WHERE id = 2");
+        assertThat(first.commit()).failsWithin(Duration.ofMinutes(1));
+
+        Transaction second = change.prepareBatch();
+        client.execute("UPDATE t SET a = a + 1 WHERE id = 2");
+
+        assertThat(second.commit()).succeedsWithin(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void deletingADuplicateKeepsTheUniqueEntryOfTheOtherRow() {
+        PausedChange change = new PausedChange(database, "CREATE UNIQUE INDEX i ON t (a)");
+
+        client.execute("INSERT INTO t VALUES (3, 1, 0); DELETE FROM t WHERE id = 1");
+
+        assertThat(client.getErrorNumber("INSERT INTO t VALUES (4, 1, 0)")).isEqualTo(1062);
+        client.execute("INSERT IGNORE INTO t VALUES (4, 1, 0), (5, 5, 0)");
+        assertThat(change.finishChange()).isZero();
+        assertThat(client.query("SELECT id FROM t FORCE INDEX (i) WHERE a > 0 ORDER BY a"))
+                .containsExactly("3", "2", "5");
+    }
+
+    @Test
+    void duplicateOfARowThatIsNotYetIndexedFailsTheChange() {
+        PausedChange change = new PausedChange(database, "CREATE UNIQUE INDEX i ON t (a)");
+
+        client.execute("INSERT INTO t VALUES (3, 1, 0)");
+
+        assertThat(change.finishChange()).isEqualTo(1062);
+        assertThat(client.getErrorNumber("INSERT INTO t VALUES (4, 1, 0)")).isZero();
+    }
+
+    @Test
+    void writersEnforceAConstraintThatIsValidatedButNotYetPublished() {
+        PausedChange change = new PausedChange(
+                database,
+                "ALTER TABLE t ADD CHECK (b < 5), MODIFY b INT NOT NULL, ADD FOREIGN KEY (a) REFERENCES parent (id)");
+        change.executeStep();
+        change.executeStep();
+
+        assertThat(client.queryRow("SELECT phase FROM performance_schema.blipdb_schema_changes"))
+                .isEqualTo("PUBLISH");
+        assertThat(client.getErrorNumber("UPDATE t SET b = b + 5 WHERE id = 1")).isEqualTo(3819);
+        assertThat(client.getErrorNumber("UPDATE t SET b = NULL")).isEqualTo(1138);
+        assertThat(client.getErrorNumber("UPDATE t SET a = 9")).isEqualTo(1452);
+        assertThat(client.getErrorNumber("DELETE FROM parent WHERE id = 1")).isEqualTo(1451);
+        assertThat(client.getErrorNumber("DELETE FROM parent WHERE id = 3")).isZero();
+        assertThat(change.finishChange()).isZero();
+    }
+
+    @Test
+    void parentDeletionThatMissedAnUnindexedChildCannotCommitAfterValidation() {
+        PausedChange change = new PausedChange(database, "ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES parent (id)");
+        client.execute("BEGIN; DELETE FROM parent WHERE id = 1");
+
+        change.executeStep();
+        change.executeStep();
+
+        assertThat(client.getErrorNumber("COMMIT")).isEqualTo(1213);
+    }
+
+    @Test
+    void childInsertedAgainstTheOldKeyspaceOfARebuiltParentFails() {
+        client.execute("ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES parent (id)");
+        client.execute("BEGIN; INSERT INTO t VALUES (3, 3, 0)");
+
+        database.connect().execute("ALTER TABLE parent ADD twice INT AS (id * 2); DELETE FROM parent WHERE id = 3");
+
+        assertThat(client.getErrorNumber("COMMIT")).isEqualTo(1213);
+    }
+
+    @Test
+    void secondChangeWaitsForRecoveryToFinishAnAbandonedOne() {
+        PausedChange abandoned = new PausedChange(database, "CREATE INDEX i ON t (a)");
+        CompletableFuture<TestResult> second = client.submit("CREATE INDEX j ON t (b)");
+
+        try (var _ = new SchemaChangeRecovery(abandoned.transactions, Duration.ofMillis(100))) {
+            assertThat(TestConnection.getErrorNumber(second)).isZero();
+        }
+
+        assertThat(client.query("SHOW INDEX FROM t")).hasSize(3);
+        assertThat(abandoned.finishChange()).isZero();
+    }
+
+    @Test
+    void droppingTheTableCancelsItsChangeAndDeletesAllKeyspaces() {
+        PausedChange change = new PausedChange(database, "ALTER TABLE t MODIFY a CHAR(3), ADD INDEX (b)");
+        change.executeStep();
+
+        client.execute("DROP TABLE t, parent");
+
+        assertThat(change.finishChange()).isEqualTo(1317);
+        try (Transaction snapshot = database.getTransactionManager().beginLocalRead()) {
+            for (int id = 1; id < 2 * CatalogKeys.FIRST_USER_KEYSPACE_ID; id++) {
+                try (Cursor cursor = snapshot.scan(
+                        Keys.getKeyspaceStart(id), Keys.getKeyspaceEnd(id), false, ColumnMask.ALL, LockMode.PLAIN)) {
+                    assertThat(cursor.next()).as("keyspace %s has entries", id).isFalse();
+                }
+            }
+        }
+    }
+}
