@@ -22,27 +22,23 @@ public final class ConflictWindow {
     /** About 200,000 keys. All members must use the same capacity, because it determines TOO_OLD verdicts. */
     public static final long DEFAULT_CAPACITY_BYTES = 32 << 20;
 
-    private static final int SEGMENT_COUNT = 64;
-    private static final int NOMINAL_BYTES_PER_HASH_SLOT = 256;
-    private static final AccessIndex.ConflictRule PROBE_COMMITS_LATER =
-            (probe, kind, columnMask) -> probe.kind().conflictsAfter(probe.columnMask(), kind, columnMask);
+    /** The result of a search without a match. Seqnos start at 1. */
+public static final long NO_CONFLICT = 0;
+
+private static final int SEGMENT_COUNT = 32;
+private static final int WEIGHT_BYTES_PER_CHAIN = 64;
 
     private final long capacityBytes;
 
-    /** The last seqno that accessed any key of each hash value. It answers most single-key searches by itself. */
-    private final AtomicLongArray lastSeqnoByHash;
-
     /** Latest first, and replaced on change. */
-    private volatile List<WindowSegment> segments = List.of(new WindowSegment());
+    private volatile List<WindowSegment> segments;
 
     private volatile Horizon horizon = Horizon.INITIAL;
-    private volatile long lastRangeDeletionSeqno;
     private volatile long certifiedSeqno;
 
     ConflictWindow(long capacityBytes) {
         this.capacityBytes = capacityBytes;
-        this.lastSeqnoByHash =
-                new AtomicLongArray(Integer.highestOneBit((int) (capacityBytes / NOMINAL_BYTES_PER_HASH_SLOT) | 1));
+        this.segments = new ArrayList<>(List.of(createSegment(null)));
     }
 
     /** Returns the seqno up to which every verdict is reflected in the window. */
@@ -64,28 +60,21 @@ public final class ConflictWindow {
 
     /** Returns the seqno of a writeset after {@code sinceSeqno} that fails {@code access}, or NO_CONFLICT. */
     public long findConflict(Access access, long sinceSeqno) {
-        boolean searchKeys = access.end() != null || lastSeqnoByHash.getAcquire(getHashSlot(access)) > sinceSeqno;
-        boolean searchRanges = !access.kind().isColumnRead() || lastRangeDeletionSeqno > sinceSeqno;
-        long seqno = AccessIndex.NO_CONFLICT;
+long seqno = NO_CONFLICT;
         List<WindowSegment> searched = segments;
-        for (int index = 0; index < searched.size() && seqno == AccessIndex.NO_CONFLICT; index++) {
+        for (int index = 0; index < searched.size() && seqno == NO_CONFLICT; index++) {
             WindowSegment segment = searched.get(index);
             // The latest segment may be empty, so it says nothing about the earlier ones.
             if (index > 0 && segment.getLastSeqno() <= sinceSeqno) {
                 break;
             }
-            if (searchKeys) {
-                seqno = segment.getIndex().findKeyConflict(access, sinceSeqno, PROBE_COMMITS_LATER);
-            }
-            if (searchRanges && seqno == AccessIndex.NO_CONFLICT) {
-                seqno = segment.getIndex().findRangeConflict(access, sinceSeqno, PROBE_COMMITS_LATER);
-            }
+            seqno = segment.getIndex().findConflict(access, sinceSeqno);
         }
         return seqno;
     }
 
     public boolean hasConflict(Access access, long sinceSeqno) {
-        return findConflict(access, sinceSeqno) != AccessIndex.NO_CONFLICT;
+        return findConflict(access, sinceSeqno) != NO_CONFLICT;
     }
 
     /** Returns an access committed after {@code sinceSeqno} that matches {@code predicate}, by linear search. */
@@ -154,13 +143,6 @@ public final class ConflictWindow {
     private void addEntry(WindowSegment.Entry entry, long weightBytes) {
         WindowSegment latest = segments.getFirst();
         latest.addEntry(entry, weightBytes);
-        for (Access access : entry.accesses()) {
-            if (access.end() == null) {
-                lastSeqnoByHash.setRelease(getHashSlot(access), entry.seqno());
-            } else if (access.kind() == AccessKind.WRITE) {
-                lastRangeDeletionSeqno = entry.seqno();
-            }
-        }
         if (latest.getWeightBytes() >= capacityBytes / SEGMENT_COUNT) {
             latest.seal();
             startSegment();
@@ -173,9 +155,9 @@ public final class ConflictWindow {
         while (sumWeights(retained) > capacityBytes) {
             WindowSegment purged = retained.removeLast();
             advanced =
-                    advanced.advanceTo(purged.getLastSeqno(), purged.getIndex().getKeyspaceIds());
+                    advanced.advanceTo(purged.getLastSeqno(), purged.getKeyspaceIds());
         }
-        retained.addFirst(new WindowSegment());
+        retained.addFirst(createSegment(segments.getFirst().getIndex()));
         // A reader that misses a purged segment must see the horizon that says so.
         horizon = advanced;
         segments = retained;
@@ -185,7 +167,7 @@ public final class ConflictWindow {
         return segments.stream().mapToLong(WindowSegment::getWeightBytes).sum();
     }
 
-    private int getHashSlot(Access access) {
-        return Keys.hashKey(access.key()) & (lastSeqnoByHash.length() - 1);
-    }
+private WindowSegment createSegment(@Nullable PrefixIndex predecessor) {
+int chainCount = Integer.highestOneBit((int) (capacityBytes / SEGMENT_COUNT / WEIGHT_BYTES_PER_CHAIN) | 1);
+return new WindowSegment(new PrefixIndex(chainCount, predecessor)); }
 }

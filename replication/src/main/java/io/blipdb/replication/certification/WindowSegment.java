@@ -1,5 +1,8 @@
 package io.blipdb.replication.certification;
 
+import java.util.HashSet;
+import io.blipdb.replication.Keys;
+import java.util.Set;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
 import java.util.List;
@@ -20,15 +23,18 @@ final class WindowSegment {
         }
     }
 
-    private final AccessIndex index = new AccessIndex();
+    private final PrefixIndex index;
+private final Set<Integer> keyspaceIds = new HashSet<>();
     private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
     private volatile long lastSeqno;
     private long weightBytes;
     private byte @Nullable [] sealedEncoding;
 
-    void addEntry(Entry entry, long entryWeightBytes) {
+    WindowSegment(PrefixIndex index) { this.index = index; }
+
+void addEntry(Entry entry, long entryWeightBytes) {
         for (Access access : entry.accesses()) {
-            index.addAccess(access, entry.seqno());
+            index.addAccess(access, entry.seqno()); keyspaceIds.add(Keys.getKeyspaceId(access.key()));
         }
         entries.add(entry);
         weightBytes += entryWeightBytes;
@@ -54,7 +60,9 @@ final class WindowSegment {
         return reader.readList(() -> Entry.readFrom(reader));
     }
 
-    AccessIndex getIndex() {
+    Set<Integer> getKeyspaceIds() { return keyspaceIds; }
+
+PrefixIndex getIndex() {
         return index;
     }
 

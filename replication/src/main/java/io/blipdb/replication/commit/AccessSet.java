@@ -1,7 +1,6 @@
 package io.blipdb.replication.commit;
 
 import io.blipdb.replication.certification.Access;
-import io.blipdb.replication.certification.AccessIndex;
 import io.blipdb.replication.certification.ConflictWindow;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 public final class AccessSet {
     private static final int MIN_INDEXED_SIZE = 256;
     private static final int NOMINAL_ACCESSES_PER_WRITESET = 16;
-    private static final AccessIndex.ConflictRule PROBE_COMMITTED_EARLIER =
-            (probe, kind, columnMask) -> kind.conflictsAfter(columnMask, probe.kind(), probe.columnMask());
 
     private final List<Access> accesses;
     private @Nullable AccessIndex index;
@@ -59,8 +56,7 @@ public final class AccessSet {
             return null;
         }
         if (shouldSearchFromWindow(window, sinceSeqno)) {
-            AccessIndex updated = updateIndex();
-            return window.findCommittedAccess(sinceSeqno, committed -> hasConflict(updated, committed));
+            return window.findCommittedAccess(sinceSeqno, updateIndex()::conflictsAfter);
         }
         for (Access access : accesses) {
             if (window.hasConflict(access, sinceSeqno)) {
@@ -92,13 +88,8 @@ public final class AccessSet {
             index = new AccessIndex();
         }
         for (; indexedCount < accesses.size(); indexedCount++) {
-            index.addAccess(accesses.get(indexedCount), 1);
+            index.addAccess(accesses.get(indexedCount));
         }
         return index;
-    }
-
-    private static boolean hasConflict(AccessIndex index, Access committed) {
-        return index.findKeyConflict(committed, 0, PROBE_COMMITTED_EARLIER) != AccessIndex.NO_CONFLICT
-                || index.findRangeConflict(committed, 0, PROBE_COMMITTED_EARLIER) != AccessIndex.NO_CONFLICT;
     }
 }

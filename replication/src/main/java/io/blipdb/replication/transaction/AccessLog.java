@@ -85,14 +85,10 @@ final class AccessLog {
 
     private static Access coverBoth(Access first, Access second) {
         byte[] start = Arrays.compareUnsigned(first.key(), second.key()) <= 0 ? first.key() : second.key();
-        byte[] firstEnd = getEnd(first);
-        byte[] secondEnd = getEnd(second);
+        byte[] firstEnd = first.getExclusiveEnd();
+        byte[] secondEnd = second.getExclusiveEnd();
         byte[] end = Arrays.compareUnsigned(firstEnd, secondEnd) >= 0 ? firstEnd : secondEnd;
         return new Access(first.kind(), start, end, first.columnMask() | second.columnMask());
-    }
-
-    private static byte[] getEnd(Access access) {
-        return access.end() == null ? Keys.getSuccessor(access.key()) : access.end();
     }
 
     private static long sumWeights(List<Access> part) {

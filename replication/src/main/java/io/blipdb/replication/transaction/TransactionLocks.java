@@ -1,5 +1,6 @@
 package io.blipdb.replication.transaction;
 
+import io.blipdb.replication.certification.ConflictWindow;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.LockWaitPolicy;
@@ -7,7 +8,6 @@ import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.RowReservation;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
-import io.blipdb.replication.certification.AccessIndex;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.lock.LockOwner;
@@ -98,7 +98,7 @@ final class TransactionLocks {
         long seqno = appliedState
                 .getWindow()
                 .findConflict(access, snapshot.getCurrent().getSeqno());
-        if (seqno == AccessIndex.NO_CONFLICT || !restartAllowed || advanceCount == MAX_ADVANCES_PER_STATEMENT) {
+        if (seqno == ConflictWindow.NO_CONFLICT || !restartAllowed || advanceCount == MAX_ADVANCES_PER_STATEMENT) {
             return;
         }
         advanceCount++;

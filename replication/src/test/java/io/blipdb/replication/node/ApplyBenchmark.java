@@ -1,5 +1,9 @@
 package io.blipdb.replication.node;
 
+import io.blipdb.replication.certification.Certifier;
+import io.blipdb.storage.memory.MemoryStore;
+import io.blipdb.replication.certification.MutationBatch;
+import io.blipdb.replication.certification.Writeset;
 import static com.google.common.base.Preconditions.checkState;
 import static io.blipdb.replication.testing.Rows.createKey;
 import static java.util.Objects.requireNonNull;
@@ -40,10 +44,10 @@ import java.util.stream.Stream;
 final class ApplyBenchmark {
     private static final int SEATS = 100;
     private static final int SEAT_COUNT = 2_000_000;
-    private static final int WRITESET_COUNT = 900_000;
+    private static final int WRITESET_COUNT = 600_000;
     private static final int PEAK_RATE = 30_000;
-    private static final int IN_FLIGHT_COUNT = 300;
-    private static final int PACED_SECONDS = 15;
+    private static final int IN_FLIGHT_COUNT = Integer.getInteger("inFlightCount", 300);
+    private static final int PACED_SECONDS = 8;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private int writesetCount;
@@ -68,7 +72,8 @@ final class ApplyBenchmark {
                 Ticker.systemTicker());
         applyBatches(applier, createBatches(WRITESET_COUNT / 6, 1000), 0);
         List<DeliveryBatch> backlog = createBatches(WRITESET_COUNT, 1000);
-        long startCpuNanos = readProcessCpuNanos();
+        measureCertification(backlog);
+long startCpuNanos = readProcessCpuNanos();
         long startNanos = System.nanoTime();
         applyBatches(applier, backlog, 0);
         System.out.printf(
@@ -82,7 +87,17 @@ final class ApplyBenchmark {
         applier.getAppliedState().close();
     }
 
-    private static void applyBatches(Applier applier, List<DeliveryBatch> batches, long intervalNanos) {
+    private static void measureCertification(List<DeliveryBatch> batches) {
+var certifier = new Certifier(new Rows(), ConflictWindow.DEFAULT_CAPACITY_BYTES);
+long startNanos = System.nanoTime();
+for (DeliveryBatch batch : batches) {
+  var mutations = new MutationBatch(new MemoryStore().createSnapshot());
+  for (Delivery delivery : batch.deliveries()) { certifier.certifyWriteset(delivery.seqno(), Writeset.decode(((Delivery.Message) delivery).payload()), mutations); }
+}
+System.out.printf("decoding and certification: %.2f us%n", (System.nanoTime() - startNanos) / 1e3 / WRITESET_COUNT);
+}
+
+private static void applyBatches(Applier applier, List<DeliveryBatch> batches, long intervalNanos) {
         long[] durations = new long[batches.size()];
         long firstNanos = System.nanoTime();
         for (int index = 0; index < durations.length; index++) {
