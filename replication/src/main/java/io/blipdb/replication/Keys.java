@@ -34,9 +34,12 @@ public final class Keys {
 
     /** Hashes with CRC32C. {@link Arrays#hashCode(byte[])} maps keys made of small integers to few values. */
     public static int hashKey(byte[] key) {
-        return hashPrefix(key, key.length); }
+        return hashPrefix(key, key.length);
+    }
 
-public static int hashPrefix(byte[] key, int prefixLength) { var checksum = new CRC32C(); checksum.update(key, 0, prefixLength);
+    public static int hashPrefix(byte[] key, int prefixLength) {
+        var checksum = new CRC32C();
+        checksum.update(key, 0, prefixLength);
         return (int) checksum.getValue();
     }
 

@@ -1,6 +1,7 @@
 package io.blipdb.replication;
 
 import static io.blipdb.replication.testing.Rows.FIRST_COLUMN;
+import static io.blipdb.replication.testing.Rows.OTHER_TABLE;
 import static io.blipdb.replication.testing.Rows.createKey;
 import static io.blipdb.replication.testing.Rows.createRow;
 import static io.blipdb.replication.testing.Rows.readValue;
@@ -34,6 +35,24 @@ class NodeFaultTest extends ClusterFixture {
         assertThat(cluster.awaitFailure(commit)).isEqualTo(conflicting ? Reason.CONFLICT : null);
         assertThat(cluster.sumCounter("resubmissions")).isEqualTo(1);
         assertThat(cluster.readValue(2, 2)).isEqualTo(conflicting ? null : Long.valueOf(10));
+    }
+
+    @Test
+    void nodeThatAppliesALargeBacklogEvaluatesDeltasLikeItsPeers() {
+        insertRows(1);
+        for (int round = 0; round < 8; round++) {
+            List<Transaction> buyers = Stream.of(0, 1)
+                    .map(nodeId -> executeOn(nodeId, buyer -> {
+                        buyer.addDelta(createKey(1), createRow(1), FIRST_COLUMN);
+                        buyer.put(createKey(OTHER_TABLE, nodeId), new byte[1 << 20], ColumnMask.ALL);
+                    }))
+                    .toList();
+            buyers.forEach(this::assertCommits);
+        }
+        cluster.restartNode(2);
+
+        assertThat(cluster.readValue(2, 1)).isEqualTo(26);
+        cluster.assertReplicasAreIdentical();
     }
 
     @Test

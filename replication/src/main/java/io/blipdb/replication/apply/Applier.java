@@ -8,6 +8,7 @@ import io.blipdb.group.Delivery;
 import io.blipdb.group.DeliveryBatch;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.Group;
+import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.certification.Certifier;
 import io.blipdb.replication.certification.MutationBatch;
@@ -18,7 +19,9 @@ import io.blipdb.replication.metrics.Counters;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
+import io.blipdb.storage.Mutation;
 import io.blipdb.storage.Store;
+import io.blipdb.storage.StoreSnapshot;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Certifies and applies deliveries in batches, and publishes one snapshot per batch. Except where noted, its methods
@@ -49,6 +53,15 @@ public final class Applier {
 
     private record LocalVerdict(Object context, long seqno, Verdict verdict) {}
 
+    /** Deliveries whose mutations are being written, and what to report once they are. */
+    private record PendingWrite(
+            CompletableFuture<?> completion,
+            long seqno,
+            long catalogVersion,
+            long batchEndSeqno,
+            List<LocalVerdict> localVerdicts,
+            Listener listener) {}
+
     private final Store store;
     private final Group group;
     private final Counters counters;
@@ -57,10 +70,12 @@ public final class Applier {
     private final AppliedState appliedState;
     private final Queue<DeliveryBatch> receiveQueue = new ConcurrentLinkedQueue<>();
     private final AtomicLong receiveQueueLength = new AtomicLong();
-    private final List<LocalVerdict> localVerdicts = new ArrayList<>();
+    private List<LocalVerdict> localVerdicts = new ArrayList<>();
     private Certifier certifier;
     private DeliveryPosition position;
-    private MutationBatch mutations;
+    private MutationBatch mutations = new MutationBatch(this::awaitCurrentSnapshot);
+    private @Nullable PendingWrite pendingWrite;
+    private SharedSnapshot snapshot;
     private volatile List<Integer> viewMemberIds;
 
     public Applier(
@@ -79,8 +94,7 @@ public final class Applier {
         this.certifier = state.certifier();
         this.position = state.position();
         this.viewMemberIds = state.viewMemberIds();
-        SharedSnapshot snapshot = createSnapshot(store, certifier);
-        this.mutations = new MutationBatch(snapshot.getContents());
+        this.snapshot = new SharedSnapshot(store.createSnapshot(), position.seqno(), certifier.getCatalogVersion());
         this.appliedState = new AppliedState(snapshot, certifier.getWindow());
     }
 
@@ -125,12 +139,12 @@ public final class Applier {
             sizeBytes += certifyBatch(batch, listener);
             deliveryCount += batch.deliveries().size();
         }
-        writeAndPublish(listener);
+        // In catch-up, the next batch is certified while this one is written.
+        writeMutations(listener, hasQueuedBatches() && sizeBytes >= MAX_BATCH_BYTES);
         receiveQueueLength.addAndGet(-deliveryCount);
         counters.add(Counter.APPLIED_WRITESET_BYTES, sizeBytes);
         counters.increment(Counter.APPLIED_BATCHES);
-        group.acknowledge(position.seqno());
-        if (store.isFlushNeeded()) {
+        if (pendingWrite == null && store.isFlushNeeded()) {
             startFlush();
         }
     }
@@ -145,6 +159,7 @@ public final class Applier {
     /** Returns a future that completes, at a later tick, once everything applied so far is durable in the store. */
     @CanIgnoreReturnValue
     public CompletableFuture<DeliveryPosition> startFlush() {
+        finishPendingWrite();
         return flushScheduler.startFlush(new PersistentState(position, viewMemberIds, certifier));
     }
 
@@ -158,7 +173,7 @@ public final class Applier {
         position = state.position();
         viewMemberIds = state.viewMemberIds();
         try (var completions = new CompletionBatch()) {
-            publishSnapshot(completions);
+            publishSnapshot(position.seqno(), certifier.getCatalogVersion(), completions);
         }
     }
 
@@ -183,7 +198,7 @@ public final class Applier {
     private void certifyMessage(Delivery.Message message, Listener listener) {
         if (Writeset.isMarker(message.payload())) {
             certifier.advanceTo(message.seqno(), mutations);
-            writeAndPublish(listener);
+            writeMutations(listener, false);
             listener.onMarker(message);
             return;
         }
@@ -195,25 +210,48 @@ public final class Applier {
         }
     }
 
-    private void writeAndPublish(Listener listener) {
-        store.write(mutations.getMutations());
-        try (var completions = new CompletionBatch()) {
-            publishSnapshot(completions);
-            for (LocalVerdict local : localVerdicts) {
-                listener.onLocalVerdict(local.context(), local.seqno(), local.verdict(), completions);
-            }
-            localVerdicts.clear();
+    private void writeMutations(Listener listener, boolean backgroundAllowed) {
+        finishPendingWrite();
+        boolean background = backgroundAllowed && !store.isFlushNeeded();
+        List<Mutation> written = mutations.getMutations();
+        pendingWrite = new PendingWrite(
+                background ? store.startWrite(written) : CompletableFuture.allOf(),
+                certifier.getWindow().getCertifiedSeqno(),
+                certifier.getCatalogVersion(),
+                position.seqno(),
+                localVerdicts,
+                listener);
+        localVerdicts = new ArrayList<>();
+        mutations = new MutationBatch(this::awaitCurrentSnapshot);
+        if (!background) {
+            store.write(written);
+            finishPendingWrite();
         }
     }
 
-    private void publishSnapshot(CompletionBatch completions) {
-        SharedSnapshot snapshot = createSnapshot(store, certifier);
-        mutations = new MutationBatch(snapshot.getContents());
-        appliedState.publishSnapshot(snapshot, certifier.getWindow(), completions);
+    private void finishPendingWrite() {
+        PendingWrite write = pendingWrite;
+        if (write == null) {
+            return;
+        }
+        pendingWrite = null;
+        BlockingTransactions.awaitCompletion(write.completion());
+        try (var completions = new CompletionBatch()) {
+            publishSnapshot(write.seqno(), write.catalogVersion(), completions);
+            for (LocalVerdict local : write.localVerdicts()) {
+                write.listener().onLocalVerdict(local.context(), local.seqno(), local.verdict(), completions);
+            }
+        }
+        group.acknowledge(write.batchEndSeqno());
     }
 
-    private static SharedSnapshot createSnapshot(Store store, Certifier certifier) {
-        long seqno = certifier.getWindow().getCertifiedSeqno();
-        return new SharedSnapshot(store.createSnapshot(), seqno, certifier.getCatalogVersion());
+    private StoreSnapshot awaitCurrentSnapshot() {
+        finishPendingWrite();
+        return snapshot.getContents();
+    }
+
+    private void publishSnapshot(long seqno, long catalogVersion, CompletionBatch completions) {
+        snapshot = new SharedSnapshot(store.createSnapshot(), seqno, catalogVersion);
+        appliedState.publishSnapshot(snapshot, certifier.getWindow(), completions);
     }
 }

@@ -31,7 +31,7 @@ final class FlushScheduler {
     }
 
     boolean isFlushDue() {
-        return store.isFlushNeeded() || ticker.read() - lastFlushNanos > MAX_FLUSH_INTERVAL_NANOS;
+        return ticker.read() - lastFlushNanos > MAX_FLUSH_INTERVAL_NANOS;
     }
 
     /** Returns a future that completes once {@code state} and the data before it are durable. */

@@ -25,15 +25,20 @@ public record Access(AccessKind kind, byte[] key, byte @Nullable [] end, long co
         return OBJECT_OVERHEAD_BYTES + key.length + (end == null ? 0 : end.length);
     }
 
-    public byte[] getExclusiveEnd() { return end == null ? Keys.getSuccessor(key) : end; }
+    public byte[] getExclusiveEnd() {
+        return end == null ? Keys.getSuccessor(key) : end;
+    }
 
-boolean conflictsAfter(Access committed) {
- return kind.conflictsAfter(columnMask, committed.kind, committed.columnMask) && (containsKey(committed.key) || (committed.end != null && committed.containsKey(key)));
-}
+    boolean conflictsAfter(Access committed) {
+        return kind.conflictsAfter(columnMask, committed.kind, committed.columnMask)
+                && (containsKey(committed.key) || (committed.end != null && committed.containsKey(key)));
+    }
 
-private boolean containsKey(byte[] other) { return end == null ? Arrays.equals(key, other) : Keys.isInRange(other, key, end); }
+    private boolean containsKey(byte[] other) {
+        return end == null ? Arrays.equals(key, other) : Keys.isInRange(other, key, end);
+    }
 
-void writeTo(BinaryWriter writer) {
+    void writeTo(BinaryWriter writer) {
         // Adding 1 makes the most frequent mask, ALL, a single byte.
         writer.writeByte(kind.ordinal()).writeArray(key).writeVarint(columnMask + 1);
         writer.writeByte(end == null ? 0 : 1);

@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +22,10 @@ public final class ConflictWindow {
     public static final long DEFAULT_CAPACITY_BYTES = 32 << 20;
 
     /** The result of a search without a match. Seqnos start at 1. */
-public static final long NO_CONFLICT = 0;
+    public static final long NO_CONFLICT = 0;
 
-private static final int SEGMENT_COUNT = 32;
-private static final int WEIGHT_BYTES_PER_CHAIN = 64;
+    private static final int SEGMENT_COUNT = 32;
+    private static final int WEIGHT_BYTES_PER_CHAIN = 64;
 
     private final long capacityBytes;
 
@@ -60,7 +59,7 @@ private static final int WEIGHT_BYTES_PER_CHAIN = 64;
 
     /** Returns the seqno of a writeset after {@code sinceSeqno} that fails {@code access}, or NO_CONFLICT. */
     public long findConflict(Access access, long sinceSeqno) {
-long seqno = NO_CONFLICT;
+        long seqno = NO_CONFLICT;
         List<WindowSegment> searched = segments;
         for (int index = 0; index < searched.size() && seqno == NO_CONFLICT; index++) {
             WindowSegment segment = searched.get(index);
@@ -154,8 +153,7 @@ long seqno = NO_CONFLICT;
         Horizon advanced = horizon;
         while (sumWeights(retained) > capacityBytes) {
             WindowSegment purged = retained.removeLast();
-            advanced =
-                    advanced.advanceTo(purged.getLastSeqno(), purged.getKeyspaceIds());
+            advanced = advanced.advanceTo(purged.getLastSeqno(), purged.getKeyspaceIds());
         }
         retained.addFirst(createSegment(segments.getFirst().getIndex()));
         // A reader that misses a purged segment must see the horizon that says so.
@@ -167,7 +165,8 @@ long seqno = NO_CONFLICT;
         return segments.stream().mapToLong(WindowSegment::getWeightBytes).sum();
     }
 
-private WindowSegment createSegment(@Nullable PrefixIndex predecessor) {
-int chainCount = Integer.highestOneBit((int) (capacityBytes / SEGMENT_COUNT / WEIGHT_BYTES_PER_CHAIN) | 1);
-return new WindowSegment(new PrefixIndex(chainCount, predecessor)); }
+    private WindowSegment createSegment(@Nullable PrefixIndex predecessor) {
+        int chainCount = Integer.highestOneBit((int) (capacityBytes / SEGMENT_COUNT / WEIGHT_BYTES_PER_CHAIN) | 1);
+        return new WindowSegment(new PrefixIndex(chainCount, predecessor));
+    }
 }

@@ -8,11 +8,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The mutations of committed writesets that are not yet in the store, readable for the evaluation of deltas. */
 public final class MutationBatch {
-    private final StoreSnapshot base;
+    private final Supplier<StoreSnapshot> base;
     private final List<Mutation> mutations = new ArrayList<>();
 
     /** Built on demand, because most batches evaluate no delta. */
@@ -21,8 +22,8 @@ public final class MutationBatch {
     private final List<Integer> rangeDeletionIndexes = new ArrayList<>();
     private int indexedCount;
 
-    /** Takes the snapshot that holds all earlier batches. */
-    public MutationBatch(StoreSnapshot base) {
+    /** {@code base} returns a snapshot that holds all earlier batches. */
+    public MutationBatch(Supplier<StoreSnapshot> base) {
         this.base = base;
     }
 
@@ -45,7 +46,7 @@ public final class MutationBatch {
             }
         }
         if (lastIndex < 0) {
-            return base.get(key, false);
+            return base.get().get(key, false);
         }
         return mutations.get(lastIndex) instanceof Mutation.Put put ? put.copyValue() : null;
     }

@@ -1,10 +1,10 @@
 package io.blipdb.replication.certification;
 
-import java.util.Arrays;
 import io.blipdb.replication.Keys;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hash index of the accesses of one window segment. It has one writer, and readers need no lock.
@@ -30,7 +30,8 @@ final class PrefixIndex {
     private static final int CONTENTS_CHAIN = 2;
 
     /** Chains are immutable and ordered latest first. */
-    private record Node(int hash, long seqno, Access access, @Nullable Node next) {}
+    private record Node(
+            int hash, long seqno, Access access, @Nullable Node next) {}
 
     private final AtomicReferenceArray<@Nullable Node> chains;
 
@@ -107,7 +108,11 @@ final class PrefixIndex {
         }
         return node.access().equals(access)
                 ? node.next()
-                : new Node(hash, node.seqno(), node.access(), removeEqualNode(node.next(), hash, access, remainingDepth - 1));
+                : new Node(
+                        hash,
+                        node.seqno(),
+                        node.access(),
+                        removeEqualNode(node.next(), hash, access, remainingDepth - 1));
     }
 
     private int getChainIndex(int hash) {
@@ -120,7 +125,10 @@ final class PrefixIndex {
         byte[] end = access.end();
         int length = end == null ? start.length : Arrays.mismatch(start, end);
         // An exclusive end that only increments the first differing byte admits no other value of that byte.
-        if (end != null && length < start.length && length == end.length - 1 && end[length] == (byte) (start[length] + 1)) {
+        if (end != null
+                && length < start.length
+                && length == end.length - 1
+                && end[length] == (byte) (start[length] + 1)) {
             length++;
         }
         return Math.clamp(length, Keys.KEYSPACE_ID_BYTES, Long.SIZE - 1);

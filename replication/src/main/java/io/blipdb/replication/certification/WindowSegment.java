@@ -1,12 +1,12 @@
 package io.blipdb.replication.certification;
 
-import java.util.HashSet;
 import io.blipdb.replication.Keys;
-import java.util.Set;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -24,17 +24,20 @@ final class WindowSegment {
     }
 
     private final PrefixIndex index;
-private final Set<Integer> keyspaceIds = new HashSet<>();
+    private final Set<Integer> keyspaceIds = new HashSet<>();
     private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
     private volatile long lastSeqno;
     private long weightBytes;
     private byte @Nullable [] sealedEncoding;
 
-    WindowSegment(PrefixIndex index) { this.index = index; }
+    WindowSegment(PrefixIndex index) {
+        this.index = index;
+    }
 
-void addEntry(Entry entry, long entryWeightBytes) {
+    void addEntry(Entry entry, long entryWeightBytes) {
         for (Access access : entry.accesses()) {
-            index.addAccess(access, entry.seqno()); keyspaceIds.add(Keys.getKeyspaceId(access.key()));
+            index.addAccess(access, entry.seqno());
+            keyspaceIds.add(Keys.getKeyspaceId(access.key()));
         }
         entries.add(entry);
         weightBytes += entryWeightBytes;
@@ -60,9 +63,11 @@ void addEntry(Entry entry, long entryWeightBytes) {
         return reader.readList(() -> Entry.readFrom(reader));
     }
 
-    Set<Integer> getKeyspaceIds() { return keyspaceIds; }
+    Set<Integer> getKeyspaceIds() {
+        return keyspaceIds;
+    }
 
-PrefixIndex getIndex() {
+    PrefixIndex getIndex() {
         return index;
     }
 

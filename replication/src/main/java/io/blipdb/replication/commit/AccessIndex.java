@@ -5,13 +5,15 @@ import io.blipdb.replication.certification.AccessKind;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** An ordered index of the accesses of one large transaction. */
 final class AccessIndex {
     /** The kinds of access to one key or interval, each with the union of its masks. */
-    private record Mark(AccessKind kind, long columnMask, @Nullable Mark next) {}
+    private record Mark(
+            AccessKind kind, long columnMask, @Nullable Mark next) {}
 
     private static final Mark UNMARKED = new Mark(AccessKind.UNCERTIFIED_WRITE, 0, null);
 

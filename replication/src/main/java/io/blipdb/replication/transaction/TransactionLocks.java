@@ -1,6 +1,5 @@
 package io.blipdb.replication.transaction;
 
-import io.blipdb.replication.certification.ConflictWindow;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.LockWaitPolicy;
@@ -9,6 +8,7 @@ import io.blipdb.replication.RowReservation;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.certification.ConflictWindow;
 import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.lock.LockOwner;
 import io.blipdb.replication.lock.RowLockMode;

@@ -1,18 +1,20 @@
 package io.blipdb.replication.certification;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
-import java.nio.BufferUnderflowException;
-import net.jqwik.api.ForAll;
-import io.blipdb.replication.Keys;
-import java.util.List;
-import net.jqwik.api.Property;
-import java.util.Random;
 import io.blipdb.replication.testing.Rows;
+import java.nio.BufferUnderflowException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThat;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
 class ConflictWindowTest {
     private static final byte[] KEY_ALPHABET = {0, 1, 2, (byte) 0x7F, (byte) 0x80, (byte) 0xFF};
     private static final int CAPACITY_BYTES = 100_000;
@@ -25,7 +27,8 @@ class ConflictWindowTest {
         for (int seqno = 1; seqno <= 2000; seqno++) {
             Access probe = createAccess(random);
             int sinceSeqno = Math.max(0, history.size() - random.nextInt(1 << random.nextInt(12)));
-            boolean expected = history.subList(sinceSeqno, history.size()).stream().anyMatch(committed -> isConflict(probe, committed));
+            boolean expected = history.subList(sinceSeqno, history.size()).stream()
+                    .anyMatch(committed -> isConflict(probe, committed));
             if (window.coversAccess(probe, sinceSeqno) || !expected) {
                 assertThat(window.hasConflict(probe, sinceSeqno)).isEqualTo(expected);
             }
@@ -43,7 +46,9 @@ class ConflictWindowTest {
         var restored = new ConflictWindow(CAPACITY_BYTES);
         for (int seqno = 1; seqno <= 600; seqno++) {
             int accessCount = random.nextInt(random.nextInt(50) == 0 ? 600 : 8);
-            List<Access> accesses = Stream.generate(() -> createAccess(random)).limit(accessCount).toList();
+            List<Access> accesses = Stream.generate(() -> createAccess(random))
+                    .limit(accessCount)
+                    .toList();
             original.addWriteset(seqno, accesses);
             restored.addWriteset(seqno, accesses);
             if (random.nextInt(20) == 0) {

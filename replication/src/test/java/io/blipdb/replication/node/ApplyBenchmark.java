@@ -1,9 +1,5 @@
 package io.blipdb.replication.node;
 
-import io.blipdb.replication.certification.Certifier;
-import io.blipdb.storage.memory.MemoryStore;
-import io.blipdb.replication.certification.MutationBatch;
-import io.blipdb.replication.certification.Writeset;
 import static com.google.common.base.Preconditions.checkState;
 import static io.blipdb.replication.testing.Rows.createKey;
 import static java.util.Objects.requireNonNull;
@@ -16,8 +12,11 @@ import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.apply.Applier;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.certification.Certifier;
 import io.blipdb.replication.certification.ConflictWindow;
+import io.blipdb.replication.certification.MutationBatch;
 import io.blipdb.replication.certification.Verdict;
+import io.blipdb.replication.certification.Writeset;
 import io.blipdb.replication.certification.WritesetEncoder;
 import io.blipdb.replication.metrics.Counters;
 import io.blipdb.replication.snapshot.AppliedState;
@@ -27,6 +26,7 @@ import io.blipdb.replication.testing.Rows;
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.Store;
 import io.blipdb.storage.StoreCursor;
+import io.blipdb.storage.memory.MemoryStore;
 import io.blipdb.storage.rocks.RocksSettings;
 import io.blipdb.storage.rocks.RocksStore;
 import java.nio.file.Path;
@@ -73,7 +73,7 @@ final class ApplyBenchmark {
         applyBatches(applier, createBatches(WRITESET_COUNT / 6, 1000), 0);
         List<DeliveryBatch> backlog = createBatches(WRITESET_COUNT, 1000);
         measureCertification(backlog);
-long startCpuNanos = readProcessCpuNanos();
+        long startCpuNanos = readProcessCpuNanos();
         long startNanos = System.nanoTime();
         applyBatches(applier, backlog, 0);
         System.out.printf(
@@ -88,22 +88,30 @@ long startCpuNanos = readProcessCpuNanos();
     }
 
     private static void measureCertification(List<DeliveryBatch> batches) {
-var certifier = new Certifier(new Rows(), ConflictWindow.DEFAULT_CAPACITY_BYTES);
-long startNanos = System.nanoTime();
-for (DeliveryBatch batch : batches) {
-  var mutations = new MutationBatch(new MemoryStore().createSnapshot());
-  for (Delivery delivery : batch.deliveries()) { certifier.certifyWriteset(delivery.seqno(), Writeset.decode(((Delivery.Message) delivery).payload()), mutations); }
-}
-System.out.printf("decoding and certification: %.2f us%n", (System.nanoTime() - startNanos) / 1e3 / WRITESET_COUNT);
-}
+        var certifier = new Certifier(new Rows(), ConflictWindow.DEFAULT_CAPACITY_BYTES);
+        long startNanos = System.nanoTime();
+        for (DeliveryBatch batch : batches) {
+            var mutations = new MutationBatch(new MemoryStore()::createSnapshot);
+            for (Delivery delivery : batch.deliveries()) {
+                certifier.certifyWriteset(
+                        delivery.seqno(), Writeset.decode(((Delivery.Message) delivery).payload()), mutations);
+            }
+        }
+        System.out.printf(
+                "decoding and certification: %.2f us%n", (System.nanoTime() - startNanos) / 1e3 / WRITESET_COUNT);
+    }
 
-private static void applyBatches(Applier applier, List<DeliveryBatch> batches, long intervalNanos) {
+    private static void applyBatches(Applier applier, List<DeliveryBatch> batches, long intervalNanos) {
         long[] durations = new long[batches.size()];
         long firstNanos = System.nanoTime();
         for (int index = 0; index < durations.length; index++) {
             LockSupport.parkNanos(firstNanos + index * intervalNanos - System.nanoTime());
             long startNanos = System.nanoTime();
-            applier.enqueueBatch(batches.get(index));
+            if (intervalNanos > 0) {
+                applier.enqueueBatch(batches.get(index));
+            } else if (index == 0) {
+                batches.forEach(applier::enqueueBatch);
+            }
             applier.applyQueuedBatches(new SilentListener());
             durations[index] = System.nanoTime() - startNanos;
         }

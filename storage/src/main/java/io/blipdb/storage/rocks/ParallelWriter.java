@@ -25,8 +25,13 @@ final class ParallelWriter implements AutoCloseable {
     ParallelWriter(int writerCount) {
         this.writerCount = writerCount;
         this.helpers = Executors.newFixedThreadPool(
-                Math.max(1, writerCount - 1),
+                writerCount,
                 Thread.ofPlatform().daemon().name("store-writer-", 1).factory());
+    }
+
+    /** Returns the pool, which has a thread to spare for a caller of {@link #write}. */
+    Executor getExecutor() {
+        return helpers;
     }
 
     /** Returns the approximate number of memtable bytes used. */

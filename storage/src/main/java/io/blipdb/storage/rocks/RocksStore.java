@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.slf4j.Logger;
@@ -94,6 +95,11 @@ public final class RocksStore implements Store {
     @Override
     public void write(List<Mutation> mutations) {
         unflushedBytes += writer.write(database, mutations);
+    }
+
+    @Override
+    public CompletableFuture<?> startWrite(List<Mutation> mutations) {
+        return CompletableFuture.runAsync(() -> write(mutations), writer.getExecutor());
     }
 
     @Override
