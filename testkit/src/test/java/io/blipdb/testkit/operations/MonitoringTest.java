@@ -158,8 +158,8 @@ class MonitoringTest {
     }
 
     private static Process startHaproxy(HostAndPort address) throws IOException {
-        String config = Files.readString(Operator.HOME.resolve("docs/examples/haproxy.cfg"))
-                .replace("bind :3306", "bind " + address);
+        String config =
+                Files.readString(Operator.HOME.resolve("deploy/haproxy.cfg")).replace("bind :3306", "bind " + address);
         for (LocalNode backend : cluster.getNodes()) {
             config = config.replace(
                     "db" + (backend.getMember().id() + 1) + ".example.com:3306",

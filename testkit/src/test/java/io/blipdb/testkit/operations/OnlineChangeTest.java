@@ -93,7 +93,7 @@ class OnlineChangeTest {
 
     private static void commitDuringShutdown(LocalNode node) throws Exception {
         try (Connection connection = Operator.openConnection(node)) {
-            connection.setAutoCommit(false);
+            executeSql(connection, "BEGIN");
             executeSql(
                     connection,
                     "INSERT INTO shop.bookings VALUES (" + -node.getMember().id() + ")");
@@ -101,7 +101,7 @@ class OnlineChangeTest {
             waitUntil(
                     "the node drains",
                     () -> !node.getAdminClient().fetchStatus().ready());
-            connection.commit();
+            executeSql(connection, "COMMIT");
         }
         node.stop();
     }
