@@ -46,7 +46,7 @@ public final class Literals {
         SqlType type = toConstant(literal, connectionCollation).type();
         return switch (literal.kind()) {
             case INTEGER -> SqlType.BIGINT;
-            case STRING, HEXADECIMAL, BIT -> type.withLength(PARAMETER_STRING_LENGTH);
+            case STRING, HEXADECIMAL, BIT, BINARY_STRING -> type.withLength(PARAMETER_STRING_LENGTH);
             case TIME, TIMESTAMP -> SqlType.of(type.kind(), 0, SqlType.MAX_TEMPORAL_SCALE);
             default -> type;
         };

@@ -207,6 +207,8 @@ public enum ErrorCode {
     WARN_DEPRECATED_SYNTAX_NO_REPLACEMENT(1681, "HY000", "'%s' is deprecated and will be removed in a future release."),
     DATA_OUT_OF_RANGE(1690, "22003", "%s value is out of range in '%s'"),
     TRUNCATE_ILLEGAL_FK(1701, "42000", "Cannot truncate a table referenced in a foreign key constraint (%s)"),
+    FOREIGN_DUPLICATE_KEY_WITH_CHILD_INFO(
+            1761, "23000", "Foreign key constraint would lead to a duplicate entry in table '%s', key '%s'"),
     CANT_EXECUTE_IN_READ_ONLY_TRANSACTION(1792, "25006", "Cannot execute statement in a READ ONLY transaction."),
     FK_NO_INDEX_PARENT(
             1822,

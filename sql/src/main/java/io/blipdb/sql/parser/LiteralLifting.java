@@ -20,6 +20,8 @@ final class LiteralLifting {
         /** The literals in the parentheses that follow are ordinary operands. */
         TRANSPARENT(
                 "AS JOIN UNION ALL ANY SOME EXISTS ROW IF IFNULL NULLIF COALESCE GREATEST LEAST ABS CONCAT CONCAT_WS LOWER UPPER HEX UNHEX MD5 UUID_TO_BIN FIND_IN_SET DATE_ADD DATE_SUB TIMESTAMPADD JSON_OBJECT JSON_ARRAY JSON_SET LAST_INSERT_ID"),
+        /** Drivers put it before a byte array. */
+        BINARY_INTRODUCER("_BINARY"),
         OTHER("");
 
         private final String words;
@@ -45,6 +47,10 @@ final class LiteralLifting {
     /** Returns whether a literal that follows the tokens seen so far can be lifted. */
     boolean canLiftNext() {
         return previousRole != Role.OTHER && previousRole != Role.TRANSPARENT && fixedDepth == NOT_FIXED;
+    }
+
+    boolean isAfterBinaryIntroducer() {
+        return previousRole == Role.BINARY_INTRODUCER;
     }
 
     void observeToken(TokenType type, String sql, int start, int end) {

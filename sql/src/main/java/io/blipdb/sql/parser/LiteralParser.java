@@ -82,8 +82,12 @@ final class LiteralParser {
         return literal;
     }
 
-    private static IntroducedLiteral parseIntroduced(TokenCursor tokens, String characterSet) {
+    private static ExpressionNode parseIntroduced(TokenCursor tokens, String characterSet) {
         tokens.advance();
+        boolean lifted = tokens.isAt("?") && tokens.peek().literal() != null;
+        if (lifted) {
+            return tokens.parseParameter();
+        }
         return new IntroducedLiteral(
                 characterSet,
                 isAtDigitString(tokens) ? requireNonNull(tokens.advance().literal()) : parseAdjacentStrings(tokens));

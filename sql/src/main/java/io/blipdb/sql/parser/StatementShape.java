@@ -1,7 +1,9 @@
 package io.blipdb.sql.parser;
 
+import com.google.common.base.CharMatcher;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
+import io.blipdb.sql.parser.tree.LiteralKind;
 import io.blipdb.sql.parser.tree.Statement;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -95,7 +97,9 @@ public final class StatementShape {
             if (sql.charAt(start) == '?' || (previousLifted && type == TokenType.STRING)) {
                 return null;
             }
-            Literal literal = liftable && lifting.canLiftNext() ? readLiftableLiteral(type, start, end) : null;
+            Literal literal = liftable && lifting.canLiftNext()
+                    ? readLiftableLiteral(type, start, end, lifting.isAfterBinaryIntroducer())
+                    : null;
             previousLifted = literal != null;
             if (literal != null) {
                 appendMarker(builder.append(sql, copiedOffset, start), literal);
@@ -110,13 +114,16 @@ public final class StatementShape {
         return builder.append(sql, copiedOffset, lexer.getStart()).toString();
     }
 
-    /** Hexadecimal and bit literals stay: they are numbers or strings by context, which a parameter cannot express. */
-    private @Nullable Literal readLiftableLiteral(TokenType type, int start, int end) {
-        if (type == TokenType.HEXADECIMAL || type == TokenType.BIT) {
-            return null;
-        }
+    private @Nullable Literal readLiftableLiteral(TokenType type, int start, int end, boolean afterBinaryIntroducer) {
         Literal literal = TokenValues.readLiteral(type, sql, start, end, options);
-        return literal != null && literal.value() instanceof String text && SqlText.hasRawBytes(text) ? null : literal;
+        if (type == TokenType.STRING && literal != null && literal.value() instanceof String text) {
+            // The bytes of other non-ASCII text depend on the connection's character set, which is unknown here.
+            if (SqlText.hasRawBytes(text)
+                    || (afterBinaryIntroducer && CharMatcher.ascii().matchesAllOf(text))) {
+                return new Literal(LiteralKind.BINARY_STRING, SqlText.encode(text));
+            }
+        }
+        return afterBinaryIntroducer ? null : literal;
     }
 
     private static void appendMarker(StringBuilder builder, Literal literal) {

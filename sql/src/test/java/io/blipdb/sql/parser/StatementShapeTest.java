@@ -27,10 +27,20 @@ class StatementShapeTest {
 
     @Test
     void literalsOfDifferentTypesHaveDifferentKeys() {
-        assertThat(Stream.of("1", "'1'", "1.0", "1.00", "1e0", "18446744073709551615", "0x01", "0x02", "NULL")
+        assertThat(Stream.of("1", "'1'", "1.0", "1.00", "1e0", "18446744073709551615", "0x01", "_binary'1'", "NULL")
                         .map(literal ->
                                 scan("DELETE FROM t WHERE a = " + literal).getKey()))
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void byteArraysOfDriversAreLifted() {
+        StatementShape shape = scan("DELETE FROM t WHERE a = x'0a' AND b = _binary'\uDCFFz'");
+
+        assertThat(shape.getKey())
+                .isEqualTo(scan("DELETE FROM t WHERE a = x'0b0c' AND b = _binary'y'")
+                        .getKey());
+        assertThat(shape.getLiterals().getLast().value()).isEqualTo(new byte[] {-1, 'z'});
     }
 
     @Test

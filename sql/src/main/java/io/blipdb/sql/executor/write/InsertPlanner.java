@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans the statements that add rows to one table. */
 final class InsertPlanner {
+    private static final ExpressionNode DEFAULT_KEYWORD = new ExpressionNode.DefaultValue(null);
+
     private final PlanningContext context;
     private final DuplicateHandling duplicateHandling;
     private final Table table;
@@ -121,15 +123,25 @@ final class InsertPlanner {
                 planner.plan(null, List.of(), null).frameSize());
     }
 
+    /** Like MariaDB, whose dumps contain them, it discards the values of generated columns outside strict mode. */
     private ValuesSource planValues(List<List<ExpressionNode>> rows, List<ColumnWriter> columns) {
+        boolean strict = context.hasSqlMode("STRICT_TRANS_TABLES") || context.hasSqlMode("STRICT_ALL_TABLES");
+        Set<ColumnWriter> overriddenColumns = new LinkedHashSet<>();
         List<Assignments> boundRows = new ArrayList<>(rows.size());
         for (List<ExpressionNode> row : rows) {
             if (row.size() != columns.size()) {
                 throw new SqlException(ErrorCode.WRONG_VALUE_COUNT_ON_ROW, boundRows.size() + 1);
             }
-            boundRows.add(binder.bindAssignments(columns, row, frameOffset));
+            List<ExpressionNode> values = new ArrayList<>(row);
+            for (int index = 0; !strict && index < values.size(); index++) {
+                if (columns.get(index).getColumn().isGenerated()
+                        && !values.set(index, DEFAULT_KEYWORD).equals(DEFAULT_KEYWORD)) {
+                    overriddenColumns.add(columns.get(index));
+                }
+            }
+            boundRows.add(binder.bindAssignments(columns, values, frameOffset));
         }
-        return new ValuesSource(boundRows, frameOffset);
+        return new ValuesSource(boundRows, frameOffset, List.copyOf(overriddenColumns));
     }
 
     private static Table resolveTable(TableName tableName, PlanningContext context) {

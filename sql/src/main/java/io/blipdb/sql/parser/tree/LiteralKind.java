@@ -19,6 +19,8 @@ public enum LiteralKind {
     HEXADECIMAL,
     /** {@code b'101'}, padded to whole bytes and represented like {@link #HEXADECIMAL}. */
     BIT,
+    /** The {@code byte[]} of a lifted {@code _binary'...'}. It occurs only in a statement shape, never in a tree. */
+    BINARY_STRING,
     /** The unvalidated {@code String} of {@code DATE '...'}. */
     DATE,
     /** The unvalidated {@code String} of {@code TIME '...'}. */

@@ -1,22 +1,25 @@
 package io.blipdb.sql.executor.write.table;
 
+import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The cascades that led to a write: how many there are, and the parent tables that they updated. */
-record CascadePath(int depth, List<Table> updatedTables) {
-    static final CascadePath EMPTY = new CascadePath(0, List.of());
+/** The cascades that led to a write: their number, the last foreign key, and the parent tables they update. */
+record CascadePath(int depth, @Nullable ForeignKey lastKey, List<Table> updatedTables) {
+    static final CascadePath EMPTY = new CascadePath(0, null, List.of());
     private static final int MAX_DEPTH = 15;
 
-    CascadePath descendFrom(Table parent, boolean parentUpdated) {
+    CascadePath descendFrom(Table parent, ForeignKey key, boolean parentUpdated) {
         if (depth + 1 == MAX_DEPTH) {
             throw new SqlException(ErrorCode.FK_DEPTH_EXCEEDED, MAX_DEPTH);
         }
         return new CascadePath(
                 depth + 1,
+                key,
                 parentUpdated
                         ? Stream.concat(updatedTables.stream(), Stream.of(parent))
                                 .toList()

@@ -61,7 +61,12 @@ final class ChildAction {
                 // The cascade of an earlier child may have deleted or detached this one.
                 if (row != null
                         && Arrays.equals(prefix, encodeChildPrefix(ParentCheck.extractKey(child, row.values())))) {
-                    writeChild(row, action, newKey, context, path.descendFrom(parent.table(), newKey != null));
+                    writeChild(
+                            row,
+                            action,
+                            newKey,
+                            context,
+                            path.descendFrom(parent.table(), foreignKey.definition(), newKey != null));
                 }
             }
         }

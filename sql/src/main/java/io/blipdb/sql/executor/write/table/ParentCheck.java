@@ -35,8 +35,9 @@ public final class ParentCheck {
         }
     }
 
-    boolean dependsOn(long changedMask) {
-        return (changedMask & columnMask) != 0;
+    /** The foreign key that cascades an update needs no check: its parent row is written next. */
+    boolean isNeeded(long changedMask, CascadePath path) {
+        return (changedMask & columnMask) != 0 && !foreignKey.definition().equals(path.lastKey());
     }
 
     static @Nullable Object[] extractKey(Side side, @Nullable Object[] row) {

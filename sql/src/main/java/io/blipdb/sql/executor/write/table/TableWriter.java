@@ -11,6 +11,8 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableLayout;
 import io.blipdb.sql.ddl.online.RowChangeListener;
 import io.blipdb.sql.ddl.online.SchemaChangeListeners;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.planner.PlanningContext;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -110,7 +112,7 @@ public final class TableWriter {
                 return new KeyConflict(index.layout(), entry.key());
             }
         }
-        checkParents(row, ColumnMask.ALL, context);
+        checkParents(row, ColumnMask.ALL, context, CascadePath.EMPTY);
         notifyListener(null, row, context);
         return null;
     }
@@ -121,16 +123,22 @@ public final class TableWriter {
     }
 
     void updateRow(StoredRow oldRow, @Nullable Object[] newRow, WriteContext context, CascadePath path) {
-        long changedMask = rules.findChangedColumns(oldRow.values(), newRow);
-        KeyConflict conflict = rewriteEntries(oldRow, newRow, changedMask, context.getTransaction());
-        if (conflict != null) {
-            throw conflict.createError(table, newRow, context.getStatement());
-        }
-        notifyListener(oldRow.values(), newRow, context);
+        // InnoDB visits the children first, which decides the error of a row that violates several constraints.
         for (ChildAction action : childActions) {
             action.applyAction(oldRow.values(), newRow, context, path);
         }
-        checkParents(newRow, changedMask, context);
+        long changedMask = rules.findChangedColumns(oldRow.values(), newRow);
+        KeyConflict conflict = rewriteEntries(oldRow, newRow, changedMask, context.getTransaction());
+        if (conflict != null) {
+            throw path.depth() == 0
+                    ? conflict.createError(table, newRow, context.getStatement())
+                    : new SqlException(
+                            ErrorCode.FOREIGN_DUPLICATE_KEY_WITH_CHILD_INFO,
+                            table.getName(),
+                            conflict.index().getIndex().name());
+        }
+        checkParents(newRow, changedMask, context, path);
+        notifyListener(oldRow.values(), newRow, context);
     }
 
     public void deleteRow(StoredRow row, WriteContext context) {
@@ -172,9 +180,9 @@ public final class TableWriter {
         return null;
     }
 
-    private void checkParents(@Nullable Object[] row, long changedMask, WriteContext context) {
+    private void checkParents(@Nullable Object[] row, long changedMask, WriteContext context, CascadePath path) {
         for (ParentCheck check : parentChecks) {
-            if (check.dependsOn(changedMask) && context.checksForeignKeys()) {
+            if (check.isNeeded(changedMask, path) && context.checksForeignKeys()) {
                 check.requireParent(row, context.getTransaction());
             }
         }
