@@ -12,9 +12,9 @@ import io.blipdb.sql.ddl.table.Identifiers;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultColumn;
+import io.blipdb.sql.metadata.ViewDescriber;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.planner.PlanningContext;
-import io.blipdb.sql.planner.QueryPlanner;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -25,7 +25,12 @@ final class CreateViewStatement {
 
     CreateViewStatement(SchemaStatement.CreateView statement, PlanningContext planning) {
         this.statement = statement;
-        this.queryColumnNames = QueryPlanner.planQuery(statement.query(), planning).getResultColumns().stream()
+        var describer = new ViewDescriber(
+                planning.getCatalog(),
+                planning.getTransactionManager(),
+                planning.getDefaultDatabase(),
+                planning::requirePrivilege);
+        this.queryColumnNames = describer.describeQuery(statement.query()).stream()
                 .map(ResultColumn::name)
                 .toList();
     }

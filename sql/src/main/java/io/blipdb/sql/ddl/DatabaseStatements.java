@@ -22,6 +22,10 @@ final class DatabaseStatements {
 
     static void createDatabase(SchemaStatement.CreateDatabase statement, DefinitionContext context) {
         Identifiers.checkName(statement.name(), ErrorCode.WRONG_DB_NAME);
+        if (Database.isSystemName(statement.name())) {
+            context.reportCondition(statement.ifNotExists(), ErrorCode.DB_CREATE_EXISTS, statement.name());
+            return;
+        }
         String name = context.authorizeDatabase(statement.name(), Privilege.CREATE);
         Database database = applyOptions(new Database(name, Collation.DEFAULT), statement.options());
         boolean existed = context.computeEdit(editor -> {

@@ -41,8 +41,7 @@ final class ColumnRows {
             }
         }
         source.getViews()
-                .forEach(view ->
-                        columnRows.addComputedColumns(view.name(), new ViewDescriber(source).describeView(view)));
+                .forEach(view -> columnRows.addComputedColumns(view.name(), ViewDescriber.describeView(view, source)));
         source.getSystemTableNames()
                 .forEach(name -> columnRows.addComputedColumns(name, SystemTables.getColumns(name)));
     }

@@ -44,10 +44,9 @@ record MetadataSource(
         return catalog.getViews().stream().filter(view -> isListed(view.name())).toList();
     }
 
-    /** Omits mysql.user, so that a dump of all databases does not try to copy it. */
     List<QualifiedName> getSystemTableNames() {
         return SystemTables.getNames().stream()
-                .filter(name -> !name.database().equals(Database.MYSQL) && nameFilter.test(name))
+                .filter(name -> nameFilter.test(name) && Database.isAccessible(name.database(), getAccount()))
                 .toList();
     }
 

@@ -23,9 +23,11 @@ final class TableRows {
 
     private TableRows() {}
 
+    /** Omits mysql, whose tables a dump of all databases would otherwise try to copy. */
     static void addDatabases(MetadataSource source, RowList rows) {
         for (Database database : source.catalog().getDatabases()) {
-            if (Database.isAccessible(database.name(), source.getAccount())) {
+            if (!database.name().equals(Database.MYSQL)
+                    && Database.isAccessible(database.name(), source.getAccount())) {
                 Collation collation = database.collation();
                 rows.addRow(
                         CATALOG_NAME,

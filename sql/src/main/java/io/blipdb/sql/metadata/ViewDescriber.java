@@ -11,25 +11,38 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.parser.SqlParser;
+import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.planner.PlanningContext;
 import io.blipdb.sql.planner.QueryPlanner;
+import io.blipdb.sql.type.SqlType;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the current column types of views by planning a query that is never executed. */
-final class ViewDescriber extends SessionlessBindingContext implements PlanningContext {
-    private final MetadataSource source;
+/** Finds the columns of a view's query by planning it without a session. The plan is never executed. */
+public final class ViewDescriber extends SessionlessBindingContext implements PlanningContext {
+    private final Catalog catalog;
+    private final TransactionManager manager;
+    private final @Nullable String defaultDatabase;
+    private final Consumer<RequiredPrivilege> privilegeConsumer;
 
-    ViewDescriber(MetadataSource source) {
-        this.source = source;
+    public ViewDescriber(
+            Catalog catalog,
+            TransactionManager manager,
+            @Nullable String defaultDatabase,
+            Consumer<RequiredPrivilege> privilegeConsumer) {
+        this.catalog = catalog;
+        this.manager = manager;
+        this.defaultDatabase = defaultDatabase;
+        this.privilegeConsumer = privilegeConsumer;
     }
 
     /** Returns no columns, and adds a warning, if the view's query is no longer valid. */
-    List<ResultColumn> describeView(View view) {
+    static List<ResultColumn> describeView(View view, MetadataSource source) {
         try {
-            return QueryPlanner.planQuery(
-                            SqlParser.parseQuery("SELECT * FROM " + SqlQuoting.quoteName(view.name(), null)), this)
-                    .getResultColumns();
+            return new ViewDescriber(source.catalog(), source.manager(), null, _ -> {})
+                    .describeQuery(SqlParser.parseQuery("SELECT * FROM " + SqlQuoting.quoteName(view.name(), null)));
         } catch (SqlException _) {
             source.context()
                     .addWarning(
@@ -40,19 +53,23 @@ final class ViewDescriber extends SessionlessBindingContext implements PlanningC
         }
     }
 
+    public List<ResultColumn> describeQuery(Query query) {
+        return QueryPlanner.planQuery(query, this).getResultColumns();
+    }
+
     @Override
     public Catalog getCatalog() {
-        return source.catalog();
+        return catalog;
     }
 
     @Override
     public @Nullable String getDefaultDatabase() {
-        return null;
+        return defaultDatabase;
     }
 
     @Override
     public TransactionManager getTransactionManager() {
-        return source.manager();
+        return manager;
     }
 
     @Override
@@ -67,6 +84,16 @@ final class ViewDescriber extends SessionlessBindingContext implements PlanningC
 
     @Override
     public void requirePrivilege(RequiredPrivilege privilege) {
-        // No row is read.
+        privilegeConsumer.accept(privilege);
+    }
+
+    @Override
+    public SqlType getUserVariableType(String name) {
+        throw new SqlException(ErrorCode.VIEW_SELECT_VARIABLE);
+    }
+
+    @Override
+    public SqlType getSystemVariableType(VariableScope scope, String name) {
+        throw new SqlException(ErrorCode.VIEW_SELECT_VARIABLE);
     }
 }

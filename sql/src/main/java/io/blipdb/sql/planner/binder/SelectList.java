@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.binder;
 
+import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultColumn;
@@ -38,9 +39,19 @@ final class SelectList {
 
     void addItem(SelectItem item) {
         switch (item) {
-            case SelectItem.SingleColumn single -> addNode(single.expression(), single.label());
+            case SelectItem.SingleColumn single -> addNode(single.expression(), getLabel(single));
             case SelectItem.AllColumns all -> expandWildcard(all.table());
         }
+    }
+
+    /** MySQL labels the columns of information_schema in upper case, however they are written. */
+    private String getLabel(SelectItem.SingleColumn item) {
+        TableColumn column = item.alias() == null ? scope.findColumn(item.expression()) : null;
+        return column != null
+                        && Database.INFORMATION_SCHEMA.equalsIgnoreCase(
+                                column.table().getDatabaseName())
+                ? column.getName()
+                : item.label();
     }
 
     private void expandWildcard(@Nullable TableName qualifier) {
