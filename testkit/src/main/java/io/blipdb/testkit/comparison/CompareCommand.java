@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
         description =
                 "Runs the same workloads on five-node clusters of each system in turn, on equal cores. Needs root and the packages mariadb-server, mariadb-backup, galera-4 and sysbench.")
 public final class CompareCommand implements Callable<Integer> {
-    private static final int NODE_COUNT = 5;
+    private static final int CLUSTER_SIZE = 5;
     private static final String BLIP_WORKLOAD = "blip";
 
     enum DatabaseSystem {
@@ -61,6 +61,9 @@ public final class CompareCommand implements Callable<Integer> {
 
     @Option(names = "--rounds", description = "Alternating runs of each system (default: ${DEFAULT-VALUE}).")
     private int roundCount = 3;
+
+    @Option(names = "--rate", description = "Write rate of onsale_fixed_rate and blip (default: ${DEFAULT-VALUE}).")
+    private int fixedWriteRate = 2000;
 
     @Option(
             names = "--duration",
@@ -104,10 +107,10 @@ public final class CompareCommand implements Callable<Integer> {
     private void measureThroughput(DatabaseSystem system, List<String> timedWorkloads)
             throws IOException, SQLException, InterruptedException {
         Duration duration = Duration.ofSeconds(durationSeconds);
-        try (TestHosts hosts = new TestHosts(NODE_COUNT, outputDirectory)) {
+        try (TestHosts hosts = new TestHosts(CLUSTER_SIZE, outputDirectory)) {
             ClusterUnderTest cluster = createLauncher(system).startCluster(hosts, false);
             hosts.pinLoadGenerator();
-            WorkloadRunner runner = new WorkloadRunner(cluster, duration);
+            WorkloadRunner runner = new WorkloadRunner(cluster, duration, fixedWriteRate);
             for (String workload : timedWorkloads) {
                 for (int connectionsPerNode : connectionCounts) {
                     Throughput throughput = runner.runWorkload(workload, connectionsPerNode);
@@ -128,8 +131,8 @@ public final class CompareCommand implements Callable<Integer> {
     private void measureBlip(DatabaseSystem system) throws IOException, SQLException, InterruptedException {
         FaultRun run = new FaultRun(
                 createLauncher(system),
-                NODE_COUNT,
-                LoadOptions.forRate(WorkloadRunner.FIXED_WRITE_RATE, 1),
+                CLUSTER_SIZE,
+                LoadOptions.forRate(fixedWriteRate, 1),
                 0,
                 Duration.ofSeconds(durationSeconds),
                 FaultRun.STANDARD_OBSERVATION,

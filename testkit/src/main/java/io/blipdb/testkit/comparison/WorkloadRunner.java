@@ -43,18 +43,17 @@ final class WorkloadRunner {
             .flatMap(List::stream)
             .toList();
 
-    /** A rate that every system holds, for comparing latency at equal load. */
-    static final int FIXED_WRITE_RATE = 2000;
-
     private static final int MAXIMUM_WRITE_RATE = 50_000;
 
     private final ClusterUnderTest cluster;
     private final Duration duration;
+    private final int fixedWriteRate;
     private boolean sysbenchPrepared;
 
-    WorkloadRunner(ClusterUnderTest cluster, Duration duration) {
+    WorkloadRunner(ClusterUnderTest cluster, Duration duration, int fixedWriteRate) {
         this.cluster = cluster;
         this.duration = duration;
+        this.fixedWriteRate = fixedWriteRate;
     }
 
     Throughput runWorkload(String workload, int connectionsPerNode)
@@ -71,11 +70,11 @@ final class WorkloadRunner {
             throws IOException, SQLException, InterruptedException {
         PrintStream discard = new PrintStream(OutputStream.nullOutputStream(), false, UTF_8);
         LoadOptions options = new LoadOptions(
-                closedLoop ? MAXIMUM_WRITE_RATE : FIXED_WRITE_RATE,
+                closedLoop ? MAXIMUM_WRITE_RATE : fixedWriteRate,
                 LoadOptions.DEFAULT_READS_PER_WRITE,
                 closedLoop,
                 connectionsPerNode,
-                Math.min(4, connectionsPerNode),
+                Math.min(6, connectionsPerNode),
                 1);
         try (OnSale onSale =
                 OnSale.loadData(cluster.target(), options, duration.multipliedBy(2), 20_000_000, discard)) {

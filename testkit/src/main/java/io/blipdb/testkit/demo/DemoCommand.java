@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
         name = "demo",
         description = "Starts five nodes, runs an on-sale through blips, verifies every seat, and stops.")
 public final class DemoCommand implements Callable<Integer> {
-    private static final int NODE_COUNT = 5;
+    private static final int CLUSTER_SIZE = 5;
 
     @Option(names = "--rate", description = "Write transactions per second (default: 50 per core, at most 2,000).")
     private int writeRate = Math.min(2000, 50 * Runtime.getRuntime().availableProcessors());
@@ -34,8 +34,8 @@ public final class DemoCommand implements Callable<Integer> {
         try {
             Path directory = Files.createTempDirectory("blipdb-demo");
             teardown.register(() -> MoreFiles.deleteRecursively(directory));
-            LocalCluster cluster = teardown.register(LocalCluster.create(directory, NODE_COUNT));
-            System.out.println("Starting " + NODE_COUNT + " nodes in 3 zones under " + directory);
+            LocalCluster cluster = teardown.register(LocalCluster.create(directory, CLUSTER_SIZE));
+            System.out.println("Starting " + CLUSTER_SIZE + " nodes in 3 zones under " + directory);
             cluster.start();
             return new DemoScenario(cluster, System.out).runOnSale(load) ? 0 : 1;
         } finally {

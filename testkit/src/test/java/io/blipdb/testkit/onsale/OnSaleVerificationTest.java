@@ -52,8 +52,8 @@ class OnSaleVerificationTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            LOST_WRITE           | DELETE FROM bookings WHERE status = 'purchased' LIMIT 1
-            FAILED_WRITE_VISIBLE | UPDATE bookings SET status = 'refunded' WHERE status = 'purchased' LIMIT 1
+            LOST_WRITE           | DELETE FROM bookings WHERE status = 'purchased' AND event_id > 0 LIMIT 1
+            FAILED_WRITE_VISIBLE | UPDATE bookings SET status = 'refunded' WHERE status = 'purchased' AND event_id > 0 LIMIT 1
             DOUBLE_SALE          | UPDATE bookings SET status = 'purchased'
             INCONSISTENT_ROWS    | DELETE FROM tickets LIMIT 1
             INCONSISTENT_ROWS    | UPDATE seats SET status = 'free' WHERE status = 'sold' LIMIT 1
