@@ -2,6 +2,7 @@ package io.blipdb.replication.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ticker;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Group;
 import io.blipdb.replication.TransactionException;
@@ -32,6 +33,7 @@ public final class Committer {
     private final Validator validator;
     private final Executor workerExecutor;
     private final Counters counters;
+    private final Ticker ticker;
 
     /** Commits that were handed to the group and have no verdict yet. Whoever removes one decides its next step. */
     private final Set<PendingCommit> broadcastCommits = Collections.synchronizedSet(new LinkedHashSet<>());
@@ -39,18 +41,19 @@ public final class Committer {
     /** Commits that found the group's send queue full, and try again at the next tick. */
     private final Queue<PendingCommit> deferredCommits = new ConcurrentLinkedQueue<>();
 
-    public Committer(Group group, Validator validator, Executor workerExecutor, Counters counters) {
+    public Committer(Group group, Validator validator, Executor workerExecutor, Counters counters, Ticker ticker) {
         this.group = group;
         this.validator = validator;
         this.workerExecutor = workerExecutor;
         this.counters = counters;
+        this.ticker = ticker;
     }
 
     /** Starts a commit, and takes over the caller's reference to {@code snapshot}. */
     public CompletableFuture<@Nullable Void> submitCommit(
             CommitRequest request, SharedSnapshot snapshot, Executor executor) {
         var waiter = new Waiter(executor);
-        var commit = new PendingCommit(request, snapshot, waiter);
+        var commit = new PendingCommit(request, snapshot, waiter, ticker.read());
         if (request.isLarge()) {
             submitOnWorker(commit);
         } else {
@@ -66,7 +69,7 @@ public final class Committer {
         }
         switch (verdict.outcome()) {
             case COMMITTED -> {
-                counters.increment(Counter.LOCAL_COMMITS);
+                counters.recordCommit(ticker.read() - commit.getStartNanos());
                 commit.finish(seqno, null, completions);
             }
             case CONFLICT -> {

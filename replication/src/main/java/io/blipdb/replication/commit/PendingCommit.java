@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class PendingCommit {
     private final CommitRequest request;
     private final Waiter waiter;
+    private final long startNanos;
 
     /** Kept until the outcome, because a TOO_OLD verdict needs a validation from the same snapshot. */
     private final SharedSnapshot snapshot;
@@ -16,10 +17,15 @@ public final class PendingCommit {
     private CommitRequest.@Nullable Encoded encoded;
     private int tooOldCount;
 
-    PendingCommit(CommitRequest request, SharedSnapshot snapshot, Waiter waiter) {
+    PendingCommit(CommitRequest request, SharedSnapshot snapshot, Waiter waiter, long startNanos) {
         this.request = request;
         this.snapshot = snapshot;
         this.waiter = waiter;
+        this.startNanos = startNanos;
+    }
+
+    long getStartNanos() {
+        return startNanos;
     }
 
     SharedSnapshot getSnapshot() {

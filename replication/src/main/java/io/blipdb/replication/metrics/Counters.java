@@ -4,13 +4,27 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
 
 /** One node's counters. Thread-safe, without contention between threads. */
 public final class Counters {
     private final List<LongAdder> adders =
             Stream.of(Counter.values()).map(_ -> new LongAdder()).toList();
+
+    private final Recorder commitMicros = new Recorder(2);
+
+    public void recordCommit(long latencyNanos) {
+        increment(Counter.LOCAL_COMMITS);
+        commitMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(Math.max(0, latencyNanos)));
+    }
+
+    public Histogram pollCommitLatencies() {
+        return commitMicros.getIntervalHistogram();
+    }
 
     public void increment(Counter counter) {
         add(counter, 1);

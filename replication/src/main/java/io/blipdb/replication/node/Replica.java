@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.HdrHistogram.Histogram;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,6 +66,11 @@ public final class Replica implements AutoCloseable {
 
     public TransactionManager getTransactionManager() {
         return core.getTransactionManager();
+    }
+
+    /** Returns the microseconds from request to verdict of the local commits since the last call. */
+    public Histogram pollCommitLatencies() {
+        return core.getCounters().pollCommitLatencies();
     }
 
     /**

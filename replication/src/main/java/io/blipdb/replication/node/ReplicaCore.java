@@ -54,6 +54,7 @@ public final class ReplicaCore {
     private final Executor applyExecutor;
     private final Executor controlExecutor;
     private final Executor transferExecutor;
+    private final Counters counters = new Counters();
     private final Applier applier;
     private final AppliedState appliedState;
     private final TransactionServices services;
@@ -81,7 +82,6 @@ public final class ReplicaCore {
         Executor workers = environment.workerExecutor();
         Ticker ticker = environment.ticker();
         LongSupplier uniqueIds = new AtomicLong(environment.firstUniqueId())::incrementAndGet;
-        var counters = new Counters();
 
         applier = new Applier(store, group, evaluator, options.windowCapacityBytes(), counters, ticker);
         appliedState = applier.getAppliedState();
@@ -91,7 +91,7 @@ public final class ReplicaCore {
                 appliedState,
                 new ReadBarrier(group, appliedState),
                 validator,
-                new Committer(group, validator, workers, counters),
+                new Committer(group, validator, workers, counters, ticker),
                 locks,
                 evaluator,
                 new MemoryBudget(options.transactionMemoryBytes()),
@@ -122,6 +122,10 @@ public final class ReplicaCore {
     /** Joins the group at the store's position. */
     public void start() {
         group.start(applier.getPosition(), events);
+    }
+
+    Counters getCounters() {
+        return counters;
     }
 
     public TransactionManager getTransactionManager() {

@@ -22,7 +22,6 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.HdrHistogram.Histogram;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,7 +84,7 @@ public final class Node {
 
     private void startAdminServer(SqlEngine engine, Timeline timeline) throws IOException {
         NodeMonitor.Sources sources =
-                new NodeMonitor.Sources(this::observeLayers, engine::getStatusVariables, () -> new Histogram(2));
+                new NodeMonitor.Sources(this::observeLayers, engine::getStatusVariables, replica::pollCommitLatencies);
         NodeMonitor monitor = closer.register(NodeMonitor.start(sources, timeline));
         ControlEndpoint control =
                 new ControlEndpoint(new LocalControl(runtime.getGroup(), replica), config.dataDirectory());

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,14 +47,14 @@ public final class RocksStore implements Store {
      * and the store starts empty, to be rebuilt from the log or from a peer.
      */
     public static RocksStore open(Path directory, RocksSettings settings) {
-        RocksDB.loadLibrary();
+        RocksLibrary.loadLibrary();
         return new RocksStore(directory, settings);
     }
 
     /** Verifies {@code checkpoint}, copies it into {@code directory}, which must hold no store, and returns its seqno. */
     @CanIgnoreReturnValue
     public static long restoreCheckpoint(Path checkpoint, Path directory) {
-        RocksDB.loadLibrary();
+        RocksLibrary.loadLibrary();
         checkArgument(Files.exists(checkpoint.resolve("CURRENT")), "%s is not a complete backup", checkpoint);
         var target = new StoreDirectory(directory);
         checkArgument(target.recoverLatestGeneration().isEmpty(), "%s already holds a store", directory);
