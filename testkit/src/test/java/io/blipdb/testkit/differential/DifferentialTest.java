@@ -1,0 +1,152 @@
+package io.blipdb.testkit.differential;
+
+import io.blipdb.server.local.LocalCluster;
+import io.blipdb.testkit.differential.Outcome.Detail;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Compares BlipDB with MySQL 8.4 on generated schemas, data and statements. The system properties {@code
+ * differential.firstSeed} and {@code differential.seedCount} select the seeds.
+ */
+class DifferentialTest {
+    private static final List<String> TABLES = List.of("t1", "t2", "t3");
+
+    private static ReferenceServer mysql;
+    private static LocalCluster cluster;
+
+    private ServerPair servers;
+    private String database;
+
+    @BeforeAll
+    static void startServers(@TempDir Path mysqlDirectory, @TempDir Path clusterDirectory) throws IOException {
+        cluster = LocalCluster.create(clusterDirectory, 1);
+        mysql = ReferenceServer.start(mysqlDirectory);
+        cluster.start();
+    }
+
+    @AfterAll
+    static void stopServers() throws IOException {
+        try (ReferenceServer _ = mysql) {
+            cluster.close();
+        }
+    }
+
+    static LongStream listSeeds() {
+        long firstSeed = Long.getLong("differential.firstSeed", 1);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("differential.seedCount", 4));
+    }
+
+    @BeforeEach
+    void openConnections() throws IOException, SQLException {
+        servers = new ServerPair(
+                mysql.port(), cluster.getNodes().getFirst().getMember().ports().sql(), cluster.readRootPassword());
+    }
+
+    @AfterEach
+    void closeConnections() throws SQLException {
+        servers.close();
+    }
+
+    @Test
+    void edgeCasesHaveTheSameOutcomes() throws IOException {
+        createDatabase("edge_cases");
+        Grammar.readLines("edge-cases.sql").forEach(sql -> servers.compareStatement(sql, Detail.TYPE_FAMILIES));
+        assertNoDifference();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void assignmentsStoreTheSameValuesWithTheSameWarnings(long seed) throws IOException {
+        Grammar grammar = new Grammar(seed, "schema.grammar", "assignments.grammar");
+        createDatabase("assignments_" + seed);
+        for (int tableIndex = 0; tableIndex < 25; tableIndex++) {
+            String table = "t" + tableIndex;
+            servers.compareStatement(
+                    grammar.expandTemplate("CREATE TABLE " + table + " (id INT PRIMARY KEY, c <any_type>)"),
+                    Detail.TYPES);
+            for (int id = 0; id < 20; id++) {
+                if (servers.compareStatement(
+                        grammar.expandTemplate("<insert_verb> " + table + " VALUES (" + id + ", <any_value>)"),
+                        Detail.TYPES_AND_WARNINGS)) {
+                    servers.compareStatement("SELECT c FROM " + table + " WHERE id = " + id, Detail.TYPES);
+                }
+            }
+        }
+        assertNoDifference();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void expressionsHaveTheSameValuesAndTypes(long seed) throws IOException {
+        Grammar grammar = createTables("expressions", seed);
+        for (int i = 0; i < 2500; i++) {
+            servers.compareStatement(grammar.expandTemplate("SELECT <expression> FROM <table> a"), Detail.TYPES);
+        }
+        assertNoDifference();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void queriesReturnTheSameRows(long seed) throws IOException {
+        Grammar grammar = createTables("queries", seed);
+        for (int i = 0; i < 1500; i++) {
+            servers.compareStatement(grammar.expandTemplate("<query>"), Detail.TYPE_FAMILIES);
+        }
+        assertNoDifference();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void writesLeaveTheSameRows(long seed) throws IOException {
+        Grammar grammar = createTables("writes", seed);
+        boolean haveSameRows = true;
+        for (int i = 0; i < 300 && haveSameRows; i++) {
+            servers.compareStatement(grammar.expandTemplate("<write>"), Detail.TYPES);
+            haveSameRows =
+                    TABLES.stream().allMatch(table -> servers.compareStatement("SELECT * FROM " + table, Detail.TYPES))
+                            && servers.compareStatement(
+                                    grammar.expandTemplate("SELECT id FROM <table> a WHERE <filter>"), Detail.TYPES);
+        }
+        assertNoDifference();
+    }
+
+    private Grammar createTables(String topic, long seed) throws IOException {
+        Grammar grammar = new Grammar(seed, "schema.grammar", "filters.grammar", topic + ".grammar");
+        createDatabase(topic + "_" + seed);
+        for (String table : TABLES) {
+            servers.compareStatement(
+                    grammar.expandTemplate("CREATE TABLE " + table + " <table_definition>"), Detail.TYPES);
+            for (int id = 1; id <= 20; id++) {
+                servers.compareStatement(
+                        grammar.expandTemplate("INSERT IGNORE INTO " + table + " VALUES (" + id + ", <row_values>)"),
+                        Detail.TYPES);
+            }
+            servers.compareStatement("SELECT * FROM " + table, Detail.TYPES);
+        }
+        assertNoDifference();
+        return grammar;
+    }
+
+    private void createDatabase(String name) {
+        database = name;
+        for (String sql : List.of("CREATE DATABASE " + name, "USE " + name, "SET time_zone = '+02:00'")) {
+            servers.compareStatement(sql, Detail.TYPES);
+        }
+    }
+
+    private void assertNoDifference() throws IOException {
+        servers.assertNoDifference(Path.of("target", "differential", database + ".sql"));
+    }
+}

@@ -1,0 +1,75 @@
+package io.blipdb.testkit.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs each statement on MySQL and on BlipDB, and collects the differences. */
+final class ServerPair implements AutoCloseable {
+    private final Connection mysql;
+    private final Connection blipdb;
+    private final List<String> differences = new ArrayList<>();
+    private final List<String> transcript = new ArrayList<>();
+
+    ServerPair(int mysqlPort, int blipdbPort, String blipdbPassword) throws SQLException {
+        mysql = openConnection(mysqlPort, "");
+        blipdb = openConnection(blipdbPort, blipdbPassword);
+    }
+
+    /** Returns whether both servers gave the same outcome. */
+    boolean compareStatement(String sql, Outcome.Detail detail) {
+        List<String> errorMessages = new ArrayList<>();
+        Outcome expected = executeStatement(mysql, sql, detail, errorMessages);
+        Outcome actual = executeStatement(blipdb, sql, detail, errorMessages);
+        transcript.add(sql + ";");
+        if (!expected.equals(actual)) {
+            String difference = "# MySQL:  " + expected.describeAgainst(actual) + "\n# BlipDB: "
+                    + actual.describeAgainst(expected) + " " + String.join(" / ", errorMessages);
+            transcript.add(difference);
+            differences.add(sql + "\n" + difference);
+        }
+        return expected.equals(actual);
+    }
+
+    /** Fails if any statement differed, after writing all statements to {@code transcriptFile} for replay. */
+    void assertNoDifference(Path transcriptFile) throws IOException {
+        Files.createDirectories(transcriptFile.getParent());
+        Files.write(transcriptFile, transcript);
+        assertThat(differences.stream().limit(5))
+                .as("%d differences, all in %s", differences.size(), transcriptFile)
+                .isEmpty();
+    }
+
+    @Override
+    public void close() throws SQLException {
+        try (mysql) {
+            blipdb.close();
+        }
+    }
+
+    private static Outcome executeStatement(
+            Connection connection, String sql, Outcome.Detail detail, List<String> errorMessages) {
+        try {
+            return Outcome.executeStatement(connection, sql, detail);
+        } catch (SQLException e) {
+            errorMessages.add(e.getMessage());
+            return Outcome.ofError(e);
+        }
+    }
+
+    private static Connection openConnection(int port, String password) throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:mysql://127.0.0.1:" + port
+                        + "/?sslMode=DISABLED&allowPublicKeyRetrieval=true&useAffectedRows=true"
+                        + "&jdbcCompliantTruncation=false&tinyInt1isBit=false&socketTimeout=120000",
+                "root",
+                password);
+    }
+}
