@@ -126,10 +126,7 @@ public final class ExpressionBinder {
 
     private static Expression bindUnary(UnaryOperator operator, Expression operand) {
         return switch (operator) {
-            case NEGATE ->
-                operand instanceof Constant(Long value, SqlType type) && value > 0 && !type.unsigned()
-                        ? new Constant(-value, Coercions.getNumericType(type))
-                        : Arithmetic.createNegation(operand);
+            case NEGATE -> Arithmetic.createNegation(operand);
             case NOT -> Logic.createNot(operand);
             case BITWISE_NOT -> Arithmetic.createBitwiseNot(operand);
         };

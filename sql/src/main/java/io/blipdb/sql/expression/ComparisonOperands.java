@@ -20,7 +20,10 @@ public final class ComparisonOperands {
         if (comparisonType.hasDate() && !operand.type().isTemporal()) {
             return convertToDate(operand, otherType, comparisonType);
         }
-        boolean isYear = otherType.kind() == TypeKind.YEAR
+        if (comparisonType.kind() == TypeKind.JSON) {
+    return Derivation.of(SqlType.JSON).apply(JsonOperands.asScalar(operand), (value, _) -> value);
+}
+boolean isYear = otherType.kind() == TypeKind.YEAR
                 && operand.variability().isFixedInStatement()
                 && operand.type().isInteger();
         return Coercions.coerceFamily(isYear ? expandYear(operand) : operand, comparisonType);
@@ -43,7 +46,7 @@ public final class ComparisonOperands {
                 .apply(Operand.asValue(operand), (value, context) -> {
                     TemporalParser.Result<LocalDateTime> parsed =
                             TemporalConversions.parseDateTime(value, source, context);
-                    if (parsed != null) {
+                    if (parsed != null && !(isStringConstant && TemporalConversions.isForbiddenZero(parsed.value(), context))) {
                         return Conversions.fromDateTime(parsed.value(), comparisonType, context);
                     }
                     String text = Conversions.toUnquotedText(value, source, context);

@@ -26,7 +26,7 @@ record ReferenceServer(Process process, int port) implements AutoCloseable {
                 "--socket=" + directory.resolve("mysqld.sock"),
                 "--bind-address=127.0.0.1",
                 "--port=" + port,
-                "--mysqlx=OFF",
+                "--character-set-server=utf8mb4", "--collation-server=utf8mb4_0900_ai_ci", "--mysqlx=OFF",
                 "--skip-log-bin",
                 "--performance-schema=OFF",
                 "--innodb-flush-method=nosync",

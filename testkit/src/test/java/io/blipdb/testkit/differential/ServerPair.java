@@ -68,7 +68,7 @@ final class ServerPair implements AutoCloseable {
         return DriverManager.getConnection(
                 "jdbc:mysql://127.0.0.1:" + port
                         + "/?sslMode=DISABLED&allowPublicKeyRetrieval=true&useAffectedRows=true"
-                        + "&jdbcCompliantTruncation=false&tinyInt1isBit=false&socketTimeout=120000",
+                        + "&jdbcCompliantTruncation=false&tinyInt1isBit=false&characterSetResults=UTF-8&socketTimeout=120000",
                 "root",
                 password);
     }

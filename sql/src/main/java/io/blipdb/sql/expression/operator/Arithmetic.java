@@ -34,6 +34,9 @@ public final class Arithmetic {
 
     public static Expression createNegation(Expression operand) {
         SqlType type = Coercions.getNumericType(operand.type());
+if (operand instanceof Constant(Long value, SqlType _) && (value >= 0 || (value == Long.MIN_VALUE && type.unsigned()))) {
+    return new Constant(-value, type.withUnsigned(false));
+}
         if (type.kind() == TypeKind.DOUBLE) {
             return Derivation.of(type)
                     .withInheritedNullability()

@@ -97,7 +97,7 @@ public final class TemporalConversions {
                         : Conversions.toUnquotedText(value, source, context));
     }
 
-    static boolean isForbiddenZero(LocalDateTime value, ConversionContext context) {
+    public static boolean isForbiddenZero(LocalDateTime value, ConversionContext context) {
         return ZeroDates.isZero(value) && context.hasSqlMode("NO_ZERO_DATE");
     }
 

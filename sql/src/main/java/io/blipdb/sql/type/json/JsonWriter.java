@@ -1,17 +1,21 @@
 package io.blipdb.sql.type.json;
 
 import com.google.common.base.Ascii;
+import com.google.common.escape.Escaper;
+import com.google.common.escape.Escapers;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.DoubleFormat;
 import io.blipdb.sql.type.TypeFamily;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.Iterator;
-import tools.jackson.core.io.JsonStringEncoder;
 
 /** Prints JSON with MySQL's spacing and number format. */
 public final class JsonWriter {
-    private final StringBuilder output = new StringBuilder();
+    private static final Escaper ESCAPER = createEscaper();
+
+private final StringBuilder output = new StringBuilder();
     private final boolean isPretty;
 
     private JsonWriter(boolean isPretty) {
@@ -71,8 +75,20 @@ public final class JsonWriter {
     }
 
     private StringBuilder writeString(String text) {
-        JsonStringEncoder.getInstance().quoteAsString(text, output.append('"'));
-        return output.append('"');
+        return output.append('"').append(ESCAPER.escape(text)).append('"');
+}
+
+/** Jackson's encoder writes hexadecimal digits in upper case, where MySQL writes lower case. */
+private static Escaper createEscaper() {
+    Escapers.Builder builder = Escapers.builder();
+    for (char control = 0; control < ' '; control++) {
+        builder.addEscape(control, "\\u" + HexFormat.of().toHexDigits(control));
+    }
+    String abbreviated = "\"\\\b\f\n\r\t";
+    for (int i = 0; i < abbreviated.length(); i++) {
+        builder.addEscape(abbreviated.charAt(i), "\\" + "\"\\bfnrt".charAt(i));
+    }
+    return builder.build();
     }
 
     private static String formatNumber(JsonValue.Numeric number) {
