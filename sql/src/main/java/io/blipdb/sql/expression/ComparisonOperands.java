@@ -2,6 +2,7 @@ package io.blipdb.sql.expression;
 
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.operator.Casts;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeKind;
@@ -22,6 +23,10 @@ public final class ComparisonOperands {
         }
         if (comparisonType.kind() == TypeKind.JSON) {
     return Derivation.of(SqlType.JSON).apply(JsonOperands.asScalar(operand), (value, _) -> value);
+}
+if (comparisonType.kind() == TypeKind.TIME && !operand.type().isTemporal()) {
+    // Unlike a DATETIME constant, a TIME constant is rounded to the precision of the column.
+    return CachedValue.cacheIfFixed(Casts.createCast(operand, otherType, false));
 }
 boolean isYear = otherType.kind() == TypeKind.YEAR
                 && operand.variability().isFixedInStatement()

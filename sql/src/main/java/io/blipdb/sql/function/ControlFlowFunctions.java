@@ -58,10 +58,10 @@ public final class ControlFlowFunctions {
         Operand<List<Object>> candidates = Operand.ofAll(
                 call.convertFrom(0, index -> Operand.asValue(Coercions.coerceFamily(call.get(index), type))));
         Comparator<Object> order = (left, right) -> direction * Integer.signum(Values.compare(type, left, right));
-        return Coercions.coerceTo(
-                Derivation.of(type)
+        // Among equal strings, GREATEST returns the last and LEAST the first.
+return Coercions.coerceTo(Derivation.of(type)
                         .withInheritedNullability()
-                        .apply(candidates, (values, _) -> Collections.max(values, order)),
+                        .apply(candidates, (values, _) -> Collections.max(direction > 0 ? values.reversed() : values, order)),
                 resultType);
     }
 

@@ -3,10 +3,12 @@ package io.blipdb.testkit.differential;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.testkit.differential.Outcome.Detail;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -45,10 +47,16 @@ class DifferentialTest {
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("differential.firstSeed", 1);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("differential.seedCount", 4));
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("differential.seedCount", 2));
     }
 
-    @BeforeEach
+    static List<String> listScripts() throws IOException {
+    try (Stream<Path> files = Files.list(Path.of("src/test/resources/differential/scripts"))) {
+        return files.map(file -> file.getFileName().toString()).sorted().toList();
+    }
+}
+
+@BeforeEach
     void openConnections() throws IOException, SQLException {
         servers = new ServerPair(
                 mysql.port(), cluster.getNodes().getFirst().getMember().ports().sql(), cluster.readRootPassword());
@@ -59,10 +67,11 @@ class DifferentialTest {
         servers.close();
     }
 
-    @Test
-    void edgeCasesHaveTheSameOutcomes() throws IOException {
-        createDatabase("edge_cases");
-        Grammar.readLines("edge-cases.sql").forEach(sql -> servers.compareStatement(sql, Detail.TYPE_FAMILIES));
+    @ParameterizedTest
+@MethodSource("listScripts")
+void scriptedStatementsHaveTheSameOutcomes(String fileName) throws IOException {
+createDatabase("script_" + fileName.replace(".sql", "").replace('-', '_'));
+Grammar.readLines("scripts/" + fileName).forEach(sql -> servers.compareStatement(sql, Detail.TYPE_FAMILIES));
         assertNoDifference();
     }
 

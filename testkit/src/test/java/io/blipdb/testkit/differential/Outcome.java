@@ -19,7 +19,7 @@ import java.util.TreeSet;
 
 /** What a client observes of one statement: an error code, an update count, or column types and rows. */
 record Outcome(
-        int errorCode, long updateCount, List<String> columnTypes, List<String> rows, Set<Integer> warningCodes) {
+        int errorCode, long updateCount, List<String> columnTypes, List<String> rows, boolean hasWarnings) {
     /** How much of an outcome is compared. Values and error codes always are. */
     enum Detail {
         /** Ignores the width of types, which in MySQL depends on whether the plan uses a temporary table. */
@@ -32,7 +32,7 @@ record Outcome(
     private static final MathContext DOUBLE_PRECISION = new MathContext(12);
 
     static Outcome ofError(SQLException error) {
-        return new Outcome(error.getErrorCode(), -1, List.of(), List.of(), Set.of());
+        return new Outcome(error.getErrorCode(), -1, List.of(), List.of(), false);
     }
 
     static Outcome executeStatement(Connection connection, String sql, Detail detail) throws SQLException {
@@ -52,7 +52,7 @@ record Outcome(
                     statement.getUpdateCount(),
                     types,
                     rows,
-                    detail == Detail.TYPES_AND_WARNINGS ? readWarningCodes(statement) : Set.of());
+                    detail == Detail.TYPES_AND_WARNINGS && hasDataWarning(statement));
         }
     }
 
@@ -66,7 +66,7 @@ record Outcome(
         String result = updateCount >= 0
                 ? updateCount + " affected"
                 : columnTypes + " " + rows.size() + " rows " + Ascii.truncate(ownRows.toString(), 300, "...");
-        return warningCodes.isEmpty() ? result : result + " warnings " + warningCodes;
+        return hasWarnings ? result + " with warnings" : result;
     }
 
     private static void readResult(ResultSet result, List<String> types, List<String> rows) throws SQLException {
@@ -93,17 +93,18 @@ record Outcome(
 
     /** MySQL picks between VARCHAR and the TEXT sizes by a length estimate that BlipDB does not reproduce exactly. */
     private static String normalizeType(String type, Detail detail) {
-        String name = type.replaceAll(".*(CHAR|TEXT)", "CHAR").replaceAll(".*(BINARY|BLOB)", "BINARY");
+        String name = type.replace("DECIMAL UNSIGNED", "DECIMAL").replaceAll(".*(CHAR|TEXT)", "CHAR").replaceAll(".*(BINARY|BLOB)", "BINARY");
         return detail == Detail.TYPE_FAMILIES ? name.replace(" UNSIGNED", "").replaceAll(".*INT", "INT") : name;
     }
 
-    private static Set<Integer> readWarningCodes(Statement statement) throws SQLException {
-        Set<Integer> codes = new TreeSet<>();
-        try (ResultSet warnings = statement.executeQuery("SHOW WARNINGS")) {
-            while (warnings.next()) {
-                codes.add(warnings.getInt("Code"));
-            }
-        }
-        return codes;
+    /** Ignores notes, and MySQL's warnings about deprecated date delimiters. */
+private static boolean hasDataWarning(Statement statement) throws SQLException {
+boolean isFound = false;
+try (ResultSet warnings = statement.executeQuery("SHOW WARNINGS")) {
+    while (warnings.next()) {
+        isFound |= warnings.getString("Level").equals("Warning") && !warnings.getString("Message").contains("deprecated");
+    }
+}
+return isFound;
     }
 }

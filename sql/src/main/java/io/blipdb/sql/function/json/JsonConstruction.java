@@ -39,12 +39,12 @@ public final class JsonConstruction {
                 "json_merge, json_merge_preserve",
                 2,
                 FunctionRegistry.UNLIMITED,
-                call -> bindMerge(call, JsonConstruction::mergePreserving));
+                JsonConstruction::bindMerge);
         registry.define(
                 "json_merge_patch",
                 2,
                 FunctionRegistry.UNLIMITED,
-                call -> bindMerge(call, JsonConstruction::applyPatch));
+                JsonConstruction::bindPatch);
         registry.define(
                 "json_pretty",
                 1,
@@ -79,11 +79,28 @@ public final class JsonConstruction {
         });
     }
 
-    private static Expression bindMerge(Call call, BinaryOperator<JsonValue> merger) {
+    /** A patch that is not an object replaces its target, even one that is NULL. */
+private static Expression bindPatch(Call call) {
+    List<Operand<JsonValue>> documents = call.convertFrom(0, index -> JsonArguments.asDocument(call, index));
+    return Derivation.of(SqlType.JSON).build(call.arguments(), (row, context) -> {
+        JsonValue result = documents.getFirst().evaluate(row, context);
+        for (Operand<JsonValue> document : documents.subList(1, documents.size())) {
+            JsonValue patch = document.evaluate(row, context);
+            if (!(patch instanceof JsonValue.Mapping)) {
+                result = patch;
+            } else if (result != null) {
+                result = applyPatch(result, patch);
+            }
+        }
+        return result;
+    });
+}
+
+private static Expression bindMerge(Call call) {
         return Derivation.of(SqlType.JSON)
                 .apply(
                         Operand.ofAll(call.convertFrom(0, index -> JsonArguments.asDocument(call, index))),
-                        (documents, _) -> documents.stream().reduce(merger).orElseThrow());
+                        (documents, _) -> documents.stream().reduce(JsonConstruction::mergePreserving).orElseThrow());
     }
 
     private static JsonValue mergePreserving(JsonValue left, JsonValue right) {

@@ -15,6 +15,7 @@ import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.Members;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
 import java.util.List;
 import java.util.Objects;
@@ -118,13 +119,13 @@ public final class StringInspection {
 
     private static Expression bindFindInSet(Call call) {
         Collation collation = call.resolveCollation(0, 1);
-        return deriveNumber()
-                .apply(
-                        call.asString(0, collation),
-                        call.asString(1, collation),
-                        (target, members, _) -> Iterables.indexOf(
-                                        Members.splitSet(members), member -> collation.compare(member, target) == 0)
-                                + 1L);
+        SqlType setType = call.getType(1);
+boolean usesDeclaredOrder = setType.kind() == TypeKind.SET && call.get(0).variability().isFixedInStatement();
+return deriveNumber().apply(call.asString(0, collation), call.asString(1, collation), (target, text, _) -> {
+    List<String> members = Members.splitSet(text);
+    int index = Iterables.indexOf(members, member -> collation.compare(member, target) == 0);
+    return (index >= 0 && usesDeclaredOrder ? Members.findIndex(setType, members.get(index)) : index) + 1L;
+});
     }
 
     private static Expression bindField(Call call) {

@@ -24,7 +24,7 @@ final class NumericAssignment {
         // MySQL rejects a negative DECIMAL for an unsigned column even if it rounds to zero.
         boolean isNegativeDecimal =
                 assigned.target().unsigned() && assigned.value() instanceof BigDecimal && exact.signum() < 0;
-        return clampToRange(assigned, isNegativeDecimal ? exact : exact.setScale(0, RoundingMode.HALF_UP))
+        return clampToRange(assigned, NumericRange.of(assigned.target()), isNegativeDecimal ? exact : exact.setScale(0, RoundingMode.HALF_UP))
                 .longValue();
     }
 
@@ -38,10 +38,8 @@ final class NumericAssignment {
                                             assigned.value(), assigned.source(), assigned.context()))
                                     .getYear()));
         }
-        long year = NumericRange.BIGINT
-                .clamp(readNumber(assigned, "integer"))
-                .setScale(0, RoundingMode.HALF_UP)
-                .longValue();
+        RoundingMode rounding = assigned.value() instanceof Double ? RoundingMode.DOWN : RoundingMode.HALF_UP;
+long year = NumericRange.BIGINT.clamp(readNumber(assigned, "integer")).setScale(0, rounding).longValue();
         boolean isZeroYear =
                 year == 0 && !(assigned.value() instanceof String text && text.startsWith("0") && text.length() != 4);
         return checkYear(
@@ -49,15 +47,15 @@ final class NumericAssignment {
     }
 
     static long toBits(AssignedValue assigned) {
-        BigDecimal number = assigned.source().isString()
-                ? new BigDecimal(
-                        new BigInteger(1, Conversions.toBytes(assigned.value(), assigned.source(), assigned.context())))
-                : NumericConversions.toDecimal(
-                        NumericConversions.toLong(assigned.value(), assigned.source(), true, assigned.context()), true);
-        NumericRange range = NumericRange.of(assigned.target());
+        BigDecimal number = switch (assigned.value()) {
+    case BigDecimal exact -> clampToRange(assigned, NumericRange.BIGINT_UNSIGNED, exact).setScale(0, RoundingMode.HALF_UP);
+    case Number bits -> NumericConversions.toDecimal(bits.longValue(), true);
+    default -> new BigDecimal(new BigInteger(1, Conversions.toBytes(assigned.value(), assigned.source(), assigned.context())));
+};
+NumericRange range = NumericRange.of(assigned.target());
         if (!range.contains(number)) {
             assigned.reportCondition(
-                    assigned.context().isStrict() ? ErrorCode.DATA_TOO_LONG : ErrorCode.WARN_DATA_OUT_OF_RANGE);
+                    ErrorCode.DATA_TOO_LONG);
         }
         return range.clamp(number).longValue();
     }
@@ -66,7 +64,7 @@ final class NumericAssignment {
         BigDecimal exact = readNumber(assigned, "decimal");
         BigDecimal rounded = exact.setScale(assigned.target().scale(), RoundingMode.HALF_UP);
         if (!NumericRange.containsDecimal(assigned.target(), rounded)) {
-            return clampToRange(assigned, rounded);
+            return clampToRange(assigned, NumericRange.of(assigned.target()), rounded);
         }
         if (rounded.compareTo(exact) != 0) {
             assigned.addTruncationNote();
@@ -102,8 +100,7 @@ final class NumericAssignment {
         return year;
     }
 
-    private static BigDecimal clampToRange(AssignedValue assigned, BigDecimal number) {
-        NumericRange range = NumericRange.of(assigned.target());
+    private static BigDecimal clampToRange(AssignedValue assigned, NumericRange range, BigDecimal number) {
         if (!range.contains(number)) {
             assigned.reportCondition(ErrorCode.WARN_DATA_OUT_OF_RANGE);
         }
@@ -116,14 +113,22 @@ final class NumericAssignment {
         }
         NumericPrefix prefix = NumericPrefix.parseNumber(assigned.getText());
         if (!prefix.isPresent() || !prefix.isComplete()) {
-            TypeFamily family = assigned.target().family();
-            if (family == TypeFamily.DECIMAL || (family == TypeFamily.INTEGER && !prefix.isPresent())) {
-                assigned.reportIncorrectValue(ErrorCode.TRUNCATED_WRONG_VALUE_FOR_FIELD, typeName);
-            } else if (family == TypeFamily.DOUBLE
-                    || NumericRange.of(assigned.target()).contains(prefix.value())) {
-                assigned.reportCondition(ErrorCode.WARN_DATA_TRUNCATED);
-            }
-        }
-        return prefix.value();
+            reportMalformedNumber(assigned, prefix, typeName);
+}
+return prefix.value();
+}
+
+private static void reportMalformedNumber(AssignedValue assigned, NumericPrefix prefix, String typeName) {
+    SqlType target = assigned.target();
+    if (prefix.isPresent() ? target.kind() == TypeKind.DECIMAL && assigned.context().isStrict() : target.family() != TypeFamily.DOUBLE) {
+        assigned.reportIncorrectValue(ErrorCode.TRUNCATED_WRONG_VALUE_FOR_FIELD, typeName);
+        return;
+    }
+    // For an integer column, MySQL reports only the range if that is exceeded too.
+    long number = NumericRange.BIGINT.clamp(prefix.value()).longValue();
+    boolean isOutOfRange = target.kind() == TypeKind.YEAR ? number < 0 || (number >= 100 && !Temporals.isValidYearValue(number)) : target.isInteger() && !NumericRange.of(target).contains(prefix.value());
+    if (!isOutOfRange) {
+        assigned.reportCondition(ErrorCode.WARN_DATA_TRUNCATED);
+    }
     }
 }

@@ -2,6 +2,7 @@ package io.blipdb.sql.type.convert;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Longs;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -96,7 +97,7 @@ final class StringAssignment {
     private static long readMemberNumber(AssignedValue assigned) {
         return assigned.value() instanceof Number number
                 ? number.longValue()
-                : Objects.requireNonNullElse(Longs.tryParse(assigned.getText().strip()), -1L);
+                : Objects.requireNonNullElse(Longs.tryParse(CharMatcher.anyOf(" +").trimLeadingFrom(assigned.getText().strip())), -1L);
     }
 
     private static String readSupportedText(AssignedValue assigned) {
