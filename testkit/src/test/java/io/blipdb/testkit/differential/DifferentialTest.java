@@ -119,14 +119,28 @@ Grammar.readLines("scripts/" + fileName).forEach(sql -> servers.compareStatement
     @ParameterizedTest
     @MethodSource("listSeeds")
     void writesLeaveTheSameRows(long seed) throws IOException {
-        Grammar grammar = createTables("writes", seed);
+        compareWrites(createTables("writes", seed));
+}
+
+@ParameterizedTest
+@MethodSource("listSeeds")
+void constraintsRejectAndCascadeTheSameWrites(long seed) throws IOException {
+    Grammar grammar = new Grammar(seed, "schema.grammar", "filters.grammar", "constraints.grammar");
+    createDatabase("constraints_" + seed);
+    for (String definition : List.of("t1 <first_definition>", "t2 <second_definition>", "t3 <third_definition>")) {
+        servers.compareStatement(grammar.expandTemplate("CREATE TABLE " + definition), Detail.TYPES);
+    }
+    compareWrites(grammar);
+}
+
+private void compareWrites(Grammar grammar) throws IOException {
         boolean haveSameRows = true;
         for (int i = 0; i < 300 && haveSameRows; i++) {
             servers.compareStatement(grammar.expandTemplate("<write>"), Detail.TYPES);
             haveSameRows =
                     TABLES.stream().allMatch(table -> servers.compareStatement("SELECT * FROM " + table, Detail.TYPES))
                             && servers.compareStatement(
-                                    grammar.expandTemplate("SELECT id FROM <table> a WHERE <filter>"), Detail.TYPES);
+                                    grammar.expandTemplate("<probe>"), Detail.TYPES);
         }
         assertNoDifference();
     }
@@ -138,6 +152,10 @@ Grammar.readLines("scripts/" + fileName).forEach(sql -> servers.compareStatement
             servers.compareStatement(
                     grammar.expandTemplate("CREATE TABLE " + table + " <table_definition>"), Detail.TYPES);
             for (int id = 1; id <= 20; id++) {
+if (id % 4 == 1) {
+    // MySQL rounds and clamps lookup keys, so only its answers without indexes are a reference.
+    servers.executeOnBlipDbOnly(grammar.expandTemplate("ALTER TABLE " + table + " ADD <index>"));
+}
                 servers.compareStatement(
                         grammar.expandTemplate("INSERT IGNORE INTO " + table + " VALUES (" + id + ", <row_values>)"),
                         Detail.TYPES);

@@ -47,9 +47,8 @@ record Outcome(
                 Collections.sort(rows);
             }
             types.replaceAll(type -> normalizeType(type, detail));
-            return new Outcome(
-                    0,
-                    statement.getUpdateCount(),
+            // The count of ALTER TABLE only tells whether MySQL copied the table.
+return new Outcome(0, sql.startsWith("ALTER") ? 0 : statement.getUpdateCount(),
                     types,
                     rows,
                     detail == Detail.TYPES_AND_WARNINGS && hasDataWarning(statement));
@@ -93,7 +92,7 @@ record Outcome(
 
     /** MySQL picks between VARCHAR and the TEXT sizes by a length estimate that BlipDB does not reproduce exactly. */
     private static String normalizeType(String type, Detail detail) {
-        String name = type.replace("DECIMAL UNSIGNED", "DECIMAL").replaceAll(".*(CHAR|TEXT)", "CHAR").replaceAll(".*(BINARY|BLOB)", "BINARY");
+        String name = type.replaceAll("(DECIMAL|DOUBLE) UNSIGNED", "$1").replaceAll(".*(CHAR|TEXT)", "CHAR").replaceAll(".*(BINARY|BLOB)", "BINARY");
         return detail == Detail.TYPE_FAMILIES ? name.replace(" UNSIGNED", "").replaceAll(".*INT", "INT") : name;
     }
 

@@ -38,7 +38,14 @@ final class ServerPair implements AutoCloseable {
         return expected.equals(actual);
     }
 
-    /** Fails if any statement differed, after writing all statements to {@code transcriptFile} for replay. */
+    void executeOnBlipDbOnly(String sql) {
+    transcript.add(sql + "; # BlipDB only");
+    List<String> errorMessages = new ArrayList<>();
+    executeStatement(blipdb, sql, Outcome.Detail.TYPES, errorMessages);
+    assertThat(errorMessages).as(sql).isEmpty();
+}
+
+/** Fails if any statement differed, after writing all statements to {@code transcriptFile} for replay. */
     void assertNoDifference(Path transcriptFile) throws IOException {
         Files.createDirectories(transcriptFile.getParent());
         Files.write(transcriptFile, transcript);

@@ -41,7 +41,7 @@ final class NumericAssignment {
         RoundingMode rounding = assigned.value() instanceof Double ? RoundingMode.DOWN : RoundingMode.HALF_UP;
 long year = NumericRange.BIGINT.clamp(readNumber(assigned, "integer")).setScale(0, rounding).longValue();
         boolean isZeroYear =
-                year == 0 && !(assigned.value() instanceof String text && text.startsWith("0") && text.length() != 4);
+                year == 0 && !(assigned.value() instanceof String text && NumericPrefix.parseNumber(text).isPresent() && text.length() != 4);
         return checkYear(
                 assigned, year >= 0 && year < 100 && !isZeroYear ? Temporals.expandTwoDigitYear((int) year) : year);
     }
@@ -127,7 +127,9 @@ private static void reportMalformedNumber(AssignedValue assigned, NumericPrefix 
     // For an integer column, MySQL reports only the range if that is exceeded too.
     long number = NumericRange.BIGINT.clamp(prefix.value()).longValue();
     boolean isOutOfRange = target.kind() == TypeKind.YEAR ? number < 0 || (number >= 100 && !Temporals.isValidYearValue(number)) : target.isInteger() && !NumericRange.of(target).contains(prefix.value());
-    if (!isOutOfRange) {
+    if (target.kind() == TypeKind.DECIMAL) {
+    assigned.addTruncationNote();
+} else if (!isOutOfRange) {
         assigned.reportCondition(ErrorCode.WARN_DATA_TRUNCATED);
     }
     }

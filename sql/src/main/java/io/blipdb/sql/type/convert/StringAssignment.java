@@ -8,11 +8,13 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Members;
+import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.json.JsonReader;
 import io.blipdb.sql.type.json.JsonValue;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BiFunction;
@@ -95,7 +97,10 @@ final class StringAssignment {
 
     /** Returns -1 for a string that is not an integer. */
     private static long readMemberNumber(AssignedValue assigned) {
-        return assigned.value() instanceof Number number
+        if (assigned.value() instanceof BigDecimal exact) {
+    return NumericRange.BIGINT.clamp(exact).longValue();
+}
+return assigned.value() instanceof Number number
                 ? number.longValue()
                 : Objects.requireNonNullElse(Longs.tryParse(CharMatcher.anyOf(" +").trimLeadingFrom(assigned.getText().strip())), -1L);
     }

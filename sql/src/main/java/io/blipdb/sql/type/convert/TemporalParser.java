@@ -84,7 +84,7 @@ public final class TemporalParser {
 
     private boolean canBeDateTime() {
         return text.length() >= MIN_DATETIME_LENGTH
-                && (text.contains(" ") || text.contains("T") || countDigits() >= MIN_DATETIME_LENGTH);
+                && (text.contains(" ")  || countDigits() >= MIN_DATETIME_LENGTH);
     }
 
     private @Nullable Result<LocalDateTime> readDateTime() {
