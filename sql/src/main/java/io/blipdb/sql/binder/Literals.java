@@ -15,6 +15,7 @@ import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.TemporalParser;
 import java.time.Duration;
 import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +77,7 @@ public final class Literals {
         String text = (String) requireNonNull(literal.value());
         TemporalParser.Result<?> parsed = TemporalParser.parseDateTime(text);
         if (literal.kind() == LiteralKind.TIME) {
-            parsed = TemporalParser.parseTime(text);
+            parsed = TemporalParser.parseTime(text, ZoneOffset.UTC);
         }
         if (parsed == null
                 || parsed.isTruncated()

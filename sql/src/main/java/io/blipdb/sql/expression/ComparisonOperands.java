@@ -22,13 +22,13 @@ public final class ComparisonOperands {
             return convertToDate(operand, otherType, comparisonType);
         }
         if (comparisonType.kind() == TypeKind.JSON) {
-    return Derivation.of(SqlType.JSON).apply(JsonOperands.asScalar(operand), (value, _) -> value);
-}
-if (comparisonType.kind() == TypeKind.TIME && !operand.type().isTemporal()) {
-    // Unlike a DATETIME constant, a TIME constant is rounded to the precision of the column.
-    return CachedValue.cacheIfFixed(Casts.createCast(operand, otherType, false));
-}
-boolean isYear = otherType.kind() == TypeKind.YEAR
+            return Derivation.of(SqlType.JSON).apply(JsonOperands.asScalar(operand), (value, _) -> value);
+        }
+        if (comparisonType.kind() == TypeKind.TIME && !operand.type().isTemporal()) {
+            // Unlike a DATETIME constant, a TIME constant is rounded to the precision of the column.
+            return CachedValue.cacheIfFixed(Casts.createCast(operand, otherType, false));
+        }
+        boolean isYear = otherType.kind() == TypeKind.YEAR
                 && operand.variability().isFixedInStatement()
                 && operand.type().isInteger();
         return Coercions.coerceFamily(isYear ? expandYear(operand) : operand, comparisonType);
@@ -51,7 +51,8 @@ boolean isYear = otherType.kind() == TypeKind.YEAR
                 .apply(Operand.asValue(operand), (value, context) -> {
                     TemporalParser.Result<LocalDateTime> parsed =
                             TemporalConversions.parseDateTime(value, source, context);
-                    if (parsed != null && !(isStringConstant && TemporalConversions.isForbiddenZero(parsed.value(), context))) {
+                    if (parsed != null
+                            && !(isStringConstant && TemporalConversions.isForbiddenZero(parsed.value(), context))) {
                         return Conversions.fromDateTime(parsed.value(), comparisonType, context);
                     }
                     String text = Conversions.toUnquotedText(value, source, context);

@@ -59,9 +59,12 @@ public final class ControlFlowFunctions {
                 call.convertFrom(0, index -> Operand.asValue(Coercions.coerceFamily(call.get(index), type))));
         Comparator<Object> order = (left, right) -> direction * Integer.signum(Values.compare(type, left, right));
         // Among equal strings, GREATEST returns the last and LEAST the first.
-return Coercions.coerceTo(Derivation.of(type)
+        return Coercions.coerceTo(
+                Derivation.of(type)
                         .withInheritedNullability()
-                        .apply(candidates, (values, _) -> Collections.max(direction > 0 ? values.reversed() : values, order)),
+                        .apply(
+                                candidates,
+                                (values, _) -> Collections.max(direction > 0 ? values.reversed() : values, order)),
                 resultType);
     }
 

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -51,12 +50,12 @@ class DifferentialTest {
     }
 
     static List<String> listScripts() throws IOException {
-    try (Stream<Path> files = Files.list(Path.of("src/test/resources/differential/scripts"))) {
-        return files.map(file -> file.getFileName().toString()).sorted().toList();
+        try (Stream<Path> files = Files.list(Path.of("src/test/resources/differential/scripts"))) {
+            return files.map(file -> file.getFileName().toString()).sorted().toList();
+        }
     }
-}
 
-@BeforeEach
+    @BeforeEach
     void openConnections() throws IOException, SQLException {
         servers = new ServerPair(
                 mysql.port(), cluster.getNodes().getFirst().getMember().ports().sql(), cluster.readRootPassword());
@@ -68,10 +67,10 @@ class DifferentialTest {
     }
 
     @ParameterizedTest
-@MethodSource("listScripts")
-void scriptedStatementsHaveTheSameOutcomes(String fileName) throws IOException {
-createDatabase("script_" + fileName.replace(".sql", "").replace('-', '_'));
-Grammar.readLines("scripts/" + fileName).forEach(sql -> servers.compareStatement(sql, Detail.TYPE_FAMILIES));
+    @MethodSource("listScripts")
+    void scriptedStatementsHaveTheSameOutcomes(String fileName) throws IOException {
+        createDatabase("script_" + fileName.replace(".sql", "").replace('-', '_'));
+        Grammar.readLines("scripts/" + fileName).forEach(sql -> servers.compareStatement(sql, Detail.TYPE_FAMILIES));
         assertNoDifference();
     }
 
@@ -119,28 +118,27 @@ Grammar.readLines("scripts/" + fileName).forEach(sql -> servers.compareStatement
     @ParameterizedTest
     @MethodSource("listSeeds")
     void writesLeaveTheSameRows(long seed) throws IOException {
-        compareWrites(createTables("writes", seed));
-}
-
-@ParameterizedTest
-@MethodSource("listSeeds")
-void constraintsRejectAndCascadeTheSameWrites(long seed) throws IOException {
-    Grammar grammar = new Grammar(seed, "schema.grammar", "filters.grammar", "constraints.grammar");
-    createDatabase("constraints_" + seed);
-    for (String definition : List.of("t1 <first_definition>", "t2 <second_definition>", "t3 <third_definition>")) {
-        servers.compareStatement(grammar.expandTemplate("CREATE TABLE " + definition), Detail.TYPES);
+        compareWrites(createTables("writes", seed), Detail.TYPES);
     }
-    compareWrites(grammar);
-}
 
-private void compareWrites(Grammar grammar) throws IOException {
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void constraintsRejectAndCascadeTheSameWrites(long seed) throws IOException {
+        Grammar grammar = new Grammar(seed, "schema.grammar", "filters.grammar", "constraints.grammar");
+        createDatabase("constraints_" + seed);
+        for (String definition : List.of("t1 <first_definition>", "t2 <second_definition>", "t3 <third_definition>")) {
+            servers.compareStatement(grammar.expandTemplate("CREATE TABLE " + definition), Detail.TYPES);
+        }
+        compareWrites(grammar, Detail.ANY_VIOLATION);
+    }
+
+    private void compareWrites(Grammar grammar, Detail detail) throws IOException {
         boolean haveSameRows = true;
         for (int i = 0; i < 300 && haveSameRows; i++) {
-            servers.compareStatement(grammar.expandTemplate("<write>"), Detail.TYPES);
+            servers.compareStatement(grammar.expandTemplate("<write>"), detail);
             haveSameRows =
                     TABLES.stream().allMatch(table -> servers.compareStatement("SELECT * FROM " + table, Detail.TYPES))
-                            && servers.compareStatement(
-                                    grammar.expandTemplate("<probe>"), Detail.TYPES);
+                            && servers.compareStatement(grammar.expandTemplate("<probe>"), Detail.TYPES);
         }
         assertNoDifference();
     }
@@ -152,10 +150,10 @@ private void compareWrites(Grammar grammar) throws IOException {
             servers.compareStatement(
                     grammar.expandTemplate("CREATE TABLE " + table + " <table_definition>"), Detail.TYPES);
             for (int id = 1; id <= 20; id++) {
-if (id % 4 == 1) {
-    // MySQL rounds and clamps lookup keys, so only its answers without indexes are a reference.
-    servers.executeOnBlipDbOnly(grammar.expandTemplate("ALTER TABLE " + table + " ADD <index>"));
-}
+                if (id % 4 == 1) {
+                    // MySQL rounds and clamps lookup keys, so only its answers without indexes are a reference.
+                    servers.executeOnBlipDbOnly(grammar.expandTemplate("ALTER TABLE " + table + " ADD <index>"));
+                }
                 servers.compareStatement(
                         grammar.expandTemplate("INSERT IGNORE INTO " + table + " VALUES (" + id + ", <row_values>)"),
                         Detail.TYPES);

@@ -39,13 +39,13 @@ final class ServerPair implements AutoCloseable {
     }
 
     void executeOnBlipDbOnly(String sql) {
-    transcript.add(sql + "; # BlipDB only");
-    List<String> errorMessages = new ArrayList<>();
-    executeStatement(blipdb, sql, Outcome.Detail.TYPES, errorMessages);
-    assertThat(errorMessages).as(sql).isEmpty();
-}
+        transcript.add(sql + "; # BlipDB only");
+        List<String> errorMessages = new ArrayList<>();
+        executeStatement(blipdb, sql, Outcome.Detail.TYPES, errorMessages);
+        assertThat(errorMessages).as(sql).isEmpty();
+    }
 
-/** Fails if any statement differed, after writing all statements to {@code transcriptFile} for replay. */
+    /** Fails if any statement differed, after writing all statements to {@code transcriptFile} for replay. */
     void assertNoDifference(Path transcriptFile) throws IOException {
         Files.createDirectories(transcriptFile.getParent());
         Files.write(transcriptFile, transcript);
@@ -67,7 +67,7 @@ final class ServerPair implements AutoCloseable {
             return Outcome.executeStatement(connection, sql, detail);
         } catch (SQLException e) {
             errorMessages.add(e.getMessage());
-            return Outcome.ofError(e);
+            return Outcome.ofError(e, detail);
         }
     }
 

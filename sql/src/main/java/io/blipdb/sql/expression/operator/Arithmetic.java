@@ -6,6 +6,7 @@ import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.ParameterValue;
 import io.blipdb.sql.parser.tree.ArithmeticOperator;
 import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.Decimals;
@@ -34,9 +35,10 @@ public final class Arithmetic {
 
     public static Expression createNegation(Expression operand) {
         SqlType type = Coercions.getNumericType(operand.type());
-if (operand instanceof Constant(Long value, SqlType _) && (value >= 0 || (value == Long.MIN_VALUE && type.unsigned()))) {
-    return new Constant(-value, type.withUnsigned(false));
-}
+        if (operand instanceof Constant(Long value, SqlType _)
+                && (value >= 0 || (value == Long.MIN_VALUE && type.unsigned()))) {
+            return new Constant(-value, type.withUnsigned(false));
+        }
         if (type.kind() == TypeKind.DOUBLE) {
             return Derivation.of(type)
                     .withInheritedNullability()
@@ -44,7 +46,7 @@ if (operand instanceof Constant(Long value, SqlType _) && (value >= 0 || (value 
         }
         if (type.kind() == TypeKind.DECIMAL
                 || (type.length() > SqlType.BIGINT.length()
-                        && operand.variability().isFixedInStatement())) {
+                        && (operand instanceof Constant || operand instanceof ParameterValue))) {
             return Derivation.of(SqlType.ofDecimal((int) type.length(), type.scale()))
                     .withInheritedNullability()
                     .apply(Operand.asDecimal(operand), (value, _) -> value.negate());
@@ -115,7 +117,7 @@ if (operand instanceof Constant(Long value, SqlType _) && (value >= 0 || (value 
             case MULTIPLY -> SqlType.ofDecimalDigits(leftDigits + rightDigits, left.scale() + right.scale());
             case DIVIDE ->
                 SqlType.ofDecimalDigits(leftDigits + right.scale(), left.scale() + Decimals.DIVISION_SCALE_INCREMENT);
-            case MODULO -> SqlType.ofDecimalDigits(Math.max(leftDigits, rightDigits), scale);
+            case MODULO -> SqlType.ofDecimalDigits(Math.max(left.length(), right.length()) - scale, scale);
             default -> SqlType.ofDecimalDigits(Math.max(leftDigits, rightDigits) + 1, scale);
         };
     }

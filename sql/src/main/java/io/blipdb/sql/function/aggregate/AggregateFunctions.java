@@ -37,7 +37,9 @@ public final class AggregateFunctions {
             case "bit_xor" -> createBitwise(call, 0, (left, right) -> left ^ right);
             case "variance", "var_pop", "var_samp", "std", "stddev", "stddev_pop", "stddev_samp" ->
                 VarianceAccumulator.createAggregate(call);
-            case "group_concat" -> ConcatenationAccumulator.createAggregate(call, distinct && sortKeys.isEmpty() ? sortByArguments(call) : sortKeys, separator);
+            case "group_concat" ->
+                ConcatenationAccumulator.createAggregate(
+                        call, distinct && sortKeys.isEmpty() ? sortByArguments(call) : sortKeys, separator);
             case "json_arrayagg", "json_objectagg" -> JsonAccumulator.createAggregate(call);
             default -> throw SqlException.unsupported("aggregate function " + Ascii.toUpperCase(call.name()));
         };
@@ -50,11 +52,13 @@ public final class AggregateFunctions {
     }
 
     /** MySQL removes duplicates with a tree, and applications rely on the resulting order. */
-private static List<SortKey> sortByArguments(Call call) {
-    return call.arguments().stream().map(argument -> new SortKey(argument, false)).toList();
-}
+    private static List<SortKey> sortByArguments(Call call) {
+        return call.arguments().stream()
+                .map(argument -> new SortKey(argument, false))
+                .toList();
+    }
 
-private static Aggregate createSum(Call call, boolean isAverage) {
+    private static Aggregate createSum(Call call, boolean isAverage) {
         SqlType source = Coercions.getNumericType(call.getType(0));
         int scale = source.scale() + (isAverage ? Decimals.DIVISION_SCALE_INCREMENT : 0);
         if (source.kind() == TypeKind.DOUBLE) {

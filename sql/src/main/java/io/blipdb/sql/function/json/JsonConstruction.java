@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /** Functions that build or merge documents, or turn them into text. */
@@ -35,16 +34,8 @@ public final class JsonConstruction {
                                 Operand.ofAll(call.convertFrom(0, index -> JsonArguments.asElement(call, index))),
                                 (elements, _) -> new JsonValue.Array(elements)));
         registry.define("json_object", 0, FunctionRegistry.UNLIMITED, JsonConstruction::bindObject);
-        registry.define(
-                "json_merge, json_merge_preserve",
-                2,
-                FunctionRegistry.UNLIMITED,
-                JsonConstruction::bindMerge);
-        registry.define(
-                "json_merge_patch",
-                2,
-                FunctionRegistry.UNLIMITED,
-                JsonConstruction::bindPatch);
+        registry.define("json_merge, json_merge_preserve", 2, FunctionRegistry.UNLIMITED, JsonConstruction::bindMerge);
+        registry.define("json_merge_patch", 2, FunctionRegistry.UNLIMITED, JsonConstruction::bindPatch);
         registry.define(
                 "json_pretty",
                 1,
@@ -80,27 +71,29 @@ public final class JsonConstruction {
     }
 
     /** A patch that is not an object replaces its target, even one that is NULL. */
-private static Expression bindPatch(Call call) {
-    List<Operand<JsonValue>> documents = call.convertFrom(0, index -> JsonArguments.asDocument(call, index));
-    return Derivation.of(SqlType.JSON).build(call.arguments(), (row, context) -> {
-        JsonValue result = documents.getFirst().evaluate(row, context);
-        for (Operand<JsonValue> document : documents.subList(1, documents.size())) {
-            JsonValue patch = document.evaluate(row, context);
-            if (!(patch instanceof JsonValue.Mapping)) {
-                result = patch;
-            } else if (result != null) {
-                result = applyPatch(result, patch);
+    private static Expression bindPatch(Call call) {
+        List<Operand<JsonValue>> documents = call.convertFrom(0, index -> JsonArguments.asDocument(call, index));
+        return Derivation.of(SqlType.JSON).build(call.arguments(), (row, context) -> {
+            JsonValue result = documents.getFirst().evaluate(row, context);
+            for (Operand<JsonValue> document : documents.subList(1, documents.size())) {
+                JsonValue patch = document.evaluate(row, context);
+                if (!(patch instanceof JsonValue.Mapping)) {
+                    result = patch;
+                } else if (result != null) {
+                    result = applyPatch(result, patch);
+                }
             }
-        }
-        return result;
-    });
-}
+            return result;
+        });
+    }
 
-private static Expression bindMerge(Call call) {
+    private static Expression bindMerge(Call call) {
         return Derivation.of(SqlType.JSON)
                 .apply(
                         Operand.ofAll(call.convertFrom(0, index -> JsonArguments.asDocument(call, index))),
-                        (documents, _) -> documents.stream().reduce(JsonConstruction::mergePreserving).orElseThrow());
+                        (documents, _) -> documents.stream()
+                                .reduce(JsonConstruction::mergePreserving)
+                                .orElseThrow());
     }
 
     private static JsonValue mergePreserving(JsonValue left, JsonValue right) {

@@ -120,12 +120,13 @@ public final class StringInspection {
     private static Expression bindFindInSet(Call call) {
         Collation collation = call.resolveCollation(0, 1);
         SqlType setType = call.getType(1);
-boolean usesDeclaredOrder = setType.kind() == TypeKind.SET && call.get(0).variability().isFixedInStatement();
-return deriveNumber().apply(call.asString(0, collation), call.asString(1, collation), (target, text, _) -> {
-    List<String> members = Members.splitSet(text);
-    int index = Iterables.indexOf(members, member -> collation.compare(member, target) == 0);
-    return (index >= 0 && usesDeclaredOrder ? Members.findIndex(setType, members.get(index)) : index) + 1L;
-});
+        boolean usesDeclaredOrder =
+                setType.kind() == TypeKind.SET && call.get(0).variability().isFixedInStatement();
+        return deriveNumber().apply(call.asString(0, collation), call.asString(1, collation), (target, text, _) -> {
+            List<String> members = Members.splitSet(text);
+            int index = Iterables.indexOf(members, member -> collation.compare(member, target) == 0);
+            return (index >= 0 && usesDeclaredOrder ? Members.findIndex(setType, members.get(index)) : index) + 1L;
+        });
     }
 
     private static Expression bindField(Call call) {

@@ -25,7 +25,7 @@ final class TemporalOperands {
     /** Returns the fractional second digits of {@code operand}. Those of a string literal are read from its text. */
     static int getScale(Expression operand) {
         if (operand instanceof Constant(String text, SqlType _)) {
-            TemporalParser.Result<Duration> parsed = TemporalParser.parseTime(text);
+            TemporalParser.Result<Duration> parsed = TemporalParser.parseTime(text, ZoneOffset.UTC);
             if (parsed != null || TemporalParser.parseDateTime(text) != null) {
                 return parsed == null ? 0 : parsed.scale();
             }

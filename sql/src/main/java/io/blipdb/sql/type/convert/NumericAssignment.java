@@ -24,7 +24,10 @@ final class NumericAssignment {
         // MySQL rejects a negative DECIMAL for an unsigned column even if it rounds to zero.
         boolean isNegativeDecimal =
                 assigned.target().unsigned() && assigned.value() instanceof BigDecimal && exact.signum() < 0;
-        return clampToRange(assigned, NumericRange.of(assigned.target()), isNegativeDecimal ? exact : exact.setScale(0, RoundingMode.HALF_UP))
+        return clampToRange(
+                        assigned,
+                        NumericRange.of(assigned.target()),
+                        isNegativeDecimal ? exact : exact.setScale(0, RoundingMode.HALF_UP))
                 .longValue();
     }
 
@@ -39,23 +42,30 @@ final class NumericAssignment {
                                     .getYear()));
         }
         RoundingMode rounding = assigned.value() instanceof Double ? RoundingMode.DOWN : RoundingMode.HALF_UP;
-long year = NumericRange.BIGINT.clamp(readNumber(assigned, "integer")).setScale(0, rounding).longValue();
-        boolean isZeroYear =
-                year == 0 && !(assigned.value() instanceof String text && NumericPrefix.parseNumber(text).isPresent() && text.length() != 4);
+        long year = NumericRange.BIGINT
+                .clamp(readNumber(assigned, "integer"))
+                .setScale(0, rounding)
+                .longValue();
+        boolean isZeroYear = year == 0
+                && !(assigned.value() instanceof String text
+                        && NumericPrefix.parseNumber(text).isPresent()
+                        && text.length() != 4);
         return checkYear(
                 assigned, year >= 0 && year < 100 && !isZeroYear ? Temporals.expandTwoDigitYear((int) year) : year);
     }
 
     static long toBits(AssignedValue assigned) {
         BigDecimal number = switch (assigned.value()) {
-    case BigDecimal exact -> clampToRange(assigned, NumericRange.BIGINT_UNSIGNED, exact).setScale(0, RoundingMode.HALF_UP);
-    case Number bits -> NumericConversions.toDecimal(bits.longValue(), true);
-    default -> new BigDecimal(new BigInteger(1, Conversions.toBytes(assigned.value(), assigned.source(), assigned.context())));
-};
-NumericRange range = NumericRange.of(assigned.target());
+            case BigDecimal exact ->
+                clampToRange(assigned, NumericRange.BIGINT_UNSIGNED, exact).setScale(0, RoundingMode.HALF_UP);
+            case Number bits -> NumericConversions.toDecimal(bits.longValue(), true);
+            default ->
+                new BigDecimal(new BigInteger(
+                        1, Conversions.toBytes(assigned.value(), assigned.source(), assigned.context())));
+        };
+        NumericRange range = NumericRange.of(assigned.target());
         if (!range.contains(number)) {
-            assigned.reportCondition(
-                    ErrorCode.DATA_TOO_LONG);
+            assigned.reportCondition(ErrorCode.DATA_TOO_LONG);
         }
         return range.clamp(number).longValue();
     }
@@ -114,23 +124,27 @@ NumericRange range = NumericRange.of(assigned.target());
         NumericPrefix prefix = NumericPrefix.parseNumber(assigned.getText());
         if (!prefix.isPresent() || !prefix.isComplete()) {
             reportMalformedNumber(assigned, prefix, typeName);
-}
-return prefix.value();
-}
+        }
+        return prefix.value();
+    }
 
-private static void reportMalformedNumber(AssignedValue assigned, NumericPrefix prefix, String typeName) {
-    SqlType target = assigned.target();
-    if (prefix.isPresent() ? target.kind() == TypeKind.DECIMAL && assigned.context().isStrict() : target.family() != TypeFamily.DOUBLE) {
-        assigned.reportIncorrectValue(ErrorCode.TRUNCATED_WRONG_VALUE_FOR_FIELD, typeName);
-        return;
-    }
-    // For an integer column, MySQL reports only the range if that is exceeded too.
-    long number = NumericRange.BIGINT.clamp(prefix.value()).longValue();
-    boolean isOutOfRange = target.kind() == TypeKind.YEAR ? number < 0 || (number >= 100 && !Temporals.isValidYearValue(number)) : target.isInteger() && !NumericRange.of(target).contains(prefix.value());
-    if (target.kind() == TypeKind.DECIMAL) {
-    assigned.addTruncationNote();
-} else if (!isOutOfRange) {
-        assigned.reportCondition(ErrorCode.WARN_DATA_TRUNCATED);
-    }
+    private static void reportMalformedNumber(AssignedValue assigned, NumericPrefix prefix, String typeName) {
+        SqlType target = assigned.target();
+        if (prefix.isPresent()
+                ? target.kind() == TypeKind.DECIMAL && assigned.context().isStrict()
+                : target.family() != TypeFamily.DOUBLE) {
+            assigned.reportIncorrectValue(ErrorCode.TRUNCATED_WRONG_VALUE_FOR_FIELD, typeName);
+            return;
+        }
+        // For an integer column, MySQL reports only the range if that is exceeded too.
+        long number = NumericRange.BIGINT.clamp(prefix.value()).longValue();
+        boolean isOutOfRange = target.kind() == TypeKind.YEAR
+                ? number < 0 || (number >= 100 && !Temporals.isValidYearValue(number))
+                : target.isInteger() && !NumericRange.of(target).contains(prefix.value());
+        if (target.kind() == TypeKind.DECIMAL) {
+            assigned.addTruncationNote();
+        } else if (!isOutOfRange) {
+            assigned.reportCondition(ErrorCode.WARN_DATA_TRUNCATED);
+        }
     }
 }

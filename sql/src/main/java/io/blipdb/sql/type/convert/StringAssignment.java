@@ -98,11 +98,14 @@ final class StringAssignment {
     /** Returns -1 for a string that is not an integer. */
     private static long readMemberNumber(AssignedValue assigned) {
         if (assigned.value() instanceof BigDecimal exact) {
-    return NumericRange.BIGINT.clamp(exact).longValue();
-}
-return assigned.value() instanceof Number number
+            return NumericRange.BIGINT.clamp(exact).longValue();
+        }
+        return assigned.value() instanceof Number number
                 ? number.longValue()
-                : Objects.requireNonNullElse(Longs.tryParse(CharMatcher.anyOf(" +").trimLeadingFrom(assigned.getText().strip())), -1L);
+                : Objects.requireNonNullElse(
+                        Longs.tryParse(CharMatcher.anyOf(" +")
+                                .trimLeadingFrom(assigned.getText().strip())),
+                        -1L);
     }
 
     private static String readSupportedText(AssignedValue assigned) {

@@ -43,6 +43,9 @@ final class TemporalAssignment {
     }
 
     static Duration toTime(AssignedValue assigned) {
+        if (assigned.source().isString() && assigned.getText().isBlank()) {
+            return Duration.ZERO;
+        }
         TemporalParser.Result<Duration> parsed =
                 TemporalConversions.parseTime(assigned.value(), assigned.source(), assigned.context());
         if (parsed == null || parsed.isTruncated()) {

@@ -91,10 +91,10 @@ public final class TemporalConversions {
                     : Temporals.getTimeOfDay(convertTemporal(value, context));
             return new TemporalParser.Result<>(time, true, source.scale(), false);
         }
-        return TemporalParser.parseTime(
-                source.isNumeric()
-                        ? NumericConversions.toDecimal(value, source, context).toPlainString()
-                        : Conversions.toUnquotedText(value, source, context));
+        String text = source.isNumeric()
+                ? NumericConversions.toDecimal(value, source, context).toPlainString()
+                : Conversions.toUnquotedText(value, source, context);
+        return TemporalParser.parseTime(text, context.getTimeZone());
     }
 
     public static boolean isForbiddenZero(LocalDateTime value, ConversionContext context) {

@@ -66,9 +66,9 @@ public final class TemporalParser {
     }
 
     /** Returns null if {@code text} is not a valid time. The result can exceed the range of TIME. */
-    public static @Nullable Result<Duration> parseTime(String text) {
+    public static @Nullable Result<Duration> parseTime(String text, ZoneId timeZone) {
         TemporalParser parser = new TemporalParser(text);
-        Result<LocalDateTime> dateTime = parser.canBeDateTime() ? parseDateTime(text) : null;
+        Result<LocalDateTime> dateTime = parser.canBeDateTime() ? parseZonedDateTime(text, timeZone) : null;
         if (dateTime != null && dateTime.hasTime()) {
             return new Result<>(
                     Temporals.getTimeOfDay(dateTime.value()), true, dateTime.scale(), dateTime.isTruncated());
@@ -83,8 +83,7 @@ public final class TemporalParser {
     }
 
     private boolean canBeDateTime() {
-        return text.length() >= MIN_DATETIME_LENGTH
-                && (text.contains(" ")  || countDigits() >= MIN_DATETIME_LENGTH);
+        return text.length() >= MIN_DATETIME_LENGTH && (text.contains(" ") || countDigits() >= MIN_DATETIME_LENGTH);
     }
 
     private @Nullable Result<LocalDateTime> readDateTime() {

@@ -15,7 +15,7 @@ import java.util.Iterator;
 public final class JsonWriter {
     private static final Escaper ESCAPER = createEscaper();
 
-private final StringBuilder output = new StringBuilder();
+    private final StringBuilder output = new StringBuilder();
     private final boolean isPretty;
 
     private JsonWriter(boolean isPretty) {
@@ -76,19 +76,19 @@ private final StringBuilder output = new StringBuilder();
 
     private StringBuilder writeString(String text) {
         return output.append('"').append(ESCAPER.escape(text)).append('"');
-}
+    }
 
-/** Jackson's encoder writes hexadecimal digits in upper case, where MySQL writes lower case. */
-private static Escaper createEscaper() {
-    Escapers.Builder builder = Escapers.builder();
-    for (char control = 0; control < ' '; control++) {
-        builder.addEscape(control, "\\u" + HexFormat.of().toHexDigits(control));
-    }
-    String abbreviated = "\"\\\b\f\n\r\t";
-    for (int i = 0; i < abbreviated.length(); i++) {
-        builder.addEscape(abbreviated.charAt(i), "\\" + "\"\\bfnrt".charAt(i));
-    }
-    return builder.build();
+    /** Jackson's encoder writes hexadecimal digits in upper case, where MySQL writes lower case. */
+    private static Escaper createEscaper() {
+        Escapers.Builder builder = Escapers.builder();
+        for (char control = 0; control < ' '; control++) {
+            builder.addEscape(control, "\\u" + HexFormat.of().toHexDigits(control));
+        }
+        String abbreviated = "\"\\\b\f\n\r\t";
+        for (int i = 0; i < abbreviated.length(); i++) {
+            builder.addEscape(abbreviated.charAt(i), "\\" + "\"\\bfnrt".charAt(i));
+        }
+        return builder.build();
     }
 
     private static String formatNumber(JsonValue.Numeric number) {
