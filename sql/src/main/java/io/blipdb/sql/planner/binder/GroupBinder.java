@@ -204,7 +204,9 @@ final class GroupBinder {
                     call.arguments().stream().map(scope::bindExpression).toList();
             isInAggregate = false;
             boolean isMaximum = call.name().equalsIgnoreCase("MAX");
-            SortKey extremeOrder = isMaximum || call.name().equalsIgnoreCase("MIN")
+            // MIN and MAX compare the text of an ENUM or SET, whereas an index orders it by number.
+            SortKey extremeOrder = (isMaximum || call.name().equalsIgnoreCase("MIN"))
+                            && !arguments.getFirst().type().hasMembers()
                     ? new SortKey(arguments.getFirst(), isMaximum)
                     : null;
             index = calls.size();

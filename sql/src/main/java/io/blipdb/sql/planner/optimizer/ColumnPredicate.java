@@ -7,8 +7,20 @@ import io.blipdb.sql.executor.scan.PointCondition;
  * A condition that an index on the column in {@code slot} can evaluate.
  *
  * @param dependencies the {@link Dependencies} of the values that the column is compared with
+ * @param isPushedDown whether only an enclosing query enforces the condition, so that this block can see rows that fail
+ *     it
  */
-public record ColumnPredicate(int slot, KeyCondition condition, long dependencies) {
+public record ColumnPredicate(int slot, KeyCondition condition, long dependencies, boolean isPushedDown) {
+    public ColumnPredicate(int slot, KeyCondition condition, long dependencies) {
+        this(slot, condition, dependencies, false);
+    }
+
+    /** Returns this predicate as the query of a derived table sees it. */
+    ColumnPredicate pushDown() {
+        return new ColumnPredicate(
+                slot, condition, dependencies == Dependencies.NONE ? Dependencies.NONE : Dependencies.OUTER, true);
+    }
+
     boolean rejectsNull() {
         return !(condition instanceof PointCondition.NullSafe);
     }

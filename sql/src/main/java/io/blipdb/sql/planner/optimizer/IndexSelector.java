@@ -65,6 +65,7 @@ final class IndexSelector {
         return restrictions.stream()
                 .filter(restriction -> !restriction.isDisjunction())
                 .flatMap(Restriction::streamPredicates)
+                .filter(predicate -> !predicate.isPushedDown())
                 .filter(predicate -> predicate.condition() instanceof PointCondition point && point.isSingleValue())
                 .map(ColumnPredicate::slot)
                 .collect(Collectors.toSet());

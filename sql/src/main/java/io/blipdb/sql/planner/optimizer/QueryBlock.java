@@ -64,9 +64,7 @@ public record QueryBlock(
                         .retainPredicates(predicate -> slots.get(predicate.slot())
                                 && commutesWithFilter(predicate.slot())
                                 && (predicate.rejectsNull() || !table.isOuterJoined()))
-                        .mapPredicates(predicate -> predicate.dependencies() == Dependencies.NONE
-                                ? predicate
-                                : new ColumnPredicate(predicate.slot(), predicate.condition(), Dependencies.OUTER));
+                        .mapPredicates(ColumnPredicate::pushDown);
                 if (!pushed.isEmpty()) {
                     long dependencies = pushed.streamPredicates()
                             .mapToLong(ColumnPredicate::dependencies)
