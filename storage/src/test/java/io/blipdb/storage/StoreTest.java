@@ -15,7 +15,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,37 @@ class StoreTest {
                 assertThat(listEntries(rocks, fromId, toId, reverse))
                         .isEqualTo(listEntries(memory, fromId, toId, reverse));
             }
+        }
+    }
+
+    @Test
+    void scanOfAQueueFindsItsFirstKeyInEverySnapshot() {
+        var random = new Random(1);
+        var liveIds = new TreeSet<>(List.of(Integer.MAX_VALUE - 1));
+        List<Map.Entry<Integer, StoreSnapshot>> history = new ArrayList<>();
+        try (Store store = openStore("store")) {
+            store.write(IntStream.range(0, 20_000)
+                    .<Mutation>mapToObj(id -> new Mutation.Delete(Ints.toByteArray(id)))
+                    .toList());
+            writeValue(store, liveIds.first()); for (int step = 0; step < 3000; step++) {
+                if (liveIds.size() > 1 && random.nextBoolean()) {
+                    store.write(List.of(new Mutation.Delete(Ints.toByteArray(liveIds.removeFirst()))));
+                } else {
+                    int id = 20_000 + step - (random.nextInt(100) == 0 ? random.nextInt(1000) : 0);
+                    liveIds.add(id);
+                    writeValue(store, id);
+                }
+                history.add(Map.entry(liveIds.first(), store.createSnapshot()));
+                Map.Entry<Integer, StoreSnapshot> expected = history.get(Math.max(0, step - random.nextInt(3)));
+                if (step % 500 < 250) {
+                    try (StoreCursor cursor =
+                            expected.getValue().scan(new byte[4], Ints.toByteArray(Integer.MAX_VALUE), false, false)) {
+                        assertThat(cursor.next()).isTrue();
+                        assertThat(Ints.fromByteArray(cursor.getKey())).isEqualTo(expected.getKey());
+                    }
+                }
+            }
+            history.forEach(entry -> entry.getValue().close());
         }
     }
 

@@ -36,6 +36,7 @@ final class Database {
     private final RocksDB rocks;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
     private final Queue<Long> flushingSeqnos = new ArrayDeque<>();
+    private final ScanStartCache scanStarts = new ScanStartCache();
     private long durableSeqno;
     private volatile boolean obsolete;
 
@@ -97,6 +98,10 @@ final class Database {
                 Directories.deleteRecursively(directory);
             }
         }
+    }
+
+    ScanStartCache getScanStarts() {
+        return scanStarts;
     }
 
     void releaseAndDelete() {

@@ -19,6 +19,7 @@ final class RocksSnapshot implements StoreSnapshot {
     private final Database database;
     private final RocksDB rocks;
     private final Snapshot snapshot;
+    private final long version;
     private final ReadOptions blockingOptions;
     private final ReadOptions cacheOnlyOptions;
 
@@ -26,6 +27,7 @@ final class RocksSnapshot implements StoreSnapshot {
         this.database = database;
         this.rocks = database.retain();
         this.snapshot = rocks.getSnapshot();
+        this.version = database.getScanStarts().getVersion();
         this.blockingOptions = new ReadOptions().setSnapshot(snapshot);
         this.cacheOnlyOptions = new ReadOptions().setSnapshot(snapshot).setReadTier(ReadTier.BLOCK_CACHE_TIER);
     }
@@ -54,6 +56,8 @@ final class RocksSnapshot implements StoreSnapshot {
 
     /** Native bounds stop the iterator at the end of the range instead of skipping the tombstones beyond it. */
     private final class RangeCursor implements StoreCursor {
+        private final byte[] from;
+        private final byte[] to;
         private final boolean reverse;
         private final Slice lowerBound;
         private final Slice upperBound;
@@ -63,6 +67,8 @@ final class RocksSnapshot implements StoreSnapshot {
         private boolean exhausted;
 
         RangeCursor(byte[] from, byte[] to, boolean reverse, ReadOptions template) {
+            this.from = from;
+            this.to = to;
             this.reverse = reverse;
             this.exhausted = Arrays.compareUnsigned(from, to) >= 0;
             this.lowerBound = new Slice(from);
@@ -82,12 +88,8 @@ final class RocksSnapshot implements StoreSnapshot {
                 return true;
             }
             exhausted = true;
-            try {
-                iterator.status();
-                return false;
-            } catch (RocksDBException failure) {
-                throw database.translateFailure(failure);
-            }
+            checkStatus();
+            return false;
         }
 
         private void moveIterator() {
@@ -98,9 +100,32 @@ final class RocksSnapshot implements StoreSnapshot {
             } else if (reverse) {
                 iterator.seekToLast();
             } else {
-                iterator.seekToFirst();
+                seekToFirstKey();
             }
             started = true;
+        }
+
+        private void seekToFirstKey() {
+            EmptyRange emptyRange = database.getScanStarts().findRange(from);
+            if (emptyRange != null) {
+                iterator.seek(emptyRange.getEnd(version));
+                checkStatus();
+                emptyRange.recordObservation(iterator.isValid() ? iterator.key() : to, version);
+                return;
+            }
+            long startNanos = System.nanoTime();
+            iterator.seekToFirst();
+            if (System.nanoTime() - startNanos > ScanStartCache.SLOW_SEEK_NANOS) {
+                database.getScanStarts().recordSlowSeek(from);
+            }
+        }
+
+        private void checkStatus() {
+            try {
+                iterator.status();
+            } catch (RocksDBException failure) {
+                throw database.translateFailure(failure);
+            }
         }
 
         @Override

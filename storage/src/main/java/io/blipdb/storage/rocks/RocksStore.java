@@ -93,6 +93,7 @@ public final class RocksStore implements Store {
 
     @Override
     public void write(List<Mutation> mutations) {
+        database.getScanStarts().recordWrite(mutations);
         unflushedBytes += writer.write(database, mutations);
     }
 

@@ -1,0 +1,63 @@
+package io.blipdb.storage.rocks;
+
+import io.blipdb.storage.Mutation;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers where the first live key of a frequently scanned range is. A table that is used as a queue ("the first free
+ * seat") accumulates tombstones at the head of the range until a compaction, and every scan would step over all of them.
+ * A version counts the writes to the store. Thread-safe.
+ */
+final class ScanStartCache {
+    /** About 300 tombstones. */
+    static final long SLOW_SEEK_NANOS = 50_000;
+
+    private static final int MAX_RANGE_COUNT = 16;
+    private static final int SLOW_SEEK_SLOT_COUNT = 16;
+    private static final int REQUIRED_SLOW_SEEK_COUNT = 4;
+
+    private final List<EmptyRange> ranges = new CopyOnWriteArrayList<>();
+    private final int[] slowStartHashes = new int[SLOW_SEEK_SLOT_COUNT];
+    private final int[] slowSeekCounts = new int[SLOW_SEEK_SLOT_COUNT];
+    private long version;
+
+    synchronized long getVersion() {
+        return version;
+    }
+
+    /** Must be called before {@code mutations} are written. */
+    void recordWrite(List<Mutation> mutations) {
+        long writeVersion = incrementVersion();
+        ranges.forEach(range -> range.recordWrite(mutations, writeVersion)); ranges.removeIf(range -> range.isIdle(writeVersion));
+    }
+
+    @Nullable
+    EmptyRange findRange(byte[] start) {
+        for (EmptyRange range : ranges) {
+            if (range.startsAt(start)) {
+                return range;
+            }
+        }
+        return null;
+    }
+
+    /** Tracks {@code start} once its seeks are repeatedly slow, which those delayed by a disk read are not. */
+    synchronized void recordSlowSeek(byte[] start) {
+        int hash = Arrays.hashCode(start);
+        int slot = Math.floorMod(hash, SLOW_SEEK_SLOT_COUNT);
+        slowSeekCounts[slot] = slowStartHashes[slot] == hash ? slowSeekCounts[slot] + 1 : 1;
+        slowStartHashes[slot] = hash;
+        if (slowSeekCounts[slot] >= REQUIRED_SLOW_SEEK_COUNT
+                && ranges.size() < MAX_RANGE_COUNT
+                && findRange(start) == null) {
+            ranges.add(new EmptyRange(start, version));
+        }
+    }
+
+    private synchronized long incrementVersion() {
+        return ++version;
+    }
+}
