@@ -65,7 +65,8 @@ class StoreTest {
             store.write(IntStream.range(0, 20_000)
                     .<Mutation>mapToObj(id -> new Mutation.Delete(Ints.toByteArray(id)))
                     .toList());
-            writeValue(store, liveIds.first()); for (int step = 0; step < 3000; step++) {
+            writeValue(store, liveIds.first());
+            for (int step = 0; step < 3000; step++) {
                 if (liveIds.size() > 1 && random.nextBoolean()) {
                     store.write(List.of(new Mutation.Delete(Ints.toByteArray(liveIds.removeFirst()))));
                 } else {

@@ -2,6 +2,7 @@ package io.blipdb.replication.lock;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.replication.RowKey;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.blipdb.replication.HotKey;
+import io.blipdb.replication.RowKey;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

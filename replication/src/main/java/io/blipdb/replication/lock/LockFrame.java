@@ -1,5 +1,6 @@
 package io.blipdb.replication.lock;
 
+import io.blipdb.replication.RowKey;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
 import io.blipdb.replication.lock.LockMessage.Acquire;

@@ -2,6 +2,7 @@ package io.blipdb.replication.lock;
 
 import com.google.common.base.Ticker;
 import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.RowKey;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.metrics.Counter;

@@ -1,5 +1,6 @@
 package io.blipdb.replication.lock;
 
+import io.blipdb.replication.RowKey;
 import java.util.List;
 
 /** The protocol of cluster-wide locks. Any message may be lost, duplicated or reordered. */

@@ -1,5 +1,6 @@
 package io.blipdb.replication.lock;
 
+import io.blipdb.replication.RowKey;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.lock.LockMessage.Acquire;
 import io.blipdb.replication.lock.LockMessage.Outcome;

@@ -2,6 +2,7 @@ package io.blipdb.replication.lock;
 
 import com.google.common.base.Ticker;
 import io.blipdb.group.Group;
+import io.blipdb.replication.RowKey;
 import io.blipdb.replication.metrics.Counters;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;

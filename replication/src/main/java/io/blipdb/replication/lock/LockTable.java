@@ -2,6 +2,7 @@ package io.blipdb.replication.lock;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.blipdb.replication.RowKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

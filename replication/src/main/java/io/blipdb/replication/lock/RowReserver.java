@@ -1,5 +1,6 @@
 package io.blipdb.replication.lock;
 
+import io.blipdb.replication.RowKey;
 import io.blipdb.replication.RowReservation;
 import io.blipdb.replication.snapshot.AppliedState;
 import java.util.ArrayList;

@@ -6,6 +6,7 @@ import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
 import io.blipdb.storage.StoreCursor;
 import java.util.Arrays;
+import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
 /** Merges a range of the snapshot with the transaction's own writes, and reports how far it was traversed. */
@@ -26,6 +27,7 @@ final class MergingCursor implements Cursor {
     private final TransactionSnapshot snapshot;
     private final StoreCursor stored;
     private final WriteBuffer writes;
+    private final NavigableSet<byte[]> writtenKeys;
     private final int visibleWriteCount;
     private final Listener listener;
     private byte @Nullable [] storedKey;
@@ -39,14 +41,12 @@ final class MergingCursor implements Cursor {
         this.range = range;
         this.snapshot = snapshot;
         this.writes = writes;
+        this.writtenKeys = writes.sortKeys();
         this.visibleWriteCount = writes.getWriteCount();
         this.listener = listener;
         this.stored = snapshot.openCursor(range);
         if (visibleWriteCount > 0) {
-            setWrittenKey(
-                    range.reverse()
-                            ? writes.getKeys().lower(range.to())
-                            : writes.getKeys().ceiling(range.from()));
+            setWrittenKey(range.reverse() ? writtenKeys.lower(range.to()) : writtenKeys.ceiling(range.from()));
         }
     }
 
@@ -110,10 +110,7 @@ final class MergingCursor implements Cursor {
         if (order < 0) {
             return storedKey;
         }
-        setWrittenKey(
-                range.reverse()
-                        ? writes.getKeys().lower(written)
-                        : writes.getKeys().higher(written));
+        setWrittenKey(range.reverse() ? writtenKeys.lower(written) : writtenKeys.higher(written));
         return written;
     }
 

@@ -3,16 +3,18 @@ package io.blipdb.replication.transaction;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.Keys;
+import io.blipdb.replication.RowKey;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.GuardedDelta;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.NavigableSet;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +29,15 @@ final class WriteBuffer {
 
     private static final int OBJECT_OVERHEAD_BYTES = 128;
 
-    private final NavigableMap<byte[], Write> latestWrites = new TreeMap<>(Arrays::compareUnsigned);
+    private final Map<RowKey, Write> latestWrites = new LinkedHashMap<>();
     private final List<Write> history = new ArrayList<>();
     private final List<Write> rangeDeletions = new ArrayList<>();
     private long encodedBytes;
+
+    /** The keys of the first {@code sortedCount} writes. Only a scan needs order, so only a scan pays for it. */
+    private final NavigableSet<byte[]> sortedKeys = new TreeSet<>(Arrays::compareUnsigned);
+
+    private int sortedCount;
 
     int getWriteCount() {
         return history.size();
@@ -45,11 +52,12 @@ final class WriteBuffer {
     }
 
     void addWrite(Access access, byte @Nullable [] value, @Nullable GuardedDelta delta) {
-        Write previous = access.end() == null ? latestWrites.get(access.key()) : null;
+        var key = new RowKey(access.key());
+        Write previous = access.end() == null ? latestWrites.get(key) : null;
         var write = new Write(history.size(), mergeAccess(access, previous), value, delta, previous);
         checkLimits(write);
         if (access.end() == null) {
-            latestWrites.put(access.key(), write);
+            latestWrites.put(key, write);
         } else {
             rangeDeletions.add(write);
         }
@@ -59,13 +67,15 @@ final class WriteBuffer {
 
     Write removeLastWrite() {
         Write write = history.removeLast();
+        sortedCount = Math.min(sortedCount, history.size());
         encodedBytes -= write.estimateEncodedBytes();
         if (write.access().end() != null) {
             rangeDeletions.removeLast();
         } else if (write.previous() == null) {
-            latestWrites.remove(write.access().key());
+            latestWrites.remove(new RowKey(write.access().key()));
+            sortedKeys.remove(write.access().key());
         } else {
-            latestWrites.put(write.access().key(), write.previous());
+            latestWrites.put(new RowKey(write.access().key()), write.previous());
         }
         return write;
     }
@@ -82,7 +92,7 @@ final class WriteBuffer {
         if (writeCount == 0) {
             return null;
         }
-        Write write = latestWrites.get(key);
+        Write write = latestWrites.get(new RowKey(key));
         while (write != null && write.index() >= writeCount) {
             write = write.previous();
         }
@@ -96,9 +106,12 @@ final class WriteBuffer {
         return write;
     }
 
-    /** Returns a live view of the written keys, excluding deleted ranges. */
-    NavigableSet<byte[]> getKeys() {
-        return latestWrites.navigableKeySet();
+    /** Returns a set that contains at least the keys written so far. */
+    NavigableSet<byte[]> sortKeys() {
+        for (; sortedCount < history.size(); sortedCount++) {
+            sortedKeys.add(history.get(sortedCount).access().key());
+        }
+        return sortedKeys;
     }
 
     /** Returns the writes that produce the final state when they are applied in order. */

@@ -1,13 +1,13 @@
 package io.blipdb.storage.rocks;
 
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import io.blipdb.storage.Mutation;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** A range that a scan has found empty at one version, and the puts that may have filled it since. Thread-safe. */
 final class EmptyRange {
@@ -16,7 +16,7 @@ final class EmptyRange {
 
     private static final int MAX_EARLIER_END_COUNT = 256;
 
-private record LowestPut(long version, byte[] key) {}
+    private record LowestPut(long version, byte[] key) {}
 
     private final byte[] start;
 
@@ -24,9 +24,9 @@ private record LowestPut(long version, byte[] key) {}
     private final Deque<LowestPut> lowestPuts = new ArrayDeque<>();
 
     /** Each holds from its version to the next. They serve statements that restart on their earlier snapshot. */
-private final NavigableMap<Long, byte[]> earlierEnds = new TreeMap<>();
+    private final NavigableMap<Long, byte[]> earlierEnds = new TreeMap<>();
 
-private byte[] end;
+    private byte[] end;
     private long observedVersion;
 
     EmptyRange(byte[] start, long version) {
@@ -45,13 +45,20 @@ private byte[] end;
 
     /** Returns a key such that the snapshot of {@code version} has no key from the start up to it. */
     synchronized byte[] getEnd(long version) {
-        if (version < observedVersion) { Map.Entry<Long, byte[]> earlier = earlierEnds.floorEntry(version); return earlier == null ? start : earlier.getValue(); }
+        if (version < observedVersion) {
+            Map.Entry<Long, byte[]> earlier = earlierEnds.floorEntry(version);
+            return earlier == null ? start : earlier.getValue();
+        }
         LowestPut lowest = lowestPuts.peekFirst();
         return lowest != null && Arrays.compareUnsigned(lowest.key(), end) < 0 ? lowest.key() : end;
     }
 
     synchronized void recordObservation(byte[] observedEnd, long version) {
-        if (version >= observedVersion) { earlierEnds.put(observedVersion, getEnd(observedVersion)); if (earlierEnds.size() > MAX_EARLIER_END_COUNT) { earlierEnds.pollFirstEntry(); }
+        if (version >= observedVersion) {
+            earlierEnds.put(observedVersion, getEnd(observedVersion));
+            if (earlierEnds.size() > MAX_EARLIER_END_COUNT) {
+                earlierEnds.pollFirstEntry();
+            }
             observedVersion = version;
             end = observedEnd;
             lowestPuts.removeIf(put -> put.version() <= version);

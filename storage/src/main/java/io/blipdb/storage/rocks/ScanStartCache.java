@@ -31,7 +31,8 @@ final class ScanStartCache {
     /** Must be called before {@code mutations} are written. */
     void recordWrite(List<Mutation> mutations) {
         long writeVersion = incrementVersion();
-        ranges.forEach(range -> range.recordWrite(mutations, writeVersion)); ranges.removeIf(range -> range.isIdle(writeVersion));
+        ranges.forEach(range -> range.recordWrite(mutations, writeVersion));
+        ranges.removeIf(range -> range.isIdle(writeVersion));
     }
 
     @Nullable

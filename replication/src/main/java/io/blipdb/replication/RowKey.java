@@ -1,12 +1,11 @@
-package io.blipdb.replication.lock;
+package io.blipdb.replication;
 
-import io.blipdb.replication.Keys;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A key with value semantics. */
-record RowKey(byte[] bytes, int hash) implements Comparable<RowKey> {
-    RowKey(byte[] bytes) {
+public record RowKey(byte[] bytes, int hash) implements Comparable<RowKey> {
+    public RowKey(byte[] bytes) {
         this(bytes, Keys.hashKey(bytes));
     }
 
