@@ -18,7 +18,11 @@ public record Metadata(long clusterId, int memberId, long incarnation, long prom
         return target.array();
     }
 
-    public static Metadata decode(byte[] encoded) {
+    /** Decodes {@code encoded}; if it is empty, returns the state of a member {@code localId} that has promised nothing. */
+    public static Metadata decode(byte[] encoded, int localId) {
+        if (encoded.length == 0) {
+            return new Metadata(Membership.NO_CLUSTER, localId, 0, 0);
+        }
         ByteBuffer source = ByteBuffer.wrap(encoded);
         int version = source.get();
         checkArgument(version == VERSION, "log metadata has format version %s, expected %s", version, VERSION);

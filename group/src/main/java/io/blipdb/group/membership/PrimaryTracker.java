@@ -76,6 +76,7 @@ public final class PrimaryTracker {
         } else if (!isPrimary() && admittedViewId != Session.NONE && hasCaughtUp()) {
             joinViewId = admittedViewId;
             outbox.openSession(joinViewId);
+            context.peers().markLogCurrent();
         }
     }
 

@@ -78,6 +78,7 @@ final class MessageDispatcher {
             heartbeats.requestHeartbeat();
         }
         sender.recordHeartbeat(heartbeat);
+        context.peers().includeIfAhead(sender);
         components.rollbackGuard.onEcho(sender, heartbeat.echo());
         components.election.onStatus(sender);
         components.commitTracker.onStatus(sender);

@@ -1,5 +1,6 @@
 package io.blipdb.group.state;
 
+import com.google.common.collect.Sets;
 import io.blipdb.group.GroupConfig;
 import io.blipdb.group.Member;
 import io.blipdb.group.format.Membership;
@@ -9,7 +10,9 @@ import io.blipdb.group.transport.Transport;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,9 @@ public final class Peers {
     private final ProtocolClock clock;
     private final Timeouts timeouts;
     private final Peer[] peersById = new Peer[Member.ID_LIMIT];
+    /** Members of a configuration that the local log has not reached. */
+    private final Set<Integer> unlistedIds = new TreeSet<>();
+
     private Map<Integer, Member> membersById = Map.of();
     private List<Peer> remotes = List.of();
     private @Nullable Membership connectedMembership;
@@ -44,7 +50,7 @@ public final class Peers {
         return peersById[config.localId()];
     }
 
-    /** Returns the other members, in id order. */
+    /** Returns the other members. */
     public List<Peer> getRemotes() {
         return remotes;
     }
@@ -61,6 +67,18 @@ public final class Peers {
             rebuildRemotes();
         }
         return peersById[memberId];
+    }
+
+    /**
+     * Starts talking to an unlisted {@code sender} that has a better log. It may have been added while this member was
+     * away, and be the only one left to say so.
+     */
+    public void includeIfAhead(Peer sender) {
+        if (!membersById.containsKey(sender.getId())
+                && sender.getStatus().last().isAfter(replica.getLast())
+                && unlistedIds.add(sender.getId())) {
+            rebuildRemotes();
+        }
     }
 
     public boolean isVoter(Peer peer) {
@@ -103,9 +121,11 @@ public final class Peers {
         return seqno;
     }
 
-    /** Stops dialing members that only the configuration file lists, now that the log is known to be current. */
+    /** Drops the peers that the log does not list, now that it is known to be current. */
     public void markLogCurrent() {
         logCurrent = true;
+        unlistedIds.clear();
+        rebuildRemotes();
         connectedMembership = null;
     }
 
@@ -141,7 +161,7 @@ public final class Peers {
     }
 
     private void rebuildRemotes() {
-        remotes = membersById.keySet().stream()
+        remotes = Sets.union(membersById.keySet(), unlistedIds).stream()
                 .map(this::getPeer)
                 .filter(peer -> !peer.isLocal())
                 .toList();

@@ -63,11 +63,7 @@ final class ReplicaLoader {
     }
 
     private Metadata readMetadata() {
-        byte[] encoded = log.getRecovery().metadata();
-        if (encoded.length == 0) {
-            return new Metadata(Membership.NO_CLUSTER, config.localId(), 0, 0);
-        }
-        Metadata metadata = Metadata.decode(encoded);
+        Metadata metadata = Metadata.decode(log.getRecovery().metadata(), config.localId());
         checkState(
                 metadata.memberId() == config.localId(),
                 "the data directory belongs to member id %s, but this member has id %s",

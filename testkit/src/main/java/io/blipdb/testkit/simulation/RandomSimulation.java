@@ -59,7 +59,8 @@ public final class RandomSimulation {
                 .start(new Workload.Profile(
                         scheduler.drawElement(List.of(30, 100, 300)),
                         List.of(Operation.Kind.values()),
-                        scheduler.drawChance(0.1) ? 0.02 : 0));
+                        scheduler.drawChance(0.1) ? 0.02 : 0,
+                        scheduler.drawElement(List.of(0.05, 0.5))));
         FaultSchedule faults = new FaultSchedule(simulation.getCluster());
         faults.start();
         scheduler.runFor(FAULT_PHASE);

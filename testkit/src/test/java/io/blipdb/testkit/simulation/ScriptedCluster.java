@@ -19,7 +19,7 @@ import java.util.List;
 /** A simulated cluster under a conflict-free load, for tests that script their faults. All times are virtual. */
 final class ScriptedCluster implements AutoCloseable {
     private static final Workload.Profile LOAD =
-            new Workload.Profile(400, List.of(Operation.Kind.INSERT, Operation.Kind.READ), 0);
+            new Workload.Profile(400, List.of(Operation.Kind.INSERT, Operation.Kind.READ), 0, 0);
 
     final Scheduler scheduler;
     final Trace trace;

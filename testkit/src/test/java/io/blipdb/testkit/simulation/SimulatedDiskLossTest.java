@@ -1,11 +1,14 @@
 package io.blipdb.testkit.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.blipdb.group.Member;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
+import io.blipdb.testkit.simulation.fault.ProcessFaults;
+import io.blipdb.testkit.simulation.workload.Operation;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -75,6 +78,33 @@ class SimulatedDiskLossTest {
             test.runForMillis(500);
             test.simulation.startAllNodes();
             test.verifyRecovery();
+        }
+    }
+
+    @Test
+    void storeThatIsAheadOfADivergentLogReplacesThatLog() {
+        try (var test = new ScriptedCluster(3)) {
+            SimulatedNode victim = test.getSequencer();
+            Operation delayedCommit = new Operation(Operation.Kind.INSERT, 0, 0, MILLISECONDS.toNanos(100));
+            for (int index = 0; index < 2000; index++) {
+                test.simulation.getWorkload().submitTransaction(victim, delayedCommit);
+            }
+            test.runForMillis(50);
+            Runnable endIsolation = test.network.isolateNode(victim);
+            test.runForMillis(500);
+            victim.kill();
+            test.cluster.startNode(victim);
+            test.runForMillis(100);
+
+            // The truncation of the 2000 entries never reaches the disk, while the store moves on in the new epoch.
+            Runnable endStall = ProcessFaults.stallDevice(victim.getLogDevice());
+            endIsolation.run();
+            test.runForMillis(3000);
+            victim.losePower();
+            endStall.run();
+            test.cluster.startNode(victim);
+            test.verifyRecovery();
+            assertThat(test.trace.getCounts()).contains("log reset to the store's position");
         }
     }
 

@@ -6,10 +6,10 @@ import io.blipdb.group.GroupStatus;
 import io.blipdb.group.Member;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.invariant.TransactionRecord;
-import io.blipdb.testkit.simulation.workload.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
@@ -57,6 +57,48 @@ class SimulatedOperationsTest {
     }
 
     @Test
+    void quorumOfAnOutdatedConfigurationAnswersNoBarrier() {
+        try (var test = new ScriptedCluster(3)) {
+            Runnable endIsolation = test.network.isolateNode(test.cluster.getNode(0));
+            addTwoMembers(test);
+            test.simulation.getWorkload().stop();
+            test.runForMillis(3000);
+
+            // Nodes 0 and 1 are a quorum of the only configuration that node 0 knows, while the others commit.
+            Runnable endPartition = test.network.partitionNodes(Set.of(0, 1));
+            test.startLoad();
+            test.runForMillis(500);
+            endIsolation.run();
+            test.runForMillis(500);
+            endPartition.run();
+            test.verifyRecovery();
+        }
+    }
+
+    @Test
+    void memberFormsAQuorumWithMembersThatWereAddedInItsAbsence() {
+        try (var test = new ScriptedCluster(3)) {
+            Runnable endIsolation = test.cluster
+                    .getContext()
+                    .network()
+                    .impairLinks(
+                            (senderId, receiverId) -> senderId == 0 || receiverId == 0, link -> link.dropPackets(100));
+            addTwoMembers(test);
+            test.runForMillis(3000);
+            test.getNodes(1, 2).forEach(SimulatedNode::losePower);
+            endIsolation.run();
+            test.verifyRecovery();
+        }
+    }
+
+    private static void addTwoMembers(ScriptedCluster test) {
+        List<Member> members = new ArrayList<>(test.cluster.findConfiguredMembers());
+        members.addAll(List.of(test.cluster.addNode(1), test.cluster.addNode(1)));
+        test.getSequencer().getProcess().getGroup().reconfigure(members);
+        test.simulation.startAllNodes();
+    }
+
+    @Test
     void oneOfTwoConcurrentReconfigurationsFails() {
         try (var test = new ScriptedCluster(3)) {
             List<CompletableFuture<Void>> results = new ArrayList<>();
@@ -83,22 +125,6 @@ class SimulatedOperationsTest {
             test.verifyRecovery();
             assertThat(test.getStatus().view().memberIds()).hasSize(4);
             assertThat(test.findMaxLatency(List.of(leaver))).isLessThan(Duration.ofMillis(40));
-        }
-    }
-
-    @Test
-    void largeTransactionCausesNoHandoverAndDoesNotBlockOtherOrigins() {
-        try (var test = new ScriptedCluster(3)) {
-            GroupStatus before = test.getStatus();
-            SimulatedNode origin = test.getFollowers().getFirst();
-            TransactionRecord large = test.simulation
-                    .getWorkload()
-                    .submitTransaction(origin, new Operation(Operation.Kind.INSERT, 0, 128 << 20));
-            test.runForMillis(3000);
-            test.verifyRecovery();
-            assertThat(large.getOutcome()).isEqualTo(TransactionRecord.Outcome.COMMITTED);
-            assertThat(test.getStatus().epoch()).isEqualTo(before.epoch());
-            assertThat(test.findMaxLatency(List.of(origin))).isLessThan(Duration.ofMillis(60));
         }
     }
 }

@@ -35,6 +35,7 @@ public final class NodeProcess {
     private final ProtocolGroup group;
     private final ReplicaCore replica;
     private long clockOffsetNanos;
+    private int clockRate = 1;
 
     NodeProcess(SimulatedNode node, SimulationContext context, Gate gate, GroupConfig config) throws IOException {
         this.node = node;
@@ -72,6 +73,10 @@ public final class NodeProcess {
 
     public void shiftClock(long offsetNanos) {
         clockOffsetNanos += offsetNanos;
+    }
+
+    public void setClockRate(int newClockRate) {
+        clockRate = newClockRate;
     }
 
     private Log openLog() throws IOException {
@@ -125,7 +130,9 @@ public final class NodeProcess {
     }
 
     private void scheduleTick() {
-        scheduler.scheduleAfter(TICK_NANOS, () -> coreThread.execute(this::onTick));
+        long delayNanos = TICK_NANOS / clockRate;
+        shiftClock(TICK_NANOS - delayNanos);
+        scheduler.scheduleAfter(delayNanos, () -> coreThread.execute(this::onTick));
     }
 
     private void onTick() {

@@ -38,9 +38,8 @@ final class NodeTransport implements Transport, Links {
         network.setReceiver(
                 nodeId,
                 (senderId, trafficClass, packet) -> coreThread.execute(() -> {
-                    if (!peerIds.get(senderId)) {
-                        return;
-                    }
+                    // As with TCP, a connection that the sender dialed also carries the replies.
+                    peerIds.set(senderId);
                     if (router == null) {
                         listener.onFrame(senderId, ByteBuffer.wrap(packet));
                     } else {

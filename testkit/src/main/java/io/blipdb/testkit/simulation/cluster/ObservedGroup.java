@@ -68,10 +68,8 @@ final class ObservedGroup extends ForwardingGroup {
         batch.deliveries().forEach(delivery -> events.put(delivery.seqno(), describeDelivery(delivery)));
         long lastSeqno = batch.position().seqno();
         if (lastSeqno > invariants.oneOrder().getHighestSeqno()) {
-            invariants
-                    .quorumDurability()
-                    .checkDelivered(
-                            ResumePoint.decode(batch.position(), List.of()).position());
+            invariants.checkDurability(
+                    ResumePoint.decode(batch.position(), List.of()).position());
         }
         invariants
                 .oneOrder()

@@ -5,18 +5,25 @@ import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.MembershipCodec;
 import io.blipdb.group.format.Metadata;
 import io.blipdb.group.format.Payloads;
+import io.blipdb.group.format.Voter;
 import io.blipdb.group.log.Log;
 import io.blipdb.group.log.LogEntry;
+import io.blipdb.testkit.simulation.invariant.DiskLedger;
+import io.blipdb.testkit.simulation.invariant.OverlappingQuorums;
 
 /** Reports completed syncs and structural changes of one node's log. */
 final class ObservedLog extends ForwardingLog {
     private final SimulatedNode node;
     private final SimulationContext context;
+    private final DiskLedger ledger;
+    private Metadata metadata;
 
     ObservedLog(Log log, SimulatedNode node, SimulationContext context) {
         super(log);
         this.node = node;
         this.context = context;
+        this.ledger = context.invariants().ledger();
+        this.metadata = Metadata.decode(log.getRecovery().metadata(), node.getId());
         context.trace()
                 .recordEvent(
                         "log opened as " + log.getRecovery().verdict(), node, log.getFirstSeqno(), log.getLastSeqno());
@@ -27,9 +34,10 @@ final class ObservedLog extends ForwardingLog {
         super.append(entry);
         if (Payloads.isMembership(entry.payload())) {
             Membership membership = MembershipCodec.decode(entry.payload());
-            context.invariants().quorumDurability().recordMembership(membership);
+            checkMembership(entry, membership);
             reportStep(membership.isJoint() ? "joint membership appended" : "membership appended", entry.seqno());
         } else if (!Payloads.isFragment(entry.payload())) {
+            checkPromises(entry);
             reportStep("epoch start appended", entry.seqno());
         }
     }
@@ -47,18 +55,35 @@ final class ObservedLog extends ForwardingLog {
     }
 
     @Override
-    public void writeMetadata(byte[] metadata) {
-        super.writeMetadata(metadata);
-        reportStep("metadata written", Metadata.decode(metadata));
+    public void writeMetadata(byte[] encoded) {
+        super.writeMetadata(encoded);
+        metadata = Metadata.decode(encoded, node.getId());
+        reportStep("metadata written", metadata);
     }
 
     @Override
     public void sync(Runnable onDurable) {
         LogPosition last = new LogPosition(getEpoch(getLastSeqno()), getLastSeqno());
+        Metadata syncedMetadata = metadata;
         super.sync(() -> {
-            context.invariants().quorumDurability().recordSync(node.getId(), last);
+            ledger.recordSync(syncedMetadata, last);
             onDurable.run();
         });
+    }
+
+    private void checkMembership(LogEntry entry, Membership membership) {
+        boolean forcedByOperator = membership.isUnanimous(voter -> voter.incarnation() == Voter.UNASSIGNED_INCARNATION);
+        if (forcedByOperator) {
+            ledger.recordMembership(membership);
+            return;
+        }
+        OverlappingQuorums.checkMembership(ledger, membership);
+        ledger.recordMembership(membership);
+        checkPromises(entry);
+    }
+
+    private void checkPromises(LogEntry entry) {
+        context.invariants().durablePromises().checkAppend(ledger, metadata, entry.epoch());
     }
 
     private void reportStep(String step, Object detail) {

@@ -12,6 +12,7 @@ public final class SimulatedLink {
     private final Scheduler scheduler;
     private final NetworkProfile profile;
     private final Gate gate = new Gate();
+    private final Gate bulkGate = new Gate();
     private final long[] lastArrivalNanos = new long[TrafficClass.values().length];
     private long bulkIdleNanos;
     private int lossPercent;
@@ -33,6 +34,12 @@ public final class SimulatedLink {
         return gate::resume;
     }
 
+    /** Delays only the bulk packets, so that votes and acknowledgements overtake entries. */
+    public Runnable holdBulkPackets() {
+        bulkGate.suspend();
+        return bulkGate::resume;
+    }
+
     public boolean isWritable() {
         return gate.isOpen() && bulkIdleNanos - scheduler.getNowNanos() < getTransmissionNanos(SEND_BUFFER_BYTES);
     }
@@ -41,7 +48,8 @@ public final class SimulatedLink {
         if (scheduler.drawChance(lossPercent / 100.0 + profile.disorderProbability())) {
             return;
         }
-        Runnable arrival = () -> gate.runWhenOpen(onArrival);
+        Runnable arrival = () ->
+                gate.runWhenOpen(trafficClass == TrafficClass.BULK ? () -> bulkGate.runWhenOpen(onArrival) : onArrival);
         boolean reordered = scheduler.drawChance(profile.disorderProbability());
         if (reordered || scheduler.drawChance(profile.disorderProbability())) {
             scheduler.scheduleAfter(profile.latencyNanos() + scheduler.drawNanos(1, MAX_REORDERING_MILLIS), arrival);

@@ -46,6 +46,9 @@ public final class FaultSchedule {
                 .clear();
         interruptions = List.of(
                 new Fault("isolation at a protocol step", network::isolateNode),
+                new Fault("partition at a protocol step", network::partitionRandomly),
+                new Fault("bulk stall at a protocol step", network::stallBulkTraffic),
+                new Fault("log stall at a protocol step", node -> ProcessFaults.stallDevice(node.getLogDevice())),
                 new Fault("pause at a protocol step", ProcessFaults::pauseNode),
                 new Fault("power loss at a protocol step", process::cutPower),
                 new Fault("failed write at a protocol step", process::failWrite));
@@ -58,7 +61,7 @@ public final class FaultSchedule {
     }
 
     public void start() {
-        double interruptionProbability = scheduler.drawElement(List.of(0.0, 0.02, 0.15));
+        double interruptionProbability = scheduler.drawElement(List.of(0.0, 0.05, 0.2, 0.5));
         cluster.getContext().protocolStepListeners().add(node -> {
             if (scheduler.drawChance(interruptionProbability)) {
                 scheduleWhileActive(

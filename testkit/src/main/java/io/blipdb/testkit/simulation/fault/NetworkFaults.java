@@ -25,11 +25,8 @@ public final class NetworkFaults {
     List<Fault> listFaults() {
         return List.of(
                 new Fault("isolation", this::isolateNode),
-                new Fault(
-                        "partition",
-                        node -> partitionNodes(drawSide(
-                                node,
-                                scheduler.getRandom().nextInt(cluster.getNodes().size())))),
+                new Fault("partition", this::partitionRandomly),
+                new Fault("bulk stall", this::stallBulkTraffic),
                 new Fault(
                         "even split",
                         node -> partitionNodes(drawSide(node, cluster.getNodes().size() / 2))),
@@ -61,6 +58,16 @@ public final class NetworkFaults {
     public Runnable cutLinks(BiPredicate<Integer, Integer> selector) {
         return network.impairLinks(
                 selector, scheduler.drawChance(0.5) ? SimulatedLink::holdPackets : link -> link.dropPackets(100));
+    }
+
+    Runnable partitionRandomly(SimulatedNode node) {
+        return partitionNodes(
+                drawSide(node, scheduler.getRandom().nextInt(cluster.getNodes().size())));
+    }
+
+    Runnable stallBulkTraffic(SimulatedNode node) {
+        return network.impairLinks(
+                (senderId, _) -> senderId == node.getId() || scheduler.drawChance(0.5), SimulatedLink::holdBulkPackets);
     }
 
     private Set<Integer> drawSide(SimulatedNode member, int size) {

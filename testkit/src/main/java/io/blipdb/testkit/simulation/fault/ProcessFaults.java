@@ -31,6 +31,7 @@ public final class ProcessFaults {
                 new Fault("log stall", node -> stallDevice(node.getLogDevice())),
                 new Fault("store stall", node -> stallDevice(node.getStoreDevice())),
                 new Fault("clock jump", this::shiftClock),
+                new Fault("fast clocks", _ -> accelerateClocks()),
                 new Fault("kill", node -> stopNodes(List.of(node), SimulatedNode::kill)),
                 new Fault("power loss", this::cutPower),
                 new Fault("power loss everywhere", _ -> stopNodes(cluster.getNodes(), SimulatedNode::losePower)),
@@ -80,6 +81,16 @@ public final class ProcessFaults {
             node.getProcess().shiftClock(scheduler.drawNanos(10, 1e7) * (scheduler.drawChance(0.5) ? 1 : -1));
         }
         return Fault.NO_REPAIR;
+    }
+
+    /** Makes timeouts short relative to the network and the disks, which causes needless and concurrent elections. */
+    private Runnable accelerateClocks() {
+        List<NodeProcess> processes = cluster.getNodes().stream()
+                .filter(SimulatedNode::isRunning)
+                .map(SimulatedNode::getProcess)
+                .toList();
+        processes.forEach(process -> process.setClockRate(scheduler.drawElement(List.of(1, 4, 8))));
+        return () -> processes.forEach(process -> process.setClockRate(1));
     }
 
     private Runnable stopNodes(List<SimulatedNode> nodes, Consumer<SimulatedNode> stopAction) {

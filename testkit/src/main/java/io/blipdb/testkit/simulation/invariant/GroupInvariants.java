@@ -1,6 +1,7 @@
 package io.blipdb.testkit.simulation.invariant;
 
 import io.blipdb.group.View;
+import io.blipdb.group.format.LogPosition;
 
 /** The invariants that watch the group layer while it runs. */
 public record GroupInvariants(
@@ -8,14 +9,20 @@ public record GroupInvariants(
         OnePrimaryComponent onePrimaryComponent,
         SameViewDelivery sameViewDelivery,
         ExactlyOnce exactlyOnce,
-        QuorumDurability quorumDurability) {
+        DurablePromises durablePromises,
+        DiskLedger ledger) {
     public GroupInvariants() {
         this(
                 new OneOrder(),
                 new OnePrimaryComponent(),
                 new SameViewDelivery(),
                 new ExactlyOnce(),
-                new QuorumDurability());
+                new DurablePromises(),
+                new DiskLedger());
+    }
+
+    public void checkDurability(LogPosition delivered) {
+        QuorumDurability.checkDelivered(ledger, delivered, durablePromises.getEpochsFrom(delivered.epoch()));
     }
 
     /** Checks an event when the first node delivers it. */

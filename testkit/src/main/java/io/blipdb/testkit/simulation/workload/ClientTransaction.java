@@ -49,6 +49,10 @@ final class ClientTransaction {
             });
             return;
         }
+        context.scheduler().scheduleAfter(operation.commitDelayNanos(), () -> clientThread.execute(this::commit));
+    }
+
+    private void commit() {
         continueAfter(transaction.commit(), () -> finishWith(TransactionRecord.Outcome.COMMITTED));
     }
 

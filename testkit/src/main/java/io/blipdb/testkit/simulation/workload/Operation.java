@@ -16,8 +16,9 @@ import java.util.stream.IntStream;
  * The single statement of a transaction.
  *
  * @param paddingBytes the size of the marker row; a large one makes the group fragment the writeset
+ * @param commitDelayNanos the pause before the commit, which lets a commit start after a fault that the barrier preceded
  */
-public record Operation(Kind kind, int registerIndex, int paddingBytes) {
+public record Operation(Kind kind, int registerIndex, int paddingBytes, long commitDelayNanos) {
     private static final int SCANNED_REGISTER_COUNT = 3;
     private static final int INCREMENT = 2;
 

@@ -20,8 +20,14 @@ import java.util.random.RandomGenerator;
 public final class Workload {
     private static final int MAX_PADDING_BYTES = 3 * Payloads.MAX_FRAGMENT_DATA_BYTES;
 
-    /** {@code largeProbability} is the share of transactions whose writeset may span several fragments. */
-    public record Profile(int transactionsPerSecond, List<Operation.Kind> kinds, double largeProbability) {}
+    /**
+     * The transaction mix.
+     *
+     * @param largeProbability the share of transactions whose writeset may span several fragments
+     * @param slowProbability the share of transactions that pause before they commit
+     */
+    public record Profile(
+            int transactionsPerSecond, List<Operation.Kind> kinds, double largeProbability, double slowProbability) {}
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
@@ -101,17 +107,19 @@ public final class Workload {
             }
             SimulatedNode node = scheduler.drawElement(cluster.getNodes());
             if (node.isRunning()) {
-                int paddingBytes =
-                        scheduler.drawChance(profile.largeProbability()) ? random.nextInt(MAX_PADDING_BYTES) : 0;
-                submitTransaction(
-                        node,
-                        new Operation(
-                                scheduler.drawElement(profile.kinds()),
-                                random.nextInt(RegisterSchema.REGISTER_COUNT),
-                                paddingBytes));
+                submitTransaction(node, drawOperation(profile));
             }
             scheduleArrival(profile);
         });
+    }
+
+    private Operation drawOperation(Profile profile) {
+        RandomGenerator random = scheduler.getRandom();
+        return new Operation(
+                scheduler.drawElement(profile.kinds()),
+                random.nextInt(RegisterSchema.REGISTER_COUNT),
+                scheduler.drawChance(profile.largeProbability()) ? random.nextInt(MAX_PADDING_BYTES) : 0,
+                scheduler.drawChance(profile.slowProbability()) ? scheduler.drawNanos(5, 1000) : 0);
     }
 
     private void recordOrdered(Delivery.Message message) {

@@ -1,0 +1,69 @@
+package io.blipdb.group.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.blipdb.group.Channel;
+import io.blipdb.group.Member;
+import io.blipdb.group.log.LogEntry;
+import java.nio.ByteBuffer;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+class FrameCodecTest {
+    private static final LogPosition POSITION = new LogPosition(65, 7);
+    private static final byte[] FRAGMENT = Payloads.createFragment(1, 2, 3, new byte[] {4, 5}, 0);
+    private static final Status STATUS = new Status(
+            Role.CANDIDATE, 1, true, false, 2, 3, 4, POSITION, new LogPosition(5, 6), new LogPosition(7, 8), 9, 10, 11);
+    private static final List<Message> MESSAGES = List.of(
+            new Message.Heartbeat(1, 2, 3, STATUS, new Message.Echo(4, 5, true, 6, POSITION)),
+            new Message.Acknowledgement(POSITION),
+            new Message.Submission(1, 2, List.of(FRAGMENT, FRAGMENT)),
+            new Message.SubmissionReply(1, 2, 3, true),
+            new Message.Entries(true, POSITION, 1, new LogPosition(130, 9), 2, List.of(new LogEntry(8, 130, FRAGMENT))),
+            new Message.Fetch(1, 2),
+            new Message.PreVote(1),
+            new Message.PreVoteGrant(1, 2),
+            new Message.BarrierRequest(1),
+            new Message.BarrierReply(1, POSITION),
+            new Message.Reconfiguration(1, List.of(new Member(63, "nœud", "host", 4567, "zone", 2))),
+            new Message.Direct(Channel.ADMIN, new byte[] {1}));
+
+    @Test
+    void everyMessageTypeSurvivesARoundTrip() {
+        assertThat(MESSAGES).hasSameSizeAs(Message.class.getPermittedSubclasses());
+        for (Message message : MESSAGES) {
+            Frame frame = new Frame(11, 12, message);
+            assertThat(FrameDecoder.decode(ByteBuffer.wrap(FrameEncoder.encode(frame))))
+                    .usingRecursiveComparison()
+                    .isEqualTo(frame);
+        }
+    }
+
+    @Test
+    void everyTruncatedFrameIsRejected() {
+        for (Message message : MESSAGES) {
+            byte[] encoded = FrameEncoder.encode(new Frame(11, 12, message));
+            for (int length = 0; length < encoded.length; length++) {
+                ByteBuffer truncated = ByteBuffer.wrap(encoded, 0, length);
+                assertThatThrownBy(() -> FrameDecoder.decode(truncated)).isInstanceOf(IllegalArgumentException.class);
+            }
+        }
+    }
+
+    @Property(tries = 2000)
+    void corruptFrameIsDecodedOrRejectedAsMalformed(@ForAll @IntRange(max = 255) int offset, @ForAll byte value) {
+        for (Message message : MESSAGES) {
+            byte[] encoded = FrameEncoder.encode(new Frame(11, 12, message));
+            encoded[offset % encoded.length] = value;
+            Throwable failure = catchThrowable(() -> FrameDecoder.decode(ByteBuffer.wrap(encoded)));
+            if (failure != null) {
+                assertThat(failure).isInstanceOf(IllegalArgumentException.class);
+            }
+        }
+    }
+}

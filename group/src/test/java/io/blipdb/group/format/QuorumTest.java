@@ -1,0 +1,46 @@
+package io.blipdb.group.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+import org.junit.jupiter.api.Test;
+
+class QuorumTest {
+    @Test
+    void quorumNeedsAMajorityOfBothVotersAndWeight() {
+        VoterSet set = createVoterSet(List.of(3, 1, 1));
+        assertThat(set.isQuorum(voter -> voter.memberId() == 0)).isFalse();
+        assertThat(set.isQuorum(voter -> voter.memberId() != 0)).isFalse();
+        assertThat(set.isQuorum(voter -> voter.memberId() != 2)).isTrue();
+    }
+
+    @Property
+    void noSplitLeavesAQuorumOnBothSides(
+            @ForAll @Size(min = 1, max = 9) List<@IntRange(max = 3) Integer> weights, @ForAll int sideMask) {
+        VoterSet set = createVoterSet(weights);
+        Predicate<Voter> side = voter -> (sideMask & (1 << voter.memberId())) != 0;
+        assertThat(set.isQuorum(side) && set.isQuorum(side.negate())).isFalse();
+    }
+
+    @Test
+    void jointQuorumValueIsTheLowerOfBothSets() {
+        VoterSet three = createVoterSet(List.of(1, 1, 1));
+        VoterSet five = createVoterSet(List.of(1, 1, 1, 1, 1));
+        Membership joint = Membership.createUnformed(1, List.of(), 0).withVoterSets(List.of(five, three));
+        assertThat(five.findQuorumValue(Voter::memberId)).isEqualTo(2);
+        assertThat(joint.findQuorumValue(Voter::memberId)).isEqualTo(1);
+        assertThat(joint.isQuorum(voter -> voter.memberId() >= 2)).isFalse();
+    }
+
+    private static VoterSet createVoterSet(List<Integer> weights) {
+        return new VoterSet(IntStream.range(0, weights.size())
+                .mapToObj(id -> new Voter(id, 1, weights.get(id)))
+                .toList());
+    }
+}

@@ -1,0 +1,78 @@
+package io.blipdb.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.testkit.simulation.cluster.SimulatedNode;
+import io.blipdb.testkit.simulation.fault.ProcessFaults;
+import io.blipdb.testkit.simulation.invariant.TransactionRecord;
+import io.blipdb.testkit.simulation.workload.Operation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SimulatedFlowControlTest {
+    private static final int BURST_TRANSACTION_COUNT = 12_000;
+
+    @Test
+    void admissionControlEngagesOnlyWhileAQuorumIsBehind() {
+        try (var test = new ScriptedCluster(3)) {
+            SimulatedNode origin = test.getSequencer();
+            Runnable endFirstStall =
+                    ProcessFaults.stallDevice(test.getFollowers().getFirst().getStoreDevice());
+            submitBurst(test, origin);
+            assertThat(origin.getStatus().throttled()).isFalse();
+
+            Runnable endSecondStall =
+                    ProcessFaults.stallDevice(test.getFollowers().getLast().getStoreDevice());
+            submitBurst(test, origin);
+            assertThat(origin.getStatus().throttled()).isTrue();
+
+            endSecondStall.run();
+            test.runForMillis(500);
+            assertThat(origin.getStatus().throttled()).isFalse();
+            endFirstStall.run();
+            test.verifyRecovery();
+        }
+    }
+
+    @Test
+    void largeTransactionCausesNoHandoverAndDoesNotBlockOtherOrigins() {
+        try (var test = new ScriptedCluster(3)) {
+            long epoch = test.getStatus().epoch();
+            SimulatedNode origin = test.getFollowers().getFirst();
+            commitLargeTransaction(test, origin);
+            test.verifyRecovery();
+            assertThat(test.getStatus().epoch()).isEqualTo(epoch);
+            assertThat(test.findMaxLatency(List.of(origin))).isLessThan(Duration.ofMillis(60));
+        }
+    }
+
+    @Test
+    void memberWhoseBuffersOverflowDuringADiskStallCatchesUpFromTheLog() {
+        try (var test = new ScriptedCluster(3)) {
+            SimulatedNode stalled = test.getFollowers().getFirst();
+            Runnable endStall = ProcessFaults.stallDevice(stalled.getLogDevice());
+            commitLargeTransaction(test, test.getSequencer());
+            assertThat(stalled.getStatus().appliedSeqno())
+                    .isLessThan(test.getStatus().appliedSeqno() - 100);
+            endStall.run();
+            test.verifyRecovery();
+            assertThat(test.trace.getCounts()).doesNotContain("snapshot needed");
+        }
+    }
+
+    private static void submitBurst(ScriptedCluster test, SimulatedNode origin) {
+        for (int index = 0; index < BURST_TRANSACTION_COUNT; index++) {
+            test.simulation.getWorkload().submitTransaction(origin, new Operation(Operation.Kind.INSERT, 0, 0, 0));
+        }
+        test.runForMillis(500);
+    }
+
+    private static void commitLargeTransaction(ScriptedCluster test, SimulatedNode origin) {
+        TransactionRecord large = test.simulation
+                .getWorkload()
+                .submitTransaction(origin, new Operation(Operation.Kind.INSERT, 0, 128 << 20, 0));
+        test.runForMillis(3000);
+        assertThat(large.getOutcome()).isEqualTo(TransactionRecord.Outcome.COMMITTED);
+    }
+}
