@@ -1,10 +1,13 @@
 package io.blipdb.server.command;
 
+import static java.util.Objects.requireNonNullElse;
+
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.node.Node;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.security.Security;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
@@ -22,13 +25,25 @@ final class NodeProcess {
         // The JVM's defaults of 30 and 10 seconds would hide a peer's new address.
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
-        Node node = new Node(config);
+        Node node = startNode(config);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(node), "shutdown"));
         try {
             node.getFailure().join();
         } catch (CompletionException e) {
-            LOGGER.error("Stopping after a fatal error", e.getCause());
+            Throwable cause = requireNonNullElse(e.getCause(), e);
+            LOGGER.error("Stopping: {}", cause.getMessage(), cause);
             haltProcess(1);
+        }
+    }
+
+    private static Node startNode(NodeConfig config) throws IOException {
+        try {
+            return new Node(config);
+        } catch (IOException e) {
+            // The message of a FileSystemException is only the path.
+            String reason = e instanceof FileSystemException ? e.toString() : e.getMessage();
+            throw new IOException(
+                    "cannot start " + config.local().name() + " in " + config.dataDirectory() + ": " + reason, e);
         }
     }
 

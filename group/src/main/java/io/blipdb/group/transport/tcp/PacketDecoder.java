@@ -1,22 +1,27 @@
 package io.blipdb.group.transport.tcp;
 
+import com.google.common.base.Throwables;
 import io.blipdb.group.transport.MalformedPacketException;
 import io.blipdb.group.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving side of a connection: one handshake, then length-prefixed packets for the link that it names. */
 final class PacketDecoder extends ByteToMessageDecoder {
     private static final int MAX_PACKET_BYTES = Transport.MAX_FRAME_BYTES + Transport.MAX_MEMBER_COUNT + 1;
+
+    private static final int HANDSHAKE_TIMEOUT_SECONDS = 10;
 
     private record Session(PeerLink link, Connection connection) {}
 
@@ -28,6 +33,20 @@ final class PacketDecoder extends ByteToMessageDecoder {
     PacketDecoder(Function<Handshake, PeerLink> linkFinder, ThrottledWarnings warnings) {
         this.linkFinder = linkFinder;
         this.warnings = warnings;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        Future<?> timeout = context.executor()
+                .schedule(
+                        () -> {
+                            if (session == null) {
+                                Channels.abortChannel(context.channel());
+                            }
+                        },
+                        HANDSHAKE_TIMEOUT_SECONDS,
+                        TimeUnit.SECONDS);
+        context.channel().closeFuture().addListener(_ -> timeout.cancel(false));
     }
 
     @Override
@@ -58,11 +77,19 @@ final class PacketDecoder extends ByteToMessageDecoder {
             String host = context.channel().remoteAddress() instanceof InetSocketAddress address
                     ? address.getHostString()
                     : "an unknown host";
-            Throwable reason = cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause;
-            warnings.logWarning("Closed a peer connection with " + host + ": " + reason.getMessage());
+
+            warnings.logWarning("Closed a peer connection with " + host + ": " + describeFailure(cause));
         }
         hasFailed = true;
         context.close();
+    }
+
+    private static String describeFailure(Throwable failure) {
+        String detail = String.valueOf(Throwables.getRootCause(failure).getMessage());
+        return failure.getCause() instanceof SSLException
+                ? "TLS failed; check that ca.pem, node.pem and node.key on both nodes belong to one cluster (" + detail
+                        + ")"
+                : detail;
     }
 
     private void handlePacket(Channel channel, ByteBuffer packet) throws IOException {
