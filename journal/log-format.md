@@ -37,3 +37,11 @@ These were decided by reasoning and checked by the crash property test, not buil
   adds an unsynced marker record. Only damage to the last batch together with the loss of that marker looks like a torn tail,
   and there the positions that peers recorded are the remaining check.
 - **No offset index** is written. The reader scans a segment on first use and remembers offsets.
+
+## What went wrong
+
+- **Both manifests torn.** Recovery overwrote the older copy first, trusting the newer one because its checksum was valid. After
+  a killed process that copy could exist only in the page cache, and a power loss during the next start then tore both. The
+  crash property passed its first 300 cases and found this on a later seed. Recovery now syncs each copy before reading it.
+- **Retention ignored free space.** 10% of a 252 GB volume was more than the 24 GB that were free. The budget now follows the
+  free space each second, which also covers nodes that share a volume without knowing it.

@@ -35,7 +35,7 @@ final class LogVerifier {
         if (stored == null) {
             return startWithoutManifest(directory, fileIdentity);
         }
-        // A killed process may have left one copy unsynced or stale, and files are reused on the basis of this one.
+        // A killed process may have left one copy stale, and files are reused on the basis of this one.
         directory.sync();
         manifestStore.write(stored);
         return new LogVerifier(directory, stored).verifySegments(fileIdentity);

@@ -72,6 +72,8 @@ final class ManifestStore {
     private @Nullable ByteBuffer readVerifiedFile(String name) throws IOException {
         ByteBuffer content;
         try (LogFile file = directory.openFile(name)) {
+            // A killed process may have left this copy only in the page cache, where a power loss can still tear it.
+            file.sync();
             content = ByteBuffer.allocate((int) Math.min(file.getSizeBytes(), MAX_FILE_BYTES));
             file.read(0, content);
         }

@@ -31,6 +31,7 @@ public final class SegmentedLog implements Log, Closeable {
     private final Queue<PendingSync> pendingSyncs = new ArrayDeque<>();
     private List<Mutation> mutations = new ArrayList<>();
     private List<Segment> segmentsWithinBudget = List.of();
+    private long retentionBytes;
     private long firstSeqno;
     private long retainedSeqno;
 
@@ -46,6 +47,7 @@ public final class SegmentedLog implements Log, Closeable {
     private SegmentedLog(LogDirectory directory, LogOptions options, LogExecutors executors) throws IOException {
         this.options = options;
         this.executors = executors;
+        retentionBytes = options.retentionBytes();
         ManifestStore manifestStore = new ManifestStore(directory);
         LogVerifier.Result verified = LogVerifier.verifyLog(directory, manifestStore);
         Manifest manifest = verified.manifest();
@@ -178,6 +180,12 @@ public final class SegmentedLog implements Log, Closeable {
         }
     }
 
+    /** Lowers the disk budget to a quarter of what the log could occupy, so that old entries never fill the volume. */
+    public void reportFreeSpace(long freeBytes) {
+        retentionBytes = Math.min(options.retentionBytes(), (getSizeBytes() + freeBytes) / 4);
+        segmentsWithinBudget = List.of();
+    }
+
     /** Returns the disk space of the segments in use. Any thread may call it. */
     public long getSizeBytes() {
         return writer.getSegments().stream().mapToLong(Segment::sizeBytes).sum();
@@ -259,7 +267,7 @@ public final class SegmentedLog implements Log, Closeable {
         if (segments.equals(segmentsWithinBudget)) {
             return;
         }
-        long excessBytes = getSizeBytes() - options.retentionBytes();
+        long excessBytes = getSizeBytes() - retentionBytes;
         if (excessBytes <= 0) {
             segmentsWithinBudget = segments;
         }

@@ -22,6 +22,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** One member of a group on real threads, sockets and files. */
@@ -34,9 +37,10 @@ public final class GroupRuntime implements Closeable {
     /** The newest entry of the log. */
     public record LogEnd(long epoch, long seqno) {}
 
-    private final ExecutorService writer = createExecutor("log-writer");
-    private final ExecutorService reader = createExecutor("log-reader");
-    private final ExecutorService allocator = createExecutor("log-allocator");
+    private final ExecutorService writer = Executors.newSingleThreadExecutor(createThreadFactory("log-writer"));
+    private final ExecutorService reader = Executors.newSingleThreadExecutor(createThreadFactory("log-reader"));
+    private final ScheduledExecutorService allocator =
+            Executors.newSingleThreadScheduledExecutor(createThreadFactory("log-allocator"));
     private final ProtocolLoop loop;
     private final SegmentedLog log;
     private final ProtocolGroup group;
@@ -61,6 +65,7 @@ public final class GroupRuntime implements Closeable {
         }
         group = new ProtocolGroup(config, log, loop.getTransport(), loop, new SecureRandom(), events);
         loop.attachProtocol(group);
+        allocator.scheduleWithFixedDelay(() -> measureFreeSpace(options.logDirectory()), 0, 1, TimeUnit.SECONDS);
     }
 
     public Group getGroup() {
@@ -97,8 +102,12 @@ public final class GroupRuntime implements Closeable {
         log.close();
     }
 
-    private static ExecutorService createExecutor(String threadName) {
-        return Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().name(threadName).daemon().factory());
+    private void measureFreeSpace(Path directory) {
+        long freeBytes = directory.toFile().getUsableSpace();
+        loop.execute(() -> log.reportFreeSpace(freeBytes));
+    }
+
+    private static ThreadFactory createThreadFactory(String threadName) {
+        return Thread.ofPlatform().name(threadName).daemon().factory();
     }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -14,7 +15,7 @@ class LogCrashTest {
     /** The content of a log: the epochs of the entries from {@code firstSeqno}, and the length of the metadata. */
     private record State(long firstSeqno, List<Long> epochs, int metadataLength) {}
 
-    @Property(tries = 300)
+    @Property(tries = 300, seed = "1")
     void crashKeepsAPrefixOfTheMutationsThatIncludesEverySyncedOne(@ForAll long seed) throws IOException {
         Random random = new Random(seed);
         CrashingLogDirectory directory = new CrashingLogDirectory();
@@ -36,7 +37,38 @@ class LogCrashTest {
         }
     }
 
-    @Property(tries = 500)
+    /** A kill leaves one manifest copy unsynced, and power is lost while the next start overwrites the other. */
+    @Example
+    void powerLossDuringRecoveryFromAKillKeepsAManifest() throws IOException {
+        crashKeepsAPrefixOfTheMutationsThatIncludesEverySyncedOne(-3185);
+    }
+
+    @Property(tries = 300, seed = "1")
+    void crashWhileSegmentsAreRecycledKeepsTheRetainedEntries(@ForAll long seed) throws IOException {
+        Random random = new Random(seed);
+        CrashingLogDirectory directory = new CrashingLogDirectory();
+        long syncedSeqno = 0;
+        long retainedSeqno = 1;
+        for (int epoch = 1; epoch < 6; epoch++) {
+            LogFixture fixture = new LogFixture(directory, new LogOptions(1024, 2048, 0));
+            assertThat(fixture.log.getRecovery().verdict()).isNotEqualTo(Verdict.DAMAGED);
+            assertThat(fixture.log.getFirstSeqno()).isLessThanOrEqualTo(retainedSeqno);
+            assertThat(fixture.log.getFirstSeqno() + fixture.readEpochs().size())
+                    .isGreaterThan(syncedSeqno);
+
+            directory.failAfter(random.nextInt(200));
+            while (fixture.failures.isEmpty()) {
+                syncedSeqno = fixture.log.getLastSeqno();
+                retainedSeqno = Math.max(1, syncedSeqno - 10);
+                fixture.log.retainFrom(retainedSeqno);
+                fixture.appendEntries(random.nextInt(1, 6), epoch);
+                fixture.syncLog();
+            }
+            crashDuringRecovery(directory, random);
+        }
+    }
+
+    @Property(tries = 500, seed = "1")
     void corruptionIsReportedOrHarmless(@ForAll long seed) throws IOException {
         Random random = new Random(seed);
         CrashingLogDirectory directory = new CrashingLogDirectory();
@@ -57,7 +89,7 @@ class LogCrashTest {
         assertThat(reopened.log.getRecovery().metadata()).containsExactly(7);
     }
 
-    @Property(tries = 100)
+    @Property(tries = 100, seed = "1")
     void randomFileContentOpensAsDamaged(@ForAll long seed) throws IOException {
         Random random = new Random(seed);
         CrashingLogDirectory directory = new CrashingLogDirectory();

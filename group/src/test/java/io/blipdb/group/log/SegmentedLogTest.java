@@ -85,6 +85,19 @@ class SegmentedLogTest {
     }
 
     @Test
+    void logShrinksWhenTheVolumeRunsOutOfSpace() throws IOException {
+        LogFixture fixture = new LogFixture(directory);
+        fixture.commitEntries(600, 1);
+        fixture.log.retainFrom(600);
+        long initialBytes = fixture.log.getSizeBytes();
+
+        fixture.log.reportFreeSpace(0);
+        fixture.commitEntries(2, 1);
+
+        assertThat(fixture.log.getSizeBytes()).isLessThan(initialBytes / 3);
+    }
+
+    @Test
     void readThatOverlapsATruncationReturnsTheNewEntries() throws IOException {
         LogFixture fixture = new LogFixture(directory);
         fixture.commitEntries(40, 1);

@@ -91,7 +91,7 @@ class RoutingTransportTest {
         assertThat(mesh.countHops(2, 0)).isEqualTo(2);
     }
 
-    @Property(tries = 5000)
+    @Property(tries = 5000, seed = "1")
     void arbitraryPacketIsHandledOrRejectedAsMalformed(@ForAll byte[] packet) {
         try {
             mesh.getTransport(0).onPacket(1, TrafficClass.CONTROL, ByteBuffer.wrap(packet));

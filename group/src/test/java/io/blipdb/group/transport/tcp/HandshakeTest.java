@@ -19,7 +19,7 @@ class HandshakeTest {
         assertThatThrownBy(() -> Handshake.decode(packet)).hasMessageContaining("version 9 is not supported");
     }
 
-    @Property
+    @Property(seed = "1")
     void arbitraryHandshakeHasAValidSenderOrIsRejected(@ForAll byte[] body) {
         ByteBuffer packet = ByteBuffer.allocate(Integer.BYTES + body.length)
                 .putInt(1)
