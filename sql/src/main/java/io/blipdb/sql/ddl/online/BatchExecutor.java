@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl.online;
 
+import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
@@ -20,7 +21,7 @@ final class BatchExecutor {
 
     private final TransactionManager manager;
     private int rowLimit = MAX_ROW_COUNT;
-    private LockMode rowLockMode = LockMode.PLAIN;
+    private boolean locksRows;
 
     BatchExecutor(TransactionManager manager) {
         this.manager = manager;
@@ -49,7 +50,7 @@ final class BatchExecutor {
                     plan.getValidator()
                             .validateRow(snapshot, plan.getTarget().getLayout().decodeRow(value));
                 } else if (!plan.getWriter().isBackfilled(snapshot, key, value)) {
-                    backfillRow(transaction, plan.getWriter(), key);
+                    backfillRow(transaction, plan.getWriter(), key, value);
                 }
             }
         }
@@ -60,19 +61,21 @@ final class BatchExecutor {
 
     void recordCommit() {
         rowLimit = Math.min(rowLimit * 2, MAX_ROW_COUNT);
-        rowLockMode = LockMode.PLAIN;
+        locksRows = false;
     }
 
     /** Columns can share a mask bit, so a row can conflict without being backfilled. The batch then queues for its lock. */
     void recordConflict() {
-        rowLockMode = rowLimit == 1 ? LockMode.SHARED : LockMode.PLAIN;
+        locksRows = rowLimit == 1;
         rowLimit = Math.max(rowLimit / 4, 1);
     }
 
-    private void backfillRow(Transaction transaction, TargetWriter writer, byte[] key) {
-        byte[] value = transaction.get(key, writer.getColumnMask(), rowLockMode);
-        if (value != null) {
-            writer.backfillRow(transaction, key, value);
+    /** {@code value} is at least as new as the transaction's snapshot, so certifying from that snapshot covers it. */
+    private void backfillRow(Transaction transaction, TargetWriter writer, byte[] key, byte[] value) {
+        if (locksRows) {
+            transaction.lockRow(key, LockMode.SHARED, LockWaitPolicy.WAIT);
         }
+        transaction.requireUnchanged(key, writer.getColumnMask());
+        writer.backfillRow(transaction, key, value);
     }
 }
