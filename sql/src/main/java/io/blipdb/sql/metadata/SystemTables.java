@@ -146,6 +146,7 @@ public final class SystemTables {
         return switch (column.attribute()) {
             case "integer" -> SqlType.BIGINT;
             case "timestamp" -> SqlType.TIMESTAMP;
+            case "datetime" -> SqlType.DATETIME;
             case "json" -> SqlType.JSON;
             case "text" -> SqlType.ofText(SqlType.LONG_LOB_BYTES, Collation.UTF8MB3_BIN);
             default ->

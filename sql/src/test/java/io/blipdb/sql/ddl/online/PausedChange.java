@@ -77,8 +77,12 @@ final class PausedChange {
 
     /** Completes the change, and returns the number of its error, or 0. */
     int finishChange() {
+return finishChange(() -> {});
+}
+
+int finishChange(Runnable interruptCheck) {
         try {
-            SchemaChanges.finishChange(transactions, changeId, () -> {});
+            SchemaChanges.finishChange(transactions, changeId, interruptCheck);
             return 0;
         } catch (SqlException error) {
             return error.getCode().getNumber();

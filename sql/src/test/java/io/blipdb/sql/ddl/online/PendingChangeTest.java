@@ -1,5 +1,7 @@
 package io.blipdb.sql.ddl.online;
 
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.replication.ColumnMask;
@@ -155,6 +157,18 @@ class PendingChangeTest {
 
         assertThat(client.query("SHOW INDEX FROM t")).hasSize(3);
         assertThat(abandoned.finishChange()).isZero();
+    }
+
+    @Test
+    void interruptedChangeLeavesTheOldDefinition() {
+        PausedChange change = new PausedChange(database, "ALTER TABLE t ADD c INT, ADD INDEX (a)");
+
+        assertThat(change.finishChange(() -> {
+            throw new SqlException(ErrorCode.QUERY_INTERRUPTED);
+        })).isEqualTo(1317);
+
+        assertThat(client.query("SELECT * FROM t ORDER BY id")).containsExactly("1|1|0", "2|2|0");
+        assertThat(client.query("SELECT * FROM performance_schema.blipdb_schema_changes")).isEmpty();
     }
 
     @Test
