@@ -1,10 +1,10 @@
 package io.blipdb.sql.ddl.online;
 
-import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
+import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 

@@ -77,10 +77,10 @@ final class PausedChange {
 
     /** Completes the change, and returns the number of its error, or 0. */
     int finishChange() {
-return finishChange(() -> {});
-}
+        return finishChange(() -> {});
+    }
 
-int finishChange(Runnable interruptCheck) {
+    int finishChange(Runnable interruptCheck) {
         try {
             SchemaChanges.finishChange(transactions, changeId, interruptCheck);
             return 0;

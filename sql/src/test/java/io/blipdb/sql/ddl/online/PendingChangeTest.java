@@ -1,7 +1,5 @@
 package io.blipdb.sql.ddl.online;
 
-import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.error.SqlException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.replication.ColumnMask;
@@ -10,6 +8,8 @@ import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.CatalogKeys;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
 import io.blipdb.sql.testing.TestResult;
@@ -164,11 +164,13 @@ class PendingChangeTest {
         PausedChange change = new PausedChange(database, "ALTER TABLE t ADD c INT, ADD INDEX (a)");
 
         assertThat(change.finishChange(() -> {
-            throw new SqlException(ErrorCode.QUERY_INTERRUPTED);
-        })).isEqualTo(1317);
+                    throw new SqlException(ErrorCode.QUERY_INTERRUPTED);
+                }))
+                .isEqualTo(1317);
 
         assertThat(client.query("SELECT * FROM t ORDER BY id")).containsExactly("1|1|0", "2|2|0");
-        assertThat(client.query("SELECT * FROM performance_schema.blipdb_schema_changes")).isEmpty();
+        assertThat(client.query("SELECT * FROM performance_schema.blipdb_schema_changes"))
+                .isEmpty();
     }
 
     @Test
