@@ -37,7 +37,7 @@ record DeleteStatement(PlannedRows rows, List<Target> targets, boolean joined, b
         for (Deletion deletion : collectDeletions(statement)) {
             TableWriter writer = deletion.writer();
             // A cascade of this statement may have changed or deleted the row since it was read.
-            StoredRow row = targets.size() > 1 || writer.isReferenced()
+            StoredRow row = targets.size() > 1 || writer.cascadesToItself()
                     ? writer.lockRow(deletion.row().key(), context)
                     : deletion.row();
             if (row != null && context.tryWrite(() -> writer.deleteRow(row, context))) {

@@ -80,7 +80,7 @@ record UpdateStatement(PlannedRows rows, List<Target> targets, boolean joined, b
     private long writeChanges(Target target, List<RowChange> changes, WriteContext context) {
         IdGenerator ids =
                 target.autoIncrement() == null ? null : new IdGenerator(target.autoIncrement(), context.getStatement());
-        boolean mayBeStale = targets.size() > 1 || target.update().writer().isReferenced();
+        
         long changedCount = 0;
         for (int index = 0; index < changes.size(); index++) {
             RowChange collected = changes.get(index);
@@ -88,7 +88,7 @@ record UpdateStatement(PlannedRows rows, List<Target> targets, boolean joined, b
                 continue;
             }
             context.startRow(RowOrigin.UPDATE, index + 1L);
-            RowChange change = mayBeStale ? refreshChange(collected, context) : collected;
+            RowChange change = targets.size() > 1 ? refreshChange(collected, context) : collected;
             if (change != null && target.update().writeRow(change.oldRow(), change.newRow(), context)) {
                 changedCount++;
                 if (ids != null) {
@@ -102,7 +102,7 @@ record UpdateStatement(PlannedRows rows, List<Target> targets, boolean joined, b
         return changedCount;
     }
 
-    /** Applies the assigned values to the row as a cascade, or another alias of its table, has left it. */
+    /** Applies the assigned values to the row as the writes and cascades of other targets have left it. */
     private static @Nullable RowChange refreshChange(RowChange change, WriteContext context) {
         RowUpdate update = change.target().update();
         StoredRow current = update.writer().lockRow(change.oldRow().key(), context);

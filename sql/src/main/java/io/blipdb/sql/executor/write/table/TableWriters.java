@@ -1,5 +1,7 @@
 package io.blipdb.sql.executor.write.table;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.catalog.QualifiedName;
@@ -14,8 +16,9 @@ import java.util.Map;
 /** The writers of a table and of every table that its cascades can reach, which may form cycles. */
 public final class TableWriters {
     private final Map<QualifiedName, TableWriter> writers = new HashMap<>();
+private final Set<Table> cascadeTargets = new HashSet<>();
 
-    private TableWriters() {}
+private TableWriters() {}
 
     public static TableWriter createWriter(Table target, PlanningContext context) {
         TableWriters reachable = new TableWriters();
@@ -28,13 +31,15 @@ public final class TableWriters {
                         .filter(key -> ChildAction.writesChildren(
                                         key.definition().onDelete())
                                 || ChildAction.writesChildren(key.definition().onUpdate()))
-                        .forEach(key -> pendingTables.add(key.child().table()));
+                        .forEach(key -> { reachable.cascadeTargets.add(key.child().table()); pendingTables.add(key.child().table()); });
             }
         }
         return reachable.getWriter(target);
     }
 
-    TableWriter getWriter(Table table) {
+    boolean isCascadeTarget(Table table) { return cascadeTargets.contains(table); }
+
+TableWriter getWriter(Table table) {
         return requireNonNull(writers.get(table.getQualifiedName()));
     }
 }
