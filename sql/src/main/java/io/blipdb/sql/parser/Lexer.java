@@ -131,17 +131,16 @@ final class Lexer {
         boolean identifier = quote == '`' || (quote == '"' && options.ansiQuotes());
         boolean backslashEscapes = !identifier && !options.noBackslashEscapes();
         int index = position + 1;
-        while (index < sql.length()) {
-            char character = sql.charAt(index++);
-            if (character == quote) {
-                if (getCharacter(index) != quote) {
-                    position = index;
-                    return identifier ? TokenType.QUOTED_IDENTIFIER : TokenType.STRING;
-                }
-                index++;
-            } else if (character == '\\' && backslashEscapes) {
-                index++;
+        // Long strings are most of a typical INSERT, and indexOf is vectorized.
+        int quoteIndex = sql.indexOf(quote, index);
+        while (quoteIndex >= 0) {
+            int escapeIndex = backslashEscapes ? sql.indexOf('\\', index, quoteIndex) : -1;
+            if (escapeIndex < 0 && getCharacter(quoteIndex + 1) != quote) {
+                position = quoteIndex + 1;
+                return identifier ? TokenType.QUOTED_IDENTIFIER : TokenType.STRING;
             }
+            index = (escapeIndex < 0 ? quoteIndex : escapeIndex) + 2;
+            quoteIndex = index > quoteIndex ? sql.indexOf(quote, index) : quoteIndex;
         }
         throw SyntaxErrors.createError(sql, start, "missing closing " + quote);
     }
