@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -130,6 +131,22 @@ class DifferentialTest {
             servers.compareStatement(grammar.expandTemplate("CREATE TABLE " + definition), Detail.TYPES);
         }
         compareWrites(grammar, Detail.ANY_VIOLATION);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void filesSplitIntoTheSameFields(long seed, @TempDir Path directory) throws IOException {
+        Grammar grammar = new Grammar(seed, "files.grammar");
+        createDatabase("files_" + seed);
+        servers.compareStatement("CREATE TABLE t (a VARCHAR(200), b VARCHAR(200) DEFAULT 'd')", Detail.TYPES);
+        for (int i = 0; i < 300; i++) {
+            String content = grammar.expandTemplate("<file>");
+            Path file = Files.write(directory.resolve(content), HexFormat.of().parseHex(content));
+            String load = "LOAD DATA LOCAL INFILE '" + file + "' INTO TABLE t " + grammar.expandTemplate("<format>");
+            Stream.of("BEGIN", load, "SELECT * FROM t", "ROLLBACK")
+                    .forEach(sql -> servers.compareStatement(sql, Detail.TYPES));
+        }
+        assertNoDifference();
     }
 
     private void compareWrites(Grammar grammar, Detail detail) throws IOException {

@@ -30,6 +30,7 @@ record ReferenceServer(Process process, int port) implements AutoCloseable {
                 "--collation-server=utf8mb4_0900_ai_ci",
                 "--mysqlx=OFF",
                 "--skip-log-bin",
+                "--local-infile",
                 "--performance-schema=OFF",
                 "--innodb-flush-method=nosync",
                 "--innodb-flush-log-at-trx-commit=0");

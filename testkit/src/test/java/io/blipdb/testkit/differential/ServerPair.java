@@ -74,7 +74,7 @@ final class ServerPair implements AutoCloseable {
     private static Connection openConnection(int port, String password) throws SQLException {
         return DriverManager.getConnection(
                 "jdbc:mysql://127.0.0.1:" + port
-                        + "/?sslMode=DISABLED&allowPublicKeyRetrieval=true&useAffectedRows=true"
+                        + "/?sslMode=DISABLED&allowPublicKeyRetrieval=true&useAffectedRows=true&allowLoadLocalInfile=true"
                         + "&jdbcCompliantTruncation=false&tinyInt1isBit=false&characterSetResults=UTF-8&socketTimeout=120000",
                 "root",
                 password);

@@ -80,7 +80,7 @@ record UpdateStatement(PlannedRows rows, List<Target> targets, boolean joined, b
     private long writeChanges(Target target, List<RowChange> changes, WriteContext context) {
         IdGenerator ids =
                 target.autoIncrement() == null ? null : new IdGenerator(target.autoIncrement(), context.getStatement());
-        
+
         long changedCount = 0;
         for (int index = 0; index < changes.size(); index++) {
             RowChange collected = changes.get(index);

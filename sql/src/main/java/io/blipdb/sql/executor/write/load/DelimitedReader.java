@@ -79,7 +79,7 @@ public final class DelimitedReader {
             } else if (enclosed && character == enclosure) {
                 if (next == enclosure) {
                     position++;
-                } else if (next == NO_CHARACTER || acceptTerminator()) {
+                } else if (next == NO_CHARACTER ? escape != enclosure : acceptTerminator()) {
                     return hasNullEscape && field.length() == 1 ? null : field.toString();
                 }
             }

@@ -68,6 +68,7 @@ public final class AutoIncrementSequence {
             minimum = successor;
         }
         if (Long.compareUnsigned(minimum, current.end()) > 0) {
+            discardBlock();
             switchToPrefetched();
         }
         current = current.skipTo(minimum);
@@ -76,8 +77,14 @@ public final class AutoIncrementSequence {
         }
     }
 
-    /** Gives up the rest of the current block, in which another node has inserted explicit values. */
+    /**
+     * Gives up the rest of the current block because of explicit values. Blocks start small again, or a workload that
+     * mixes explicit and generated values would soon exhaust the column's range.
+     */
     public synchronized void discardBlock() {
+        if (current.getSize() != 0) {
+            nextBlockSize = INITIAL_BLOCK_SIZE;
+        }
         current = current.skipTo(current.end());
     }
 

@@ -28,7 +28,8 @@ public final class TableWriter {
 
     private final Table table;
     private final TableLayout layout;
-    private final RowRules rules; private final TableWriters writers;
+    private final RowRules rules;
+    private final TableWriters writers;
     private final long primaryKeyMask;
     private final List<SecondaryIndex> secondaryIndexes;
     private final List<ParentCheck> parentChecks;
@@ -36,7 +37,8 @@ public final class TableWriter {
     private final @Nullable RowChangeListener listener;
 
     TableWriter(Table table, PlanningContext context, TableWriters writers) {
-        this.table = table; this.writers = writers;
+        this.table = table;
+        this.writers = writers;
         this.layout = table.getLayout();
         this.rules = new RowRules(table);
         this.primaryKeyMask = getColumnMask(table, table.getPrimaryIndex().getColumnPositions());
@@ -73,9 +75,11 @@ public final class TableWriter {
     }
 
     /** Returns whether deleting a row of the statement's target can change other rows of it. */
-public boolean cascadesToItself() { return writers.isCascadeTarget(table); }
+    public boolean cascadesToItself() {
+        return writers.isCascadeTarget(table);
+    }
 
-/** Returns whether an index, or a schema change in progress, needs the value of a changed column. */
+    /** Returns whether an index, or a schema change in progress, needs the value of a changed column. */
     public boolean observesColumn(int position) {
         return table.getIndexes().stream()
                         .anyMatch(index -> index.getColumnPositions().contains(position))

@@ -1,7 +1,5 @@
 package io.blipdb.sql.executor.write.table;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.catalog.QualifiedName;
@@ -10,15 +8,17 @@ import io.blipdb.sql.planner.PlanningContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The writers of a table and of every table that its cascades can reach, which may form cycles. */
 public final class TableWriters {
     private final Map<QualifiedName, TableWriter> writers = new HashMap<>();
-private final Set<Table> cascadeTargets = new HashSet<>();
+    private final Set<Table> cascadeTargets = new HashSet<>();
 
-private TableWriters() {}
+    private TableWriters() {}
 
     public static TableWriter createWriter(Table target, PlanningContext context) {
         TableWriters reachable = new TableWriters();
@@ -31,15 +31,20 @@ private TableWriters() {}
                         .filter(key -> ChildAction.writesChildren(
                                         key.definition().onDelete())
                                 || ChildAction.writesChildren(key.definition().onUpdate()))
-                        .forEach(key -> { reachable.cascadeTargets.add(key.child().table()); pendingTables.add(key.child().table()); });
+                        .forEach(key -> {
+                            reachable.cascadeTargets.add(key.child().table());
+                            pendingTables.add(key.child().table());
+                        });
             }
         }
         return reachable.getWriter(target);
     }
 
-    boolean isCascadeTarget(Table table) { return cascadeTargets.contains(table); }
+    boolean isCascadeTarget(Table table) {
+        return cascadeTargets.contains(table);
+    }
 
-TableWriter getWriter(Table table) {
+    TableWriter getWriter(Table table) {
         return requireNonNull(writers.get(table.getQualifiedName()));
     }
 }

@@ -1,0 +1,168 @@
+package io.blipdb.sql.executor.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.sql.session.SqlEngine;
+import io.blipdb.sql.session.SqlEngineOptions;
+import io.blipdb.sql.testing.TestConnection;
+import io.blipdb.sql.testing.TestDatabase;
+import io.blipdb.sql.testing.TestResult;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two engines over one store have separate AUTO_INCREMENT blocks and sessions, like two nodes. */
+class ConcurrentWriteTest {
+    private static final String BUY = "UPDATE events SET remaining = remaining - 1 WHERE id = 1 AND remaining >= 1";
+
+    private final TestDatabase database = new TestDatabase();
+    private final SqlEngine secondEngine = new SqlEngine(
+            database.getTransactionManager(),
+            new SqlEngineOptions("second-node", "", 2, Duration.ofMinutes(1)),
+            Map::of);
+    private final TestConnection first = database.connect();
+    private final TestConnection second = new TestConnection(secondEngine);
+
+    @BeforeEach
+    void createTables() {
+        second.logIn("root", "", "test");
+        first.execute("""
+                CREATE TABLE events (id INT PRIMARY KEY, remaining INT CHECK (remaining >= 0), price INT,
+                  changed TIMESTAMP NULL ON UPDATE CURRENT_TIMESTAMP);
+                CREATE TABLE orders (id INT AUTO_INCREMENT PRIMARY KEY, event_id INT, note INT,
+                  FOREIGN KEY (event_id) REFERENCES events (id) ON DELETE CASCADE);
+                INSERT INTO events VALUES (1, 2, 50, NULL)""");
+    }
+
+    @AfterEach
+    void closeDatabase() {
+        second.close();
+        secondEngine.close();
+        database.close();
+    }
+
+    @Test
+    void concurrentIncrementsCommuteWithEachOtherAndWithReadersOfOtherColumns() {
+        for (TestConnection buyer : List.of(first, second)) {
+            buyer.execute("BEGIN; SELECT price FROM events WHERE id = 1; " + BUY
+                    + "; INSERT INTO orders (event_id) VALUES (1)");
+        }
+        second.execute("COMMIT");
+        first.execute("COMMIT");
+
+        assertThat(first.queryRow("SELECT remaining, changed IS NOT NULL FROM events"))
+                .isEqualTo("0|1");
+        assertThat(first.execute(BUY).update().affectedRowCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BUY, "UPDATE events SET remaining = remaining - 1 WHERE id = 1"})
+    void guardOrCheckIsEvaluatedAgainAtCommit(String decrement) {
+        first.execute("BEGIN; " + decrement + "; INSERT INTO orders (event_id) VALUES (1)");
+        second.execute(decrement + ";" + decrement);
+
+        assertThat(first.getErrorNumber("COMMIT")).isEqualTo(1213);
+        assertThat(first.queryRow("SELECT remaining, (SELECT COUNT(*) FROM orders) FROM events"))
+                .isEqualTo("0|0");
+    }
+
+    @Test
+    void incrementTakesRowLockBelowSerializable() {
+        first.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN; " + BUY);
+
+        assertThat(second.getErrorNumber("SELECT * FROM events WHERE id = 1 FOR UPDATE NOWAIT"))
+                .isEqualTo(3572);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SERIALIZABLE, true",
+        "SERIALIZABLE, false",
+        "REPEATABLE READ, true",
+        "REPEATABLE READ, false",
+        "READ COMMITTED, true",
+        "READ COMMITTED, false"
+    })
+    void childInsertAndParentDeleteNeverBothCommit(String isolationLevel, boolean childCommitsFirst) {
+        String begin = "SET TRANSACTION ISOLATION LEVEL " + isolationLevel + "; BEGIN; ";
+        first.execute(begin + "INSERT INTO orders (event_id) VALUES (1)");
+        second.execute(begin + "DELETE FROM events WHERE id = 1");
+
+        (childCommitsFirst ? first : second).execute("COMMIT");
+
+        assertThat((childCommitsFirst ? second : first).getErrorNumber("COMMIT"))
+                .isEqualTo(1213);
+        assertThat(first.query("SELECT * FROM orders WHERE event_id NOT IN (SELECT id FROM events)"))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO orders SET note = 3",
+                "INSERT IGNORE INTO orders SET note = 3",
+                "REPLACE INTO orders SET note = 3",
+                "INSERT INTO orders SET note = 3 ON DUPLICATE KEY UPDATE note = 4"
+            })
+    void generatedIdSkipsValueThatAnotherNodeInsertedExplicitly(String insert) {
+        first.execute("INSERT INTO orders SET note = 1");
+        second.execute("INSERT INTO orders SET id = 2, note = 2");
+
+        first.execute(insert);
+
+        assertThat(first.query("SELECT note FROM orders ORDER BY id")).containsExactly("1", "2", "3");
+    }
+
+    @Test
+    void generatedIdSkipsExplicitValueWithoutUniqueIndex() {
+        first.execute("CREATE TABLE items (id INT AUTO_INCREMENT, KEY (id)); INSERT INTO items VALUES ()");
+        second.execute("INSERT INTO items VALUES (2)");
+
+        first.execute("INSERT INTO items VALUES ()");
+
+        assertThat(first.query("SELECT id FROM items")).hasSize(3).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void idsOfOneStatementAreConsecutiveWhileBothNodesInsert() {
+        Random random = new Random(1);
+        for (int round = 0; round < 40; round++) {
+            String row = "(" + round + ")";
+            int rowCount = 1 + random.nextInt(round % 10 == 0 ? 3000 : 30);
+            String insert = "INSERT INTO orders (note) VALUES " + String.join(",", Collections.nCopies(rowCount, row));
+            CompletableFuture<TestResult> concurrentInsert = second.submit(insert);
+            for (TestResult result : List.of(first.execute(insert), concurrentInsert.join())) {
+                long firstId = result.update().insertId();
+                assertThat(first.queryRow("SELECT COUNT(*) FROM orders WHERE note = " + round + " AND id >= " + firstId
+                                + " AND id < " + (firstId + rowCount)))
+                        .isEqualTo(String.valueOf(rowCount));
+            }
+        }
+    }
+
+    @Test
+    void mixingExplicitAndGeneratedIdsWastesFewValues() {
+        for (int round = 0; round < 200; round++) {
+            (round % 2 == 0 ? first : second)
+                    .execute("INSERT INTO orders (id) SELECT MAX(id) + 1 FROM orders; INSERT INTO orders VALUES ()");
+        }
+
+        assertThat(Long.parseLong(first.queryRow("SELECT MAX(id) FROM orders"))).isLessThan(100_000);
+    }
+
+    @Test
+    void exhaustedSequenceFailsInsteadOfReplacingLastRow() {
+        first.execute("CREATE TABLE items (id TINYINT AUTO_INCREMENT PRIMARY KEY); INSERT INTO items VALUES (127)");
+
+        assertThat(second.getErrorNumber("REPLACE INTO items VALUES ()")).isEqualTo(1467);
+    }
+}

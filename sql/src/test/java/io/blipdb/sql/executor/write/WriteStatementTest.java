@@ -1,0 +1,87 @@
+package io.blipdb.sql.executor.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.sql.session.UpdateResult;
+import io.blipdb.sql.testing.TestConnection;
+import io.blipdb.sql.testing.TestDatabase;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What {@link WriteDifferentialTest} cannot compare: the OK packet, privileges and intended differences. */
+class WriteStatementTest {
+    @AutoClose
+    private final TestDatabase database = new TestDatabase();
+
+    private final TestConnection connection = database.connect();
+
+    @BeforeEach
+    void createTable() {
+        connection.execute("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, a INT, doubled INT AS (2 * a))");
+    }
+
+    @Test
+    void resultHasInsertIdAndInformation() {
+        UpdateResult insert = connection
+                .execute("INSERT INTO t (id, a) VALUES (5, 1), (NULL, 2), (NULL, 2)")
+                .update();
+        UpdateResult update = connection.execute("UPDATE t SET a = 2").update();
+
+        assertThat(insert.insertId()).isEqualTo(6);
+        assertThat(insert.information()).isEqualTo("Records: 3  Duplicates: 0  Warnings: 0");
+        assertThat(update.information()).isEqualTo("Rows matched: 3  Changed: 1  Warnings: 0");
+        assertThat(connection.execute("INSERT INTO t (id) VALUES (2)").update().insertId())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void statementThatMovesToWorkerLeavesNoGapInIds() {
+        connection.execute("INSERT INTO t (a) VALUES (0)" + ", (1)".repeat(19_999));
+
+        assertThat(connection.queryRow("SELECT MIN(id), MAX(id) FROM t")).isEqualTo("1|20000");
+    }
+
+    @Test
+    void valueOfGeneratedColumnInMariaDbDumpIsDiscardedWithWarning() {
+        connection.execute("SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'; INSERT INTO t VALUES (1, 2, 99)");
+
+        assertThat(connection.queryRow("SHOW WARNINGS")).startsWith("Warning|3105|");
+        assertThat(connection.queryRow("SELECT * FROM t")).isEqualTo("1|2|4");
+    }
+
+    @Test
+    void byteOrderMarkIsNotPartOfFirstField(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("rows.tsv"), "\uFEFF7\t1\n");
+
+        connection.execute("LOAD DATA LOCAL INFILE '" + file + "' INTO TABLE t (id, a)");
+
+        assertThat(connection.queryRow("SELECT * FROM t")).isEqualTo("7|1|2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            INSERT INTO t (a) VALUES (1);                                SELECT;  INSERT
+            INSERT INTO t (a) SELECT a FROM t;                           INSERT;  SELECT
+            INSERT INTO t (a) VALUES (1) ON DUPLICATE KEY UPDATE a = 2;  INSERT;  UPDATE
+            REPLACE INTO t (a) VALUES (1);                               INSERT;  DELETE
+            UPDATE t SET a = a + 1 WHERE id = 1;                         SELECT;  UPDATE
+            UPDATE t SET a = 1 WHERE id = 1;                             UPDATE;  SELECT
+            DELETE FROM t;                                               UPDATE;  DELETE
+            """)
+    void statementRequiresPrivilege(String sql, String heldPrivilege, String missingPrivilege) {
+        connection.execute("CREATE USER app IDENTIFIED BY 'secret'; GRANT " + heldPrivilege + " ON t TO app");
+        TestConnection application = database.connect("app", "secret", "test");
+        assertThat(application.getErrorNumber(sql)).isEqualTo(1142);
+
+        connection.execute("GRANT " + missingPrivilege + " ON t TO app");
+
+        assertThat(application.getErrorNumber(sql)).isZero();
+    }
+}
