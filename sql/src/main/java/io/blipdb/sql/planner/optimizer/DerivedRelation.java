@@ -1,16 +1,33 @@
 package io.blipdb.sql.planner.optimizer;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A query that is used as a table, under new column names.
- *
- * @param queryPositions the position in {@code query} of each of {@code columns}
- */
-public record DerivedRelation(Relation query, List<RelationColumn> columns, List<Integer> queryPositions)
-        implements Relation {
+/** A query that is used as a table, under new column names. */
+public final class DerivedRelation implements Relation {
+    /** Each level of nested views asks for several plans of the next, so without a bound planning is exponential. */
+    private static final int MAXIMUM_PLAN_COUNT = 16;
+
+    private record OrderedRequest(List<Restriction> restrictions, List<ColumnOrder> order) {}
+
+    private final Relation query;
+    private final List<RelationColumn> columns;
+    private final List<Integer> queryPositions;
+    private final Map<List<Restriction>, Plan> plans = new HashMap<>();
+    private final Map<OrderedRequest, Optional<Plan>> orderedPlans = new HashMap<>();
+    private final Map<BitSet, BitSet> closures = new HashMap<>();
+
+    /** Creates a table whose {@code columns} are those at {@code queryPositions} in {@code query}. */
+    public DerivedRelation(Relation query, List<RelationColumn> columns, List<Integer> queryPositions) {
+        this.query = query;
+        this.columns = columns;
+        this.queryPositions = queryPositions;
+    }
+
     @Override
     public List<RelationColumn> getColumns() {
         return columns;
@@ -18,21 +35,35 @@ public record DerivedRelation(Relation query, List<RelationColumn> columns, List
 
     @Override
     public Plan planAccess(List<Restriction> restrictions) {
-        return query.planAccess(restrictions);
+        boolean pushesDown = plans.size() < MAXIMUM_PLAN_COUNT || plans.containsKey(restrictions);
+        return plans.computeIfAbsent(
+                pushesDown ? restrictions : List.of(),
+                pushed -> query.planAccess(pushed).shareSource());
     }
 
     @Override
     public @Nullable Plan planOrderedAccess(List<Restriction> restrictions, List<ColumnOrder> order) {
-        return query.planOrderedAccess(restrictions, order);
+        OrderedRequest request = new OrderedRequest(restrictions, order);
+        if (orderedPlans.size() < MAXIMUM_PLAN_COUNT && !orderedPlans.containsKey(request)) {
+            orderedPlans.put(
+                    request,
+                    Optional.ofNullable(query.planOrderedAccess(restrictions, order))
+                            .map(Plan::shareSource));
+        }
+        return orderedPlans.getOrDefault(request, Optional.empty()).orElse(null);
     }
 
     @Override
     public void addDeterminedColumns(BitSet columnPositions) {
         BitSet determined = new BitSet();
         columnPositions.stream().forEach(position -> determined.set(queryPositions.get(position)));
-        query.addDeterminedColumns(determined);
+        BitSet closure = closures.computeIfAbsent(determined, _ -> {
+            BitSet extended = (BitSet) determined.clone();
+            query.addDeterminedColumns(extended);
+            return extended;
+        });
         for (int position = 0; position < columns.size(); position++) {
-            columnPositions.set(position, determined.get(queryPositions.get(position)));
+            columnPositions.set(position, closure.get(queryPositions.get(position)));
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.optimizer;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.scan.KeyCondition;
@@ -37,6 +38,11 @@ public record Plan(
                 .flatMap(Restriction::streamPredicates)
                 .forEach(predicate -> conditions.add(predicate.condition()));
         return new Plan(rowCount, cost, conditions, null, builder);
+    }
+
+    /** Returns this plan with operators that are built once, however many enclosing plans use them. */
+    Plan shareSource() {
+        return new Plan(rowCount, cost, usedConditions, drivingPath, Suppliers.memoize(builder::get));
     }
 
     public RowSource buildSource() {
