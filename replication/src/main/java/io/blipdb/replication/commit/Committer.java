@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates and broadcasts this node's write transactions, and turns verdicts into outcomes. Thread-safe. */
 public final class Committer {
-    private static final int MAX_RESUBMISSION_COUNT = 16;
+    /** Bounds the log space that one transaction wastes. A small one is in effect resubmitted until it succeeds. */
+    private static final long MAX_REJECTED_BYTES = 512 << 20;
 
     private final Group group;
     private final Validator validator;
@@ -110,7 +111,7 @@ public final class Committer {
     }
 
     private void resubmitCommit(PendingCommit commit, CompletionBatch completions) {
-        if (commit.incrementTooOldCount() > MAX_RESUBMISSION_COUNT) {
+        if (commit.recordTooOldVerdict() > MAX_REJECTED_BYTES) {
             commit.finish(0, Validator.createOvertakenException(), completions);
         } else {
             counters.increment(Counter.RESUBMISSIONS);

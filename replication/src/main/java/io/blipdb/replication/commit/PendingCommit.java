@@ -1,5 +1,7 @@
 package io.blipdb.replication.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
 import io.blipdb.replication.snapshot.Waiter;
@@ -15,7 +17,7 @@ public final class PendingCommit {
     private final SharedSnapshot snapshot;
 
     private CommitRequest.@Nullable Encoded encoded;
-    private int tooOldCount;
+    private long rejectedBytes;
 
     PendingCommit(CommitRequest request, SharedSnapshot snapshot, Waiter waiter, long startNanos) {
         this.request = request;
@@ -40,8 +42,10 @@ public final class PendingCommit {
         return encoded;
     }
 
-    int incrementTooOldCount() {
-        return ++tooOldCount;
+    /** Counts a TOO_OLD verdict, and returns the total size of the broadcasts that have received one. */
+    long recordTooOldVerdict() {
+        rejectedBytes += requireNonNull(encoded).payload().length;
+        return rejectedBytes;
     }
 
     void finish(long commitSeqno, @Nullable Throwable failure, CompletionBatch completions) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.replication.metrics.Counter;
+import io.blipdb.storage.Directories;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class StateTransfer {
     private final Path incomingDirectory;
     private final Set<Integer> failedDonorIds = new HashSet<>();
     private @Nullable Retry retry;
+    private boolean incomingFilesPossible = true;
     private volatile @Nullable JoinAttempt attempt;
     private volatile TransferProgress progress = TransferProgress.NONE;
 
@@ -54,6 +56,7 @@ public final class StateTransfer {
                 donorId);
         var started = new JoinAttempt(context, donorId, position.seqno(), incomingDirectory);
         attempt = started;
+        incomingFilesPossible = true;
         started.start()
                 .whenCompleteAsync(
                         (installed, failure) -> {
@@ -87,6 +90,14 @@ public final class StateTransfer {
     public void onTick() {
         donor.onTick();
         advanceAttempt(null);
+        if (incomingFilesPossible
+                && attempt == null
+                && retry == null
+                && context.group().getStatus().primary()) {
+            // The node has caught up without finishing an interrupted transfer.
+            incomingFilesPossible = false;
+            Directories.deleteRecursively(incomingDirectory);
+        }
         if (retry != null && context.ticker().read() - retry.failureNanos() > RETRY_DELAY_NANOS) {
             context.group().installSnapshot(retry.position());
             retry = null;

@@ -16,6 +16,8 @@ import org.rocksdb.Snapshot;
 
 /** A RocksDB snapshot with its read options, which all readers of the snapshot share. */
 final class RocksSnapshot implements StoreSnapshot {
+    private static final int COPY_BUFFER_BYTES = 256;
+
     private final Database database;
     private final RocksDB rocks;
     private final Snapshot snapshot;
@@ -63,6 +65,9 @@ final class RocksSnapshot implements StoreSnapshot {
         private final Slice upperBound;
         private final ReadOptions options;
         private final RocksIterator iterator;
+        /** Copying twice is faster than letting native code allocate the array. */
+        private final byte[] copyBuffer = new byte[COPY_BUFFER_BYTES];
+
         private boolean started;
         private boolean exhausted;
 
@@ -131,13 +136,15 @@ final class RocksSnapshot implements StoreSnapshot {
         @Override
         public byte[] getKey() {
             checkPositioned();
-            return iterator.key();
+            int length = iterator.key(copyBuffer);
+            return length <= COPY_BUFFER_BYTES ? Arrays.copyOf(copyBuffer, length) : iterator.key();
         }
 
         @Override
         public byte[] getValue() {
             checkPositioned();
-            return iterator.value();
+            int length = iterator.value(copyBuffer);
+            return length <= COPY_BUFFER_BYTES ? Arrays.copyOf(copyBuffer, length) : iterator.value();
         }
 
         private void checkPositioned() {
