@@ -11,6 +11,7 @@ import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.convert.Conversions;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.function.BinaryOperator;
 
 /** Inserts implicit conversions into expressions. */
 public final class Coercions {
@@ -72,33 +73,45 @@ public final class Coercions {
     }
 
     /** Returns the type that holds the value of any of {@code alternatives}. */
-    public static SqlType unifyTypes(List<Expression> alternatives, String operationName) {
+    public static SqlType unifyTypes(List<Expression> alternatives) {
         SqlType type = alternatives.stream().map(Expression::type).reduce(SqlType.NULL, CommonTypes::unify);
-        return type.isString()
-                ? type.withCollation(resolveCollation(alternatives, operationName, type.collation()))
-                : type;
+        return type.isString() ? type.withCollation(resolveResultCollation(alternatives, type.collation())) : type;
     }
 
     /** Returns the collation of the operand with the strongest coercibility, or {@code fallback} if none has one. */
     public static Collation resolveCollation(List<Expression> operands, String operationName, Collation fallback) {
+        return mergeCollations(operands, fallback, (left, right) -> {
+            Coercibility strongest = findStrongestCoercibility(operands);
+            throw new SqlException(
+                    ErrorCode.CANT_AGGREGATE_2COLLATIONS,
+                    left.getName(),
+                    strongest,
+                    right.getName(),
+                    strongest,
+                    operationName);
+        });
+    }
+
+    /** Like {@link #resolveCollation} for operands that are not compared, so that their collations may conflict. */
+    public static Collation resolveResultCollation(List<Expression> operands, Collation fallback) {
+        return mergeCollations(
+                operands, fallback, (left, _) -> left.getCharacterSet().getBinaryCollation());
+    }
+
+    static Coercibility findStrongestCoercibility(List<Expression> operands) {
+        return operands.stream().map(Expression::coercibility).reduce(Coercibility.IGNORABLE, Comparators::min);
+    }
+
+    private static Collation mergeCollations(
+            List<Expression> operands, Collation fallback, BinaryOperator<Collation> conflictHandler) {
         Collation resolved = fallback;
-        Coercibility strongest =
-                operands.stream().map(Expression::coercibility).reduce(Coercibility.IGNORABLE, Comparators::min);
+        Coercibility strongest = findStrongestCoercibility(operands);
         boolean isFirst = true;
         for (Expression operand : operands) {
             Collation collation = CommonTypes.findCollation(operand.type());
             if (collation != null && operand.coercibility() == strongest) {
                 Collation common = isFirst ? collation : CommonTypes.findCommonCollation(resolved, collation);
-                if (common == null) {
-                    throw new SqlException(
-                            ErrorCode.CANT_AGGREGATE_2COLLATIONS,
-                            resolved.getName(),
-                            strongest,
-                            collation.getName(),
-                            strongest,
-                            operationName);
-                }
-                resolved = common;
+                resolved = common == null ? conflictHandler.apply(resolved, collation) : common;
                 isFirst = false;
             }
         }

@@ -76,8 +76,7 @@ public final class Derivation {
 
     /** Builds an expression whose {@code evaluator} evaluates the {@code operands} and handles NULL itself. */
     public Expression build(List<Expression> operands, Evaluator evaluator) {
-        Coercibility strongest =
-                operands.stream().map(Expression::coercibility).reduce(Coercibility.LITERAL, Comparators::min);
+        Coercibility strongest = Comparators.min(Coercions.findStrongestCoercibility(operands), Coercibility.LITERAL);
         return new Derived(
                 type,
                 inheritsNullability ? operands.stream().anyMatch(Expression::nullable) : nullable,

@@ -64,7 +64,7 @@ public record Call(String name, List<Expression> arguments, Collation connection
     }
 
     public Collation resolveCollationFrom(int firstIndex) {
-        return resolveCollation(IntStream.range(firstIndex, size()).toArray());
+        return Coercions.resolveResultCollation(arguments.subList(firstIndex, size()), connectionCollation);
     }
 
     public Operand<Long> asLong(int index) {

@@ -48,7 +48,7 @@ public final class ControlFlowFunctions {
     }
 
     private static Expression bindExtreme(Call call, int direction) {
-        SqlType resultType = Coercions.unifyTypes(call.arguments(), call.name());
+        SqlType resultType = Coercions.unifyTypes(call.arguments());
         // Strings are compared as dates if any argument is one, although the result is a string.
         SqlType type = call.arguments().stream()
                 .map(Expression::type)

@@ -5,8 +5,10 @@ import com.google.common.base.Splitter;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Expression;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Scalar functions by name. */
@@ -29,6 +31,10 @@ public final class FunctionRegistry {
 
     public void define(String names, int argumentCount, Function<Call, Expression> factory) {
         define(names, argumentCount, argumentCount, factory);
+    }
+
+    public Set<String> getNames() {
+        return Collections.unmodifiableSet(definitions.keySet());
     }
 
     public Expression bindCall(Call call) {

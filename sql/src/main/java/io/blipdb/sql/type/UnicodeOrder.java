@@ -3,6 +3,7 @@ package io.blipdb.sql.type;
 import com.google.common.base.Ascii;
 import com.ibm.icu.text.Collator;
 import com.ibm.icu.text.RawCollationKey;
+import com.ibm.icu.text.RuleBasedCollator;
 import com.ibm.icu.util.ULocale;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -12,15 +13,25 @@ import java.util.Arrays;
  * versions, so the ICU version is part of the data directory format; {@code CollationTest} pins the keys.
  */
 final class UnicodeOrder implements StringOrder {
-    static final UnicodeOrder PRIMARY = new UnicodeOrder(Collator.PRIMARY);
-    static final UnicodeOrder SECONDARY = new UnicodeOrder(Collator.SECONDARY);
-    static final UnicodeOrder TERTIARY = new UnicodeOrder(Collator.TERTIARY);
+    static final UnicodeOrder PRIMARY = new UnicodeOrder(Collator.getInstance(ULocale.ROOT), Collator.PRIMARY);
+    static final UnicodeOrder SECONDARY = new UnicodeOrder(Collator.getInstance(ULocale.ROOT), Collator.SECONDARY);
+    static final UnicodeOrder TERTIARY = new UnicodeOrder(Collator.getInstance(ULocale.ROOT), Collator.TERTIARY);
+
+    /** Restores the letters that earlier versions of the algorithm keep apart from their base letters. */
+    private static final String VERSION_5_RULES =
+            "&[before 1]'_' < '`' < '^' &г < ѓ <<< Ѓ &і < ї <<< Ї &к < ќ <<< Ќ &у < ў <<< Ў";
+
+    private static final String VERSION_4_RULES =
+            VERSION_5_RULES + " &a < æ <<< Æ &d < đ <<< Đ < ð <<< Ð &h < ħ <<< Ħ &l < ŀ <<< Ŀ < ł <<< Ł &o < ø <<< Ø";
+
+    static final UnicodeOrder VERSION_5_PRIMARY = new UnicodeOrder(compileRules(VERSION_5_RULES), Collator.PRIMARY);
+    static final UnicodeOrder VERSION_4_PRIMARY = new UnicodeOrder(compileRules(VERSION_4_RULES), Collator.PRIMARY);
 
     /**
      * ICU's one- or two-byte primary weight of each ASCII character, left-aligned; 0 for an ignorable character. ASCII
      * has no contractions and its weights are not compressed, so concatenating them gives ICU's key.
      */
-    private static final char[] ASCII_WEIGHTS = loadAsciiWeights();
+    private final char[] asciiWeights;
 
     /** A frozen ICU collator takes a lock on each call, so each thread has its own. */
     @SuppressWarnings("ThreadLocalUsage")
@@ -28,13 +39,11 @@ final class UnicodeOrder implements StringOrder {
 
     private final boolean isPrimary;
 
-    private UnicodeOrder(int strength) {
+    private UnicodeOrder(Collator prototype, int strength) {
+        prototype.setStrength(strength);
         isPrimary = strength == Collator.PRIMARY;
-        collators = ThreadLocal.withInitial(() -> {
-            Collator collator = Collator.getInstance(ULocale.ROOT);
-            collator.setStrength(strength);
-            return collator;
-        });
+        collators = ThreadLocal.withInitial(prototype.freeze()::cloneAsThawed);
+        asciiWeights = isPrimary ? loadAsciiWeights() : PRIMARY.asciiWeights;
     }
 
     @Override
@@ -75,7 +84,7 @@ final class UnicodeOrder implements StringOrder {
     /** A key of any strength starts with the primary weights. */
     @Override
     public byte[] createSortKeyPrefix(String prefix) {
-        return PRIMARY.createSortKey(prefix);
+        return (isPrimary ? this : PRIMARY).createSortKey(prefix);
     }
 
     byte[] createIcuSortKey(String text) {
@@ -83,14 +92,22 @@ final class UnicodeOrder implements StringOrder {
         return Arrays.copyOf(key.bytes, key.size - 1); // The last byte is a terminator.
     }
 
-    private static int getAsciiWeight(char character) {
-        return character < ASCII_WEIGHTS.length ? ASCII_WEIGHTS[character] : 0;
+    private int getAsciiWeight(char character) {
+        return character < asciiWeights.length ? asciiWeights[character] : 0;
     }
 
-    private static char[] loadAsciiWeights() {
+    private static Collator compileRules(String rules) {
+        try {
+            return new RuleBasedCollator(rules);
+        } catch (Exception e) {
+            throw new IllegalArgumentException("invalid collation rules: " + rules, e);
+        }
+    }
+
+    private char[] loadAsciiWeights() {
         char[] weights = new char[Ascii.MAX + 1];
         for (int character = 0; character < weights.length; character++) {
-            byte[] key = PRIMARY.createIcuSortKey(Character.toString(character));
+            byte[] key = createIcuSortKey(Character.toString(character));
             weights[character] =
                     key.length > 2 ? 0 : ByteBuffer.wrap(Arrays.copyOf(key, 2)).getChar();
         }

@@ -20,7 +20,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CollationTest {
     @Provide
     Arbitrary<String> texts() {
-        return Arbitraries.strings().withChars("aAbBsS zZ_-09\t\0\1éÉäßøяЯй日本").ofMaxLength(4);
+        return Arbitraries.strings()
+                .withChars("aAbBsS zZ_-^`09\t\0\1éÉäßøяЯй日本")
+                .ofMaxLength(4);
     }
 
     @Property(tries = 20_000)
@@ -32,7 +34,10 @@ class CollationTest {
 
     @Property(tries = 5_000)
     void asciiFastPathProducesIcuKeys(@ForAll @CharRange(from = ' ', to = '~') String text) {
-        assertThat(UnicodeOrder.PRIMARY.createSortKey(text)).isEqualTo(UnicodeOrder.PRIMARY.createIcuSortKey(text));
+        for (UnicodeOrder order :
+                List.of(UnicodeOrder.PRIMARY, UnicodeOrder.VERSION_4_PRIMARY, UnicodeOrder.VERSION_5_PRIMARY)) {
+            assertThat(order.createSortKey(text)).isEqualTo(order.createIcuSortKey(text));
+        }
     }
 
     @Property(tries = 20_000)
@@ -69,12 +74,13 @@ class CollationTest {
                 Collation.UTF8MB4_0900_AS_CI,
                 Collation.UTF8MB4_0900_AS_CS,
                 Collation.UTF8MB4_GENERAL_CI,
+                Collation.UTF8MB4_UNICODE_CI,
                 Collation.LATIN1_SWEDISH_CI,
                 Collation.LATIN1_BIN)) {
             for (int codePoint = 0; codePoint < 0x2_0000; codePoint++) {
                 hasher.putBytes(collation.createSortKey(Character.toString(codePoint)));
             }
         }
-        assertThat(hasher.hash().toString()).isEqualTo("c147aab70a97f28b84e9bf9dea751c2c");
+        assertThat(hasher.hash().toString()).isEqualTo("a52babbad5eb8eb5216d735688f732c7");
     }
 }

@@ -13,7 +13,7 @@ public final class Conditionals {
 
     /** Selects the result of the first true condition. {@code results} has one more element, the ELSE result. */
     public static Expression createCase(List<Expression> conditions, List<Expression> results) {
-        SqlType type = Coercions.unifyTypes(results, "case");
+        SqlType type = Coercions.unifyTypes(results);
         List<Expression> alternatives = convertAll(results, type);
         return Derivation.of(type)
                 .withNullable(alternatives.stream().anyMatch(Expression::nullable))
@@ -27,7 +27,7 @@ public final class Conditionals {
     }
 
     public static Expression createCoalesce(List<Expression> operands) {
-        SqlType type = Coercions.unifyTypes(operands, "coalesce");
+        SqlType type = Coercions.unifyTypes(operands);
         List<Expression> alternatives = convertAll(operands, type);
         return Derivation.of(type)
                 .withNullable(alternatives.stream().allMatch(Expression::nullable))

@@ -150,7 +150,7 @@ final class WindowBinder {
 
     private static TypedFunction createOffsetFunction(String name, List<Expression> arguments) {
         Expression defaultValue = Iterables.get(arguments, 2, Constant.NULL);
-        SqlType type = Coercions.unifyTypes(List.of(arguments.getFirst(), defaultValue), Ascii.toLowerCase(name));
+        SqlType type = Coercions.unifyTypes(List.of(arguments.getFirst(), defaultValue));
         WindowFunction function = new OffsetFunction(
                 Coercions.coerceTo(arguments.getFirst(), type),
                 Iterables.get(arguments, 1, ONE),
