@@ -1,5 +1,7 @@
 package io.blipdb.mysql.packet;
 
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Ints;
@@ -15,6 +17,7 @@ public final class PacketWriter {
     public static final int MAX_PAYLOAD_BYTES = 0xFF_FFFF;
 
     private static final int INITIAL_CAPACITY_BYTES = 256;
+private static final int MAX_CAPACITY_BYTES = (int) Math.min(Runtime.getRuntime().maxMemory() / 6, 1 << 30);
     private static final int RETAINED_CAPACITY_BYTES = 16 * 1024;
 
     private byte[] buffer = new byte[INITIAL_CAPACITY_BYTES];
@@ -160,9 +163,10 @@ public final class PacketWriter {
 
     private int reserveBytes(int byteCount) {
         int offset = sizeBytes;
-        int newSizeBytes = Math.addExact(offset, byteCount);
+        if (byteCount > MAX_CAPACITY_BYTES - offset) { throw new SqlException(ErrorCode.OUT_OF_RESOURCES, "a result row exceeds " + MAX_CAPACITY_BYTES + " bytes"); }
+int newSizeBytes = offset + byteCount;
         if (newSizeBytes > buffer.length) {
-            buffer = Arrays.copyOf(buffer, Math.max(newSizeBytes, buffer.length * 2));
+            buffer = Arrays.copyOf(buffer, Math.clamp(newSizeBytes + newSizeBytes / 2L, newSizeBytes, MAX_CAPACITY_BYTES));
         }
         sizeBytes = newSizeBytes;
         return offset;

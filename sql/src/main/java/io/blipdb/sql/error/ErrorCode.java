@@ -180,6 +180,7 @@ public enum ErrorCode {
     DATA_TOO_LONG(1406, "22001", "Data too long for column '%s' at row %s"),
     CANT_CREATE_USER_WITH_GRANT(1410, "42000", "You are not allowed to create a user with GRANT"),
     WRONG_VALUE_FOR_TYPE(1411, "HY000", "Incorrect %s value: '%s' for function %s"),
+    TABLE_DEF_CHANGED(1412, "HY000", "Table definition has changed, please retry transaction"),
     STMT_HAS_NO_OPEN_CURSOR(1421, "HY000", "The statement (%s) has no open cursor."),
     TOO_BIG_SCALE(1425, "42000", "Too big scale %s specified for column '%s'. Maximum is %s."),
     TOO_BIG_PRECISION(1426, "42000", "Too-big precision %s specified for '%s'. Maximum is %s."),

@@ -32,6 +32,7 @@ public final class StatementShape {
     private int[] literalOffsets = new int[INITIAL_LITERAL_CAPACITY];
     private @Nullable String key;
     private int endOffset;
+private int skippedTokenCount;
     private boolean hasNextStatement;
 
     private StatementShape(String sql, int offset, ParserOptions options) {
@@ -63,7 +64,10 @@ public final class StatementShape {
         return literals;
     }
 
-    public boolean hasNextStatement() {
+    /** Returns the number of tokens beyond the point at which the statement proved too large or irregular to cache. */
+public int getSkippedTokenCount() { return skippedTokenCount; }
+
+public boolean hasNextStatement() {
         return hasNextStatement;
     }
 
@@ -161,6 +165,7 @@ public final class StatementShape {
         TokenType type;
         do {
             type = lexer.scanToken();
+skippedTokenCount++;
         } while (!isTerminator(type, lexer));
     }
 

@@ -40,7 +40,7 @@ final class Failures {
                             UNKNOWN_SYSTEM_VARIABLE,
                             INCORRECT_GLOBAL_LOCAL_VAR,
                             NO_DB_ERROR,
-                            QUERY_INTERRUPTED -> false;
+                            OUT_OF_RESOURCES, QUERY_INTERRUPTED -> false;
                     default -> true;
                 };
     }

@@ -1,5 +1,7 @@
 package io.blipdb.sql.session;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -15,19 +17,28 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Prepares the statements of one session, and keeps those that SQL's PREPARE names. */
 final class PreparedStatements {
-    private final SqlEngine engine;
+    /** These bound the memory that one client holds if it never closes its statements. */
+private static final int MAX_SESSION_STATEMENT_COUNT = 16_382;
+private static final int MAX_SESSION_TEXT_LENGTH = 4 << 20;
+
+private final SqlEngine engine;
     private final Executor eventLoop;
     private final Map<String, PreparedStatement> namedStatements = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
-    PreparedStatements(SqlEngine engine, Executor eventLoop) {
+    private final AtomicInteger openCount = new AtomicInteger();
+private final AtomicLong openTextLength = new AtomicLong();
+
+PreparedStatements(SqlEngine engine, Executor eventLoop) {
         this.engine = engine;
         this.eventLoop = eventLoop;
     }
 
     CompletableFuture<PreparedStatement> prepareStatement(String sql, SessionState state) {
-        LongAdder statementCount = engine.getCounter(StatusCounter.PREPARED_STATEMENTS);
+        
         long maxCount = state.getVariables().getInteger(SystemVariable.MAX_PREPARED_STMT_COUNT);
-        if (statementCount.sum() >= maxCount) {
+        if (openCount.get() >= MAX_SESSION_STATEMENT_COUNT || openTextLength.get() + sql.length() > MAX_SESSION_TEXT_LENGTH) {
+return CompletableFuture.failedFuture(SqlException.withMessage(ErrorCode.MAX_PREPARED_STMT_COUNT_REACHED, "A connection can hold at most %d prepared statements with %d characters in total".formatted(MAX_SESSION_STATEMENT_COUNT, MAX_SESSION_TEXT_LENGTH))); }
+if (engine.getCounter(StatusCounter.PREPARED_STATEMENTS).sum() >= maxCount) {
             return CompletableFuture.failedFuture(
                     new SqlException(ErrorCode.MAX_PREPARED_STMT_COUNT_REACHED, maxCount));
         }
@@ -37,8 +48,8 @@ final class PreparedStatements {
                     }
                     PlanRequest request = new PlanRequest(catalog, state, canBlock, System.nanoTime());
                     PreparedStatement statement =
-                            new PreparedStatement(sql, engine.getPlanCache(), request, statementCount::decrement);
-                    statementCount.increment();
+                            new PreparedStatement(sql, engine.getPlanCache(), request, () -> addOpenStatements(-1, sql));
+                    addOpenStatements(1, sql);
                     return statement;
                 })
                 .start();
@@ -69,4 +80,6 @@ final class PreparedStatements {
         namedStatements.values().forEach(PreparedStatement::close);
         namedStatements.clear();
     }
+
+private void addOpenStatements(int count, String sql) { engine.getCounter(StatusCounter.PREPARED_STATEMENTS).add(count); openCount.addAndGet(count); openTextLength.addAndGet((long) count * sql.length()); }
 }

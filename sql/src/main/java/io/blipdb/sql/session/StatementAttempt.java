@@ -1,5 +1,7 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.Catalog;
@@ -106,7 +108,7 @@ final class StatementAttempt implements ResultSink {
     }
 
     private void executePlan(Catalog catalog, @Nullable Transaction transaction) {
-        Plan plan = request.resolvePlan(session, catalog, control.canBlock());
+        Plan plan = resolvePlan(catalog);
         state.getDiagnostics().clear();
         updateResult = UpdateResult.EMPTY;
         try {
@@ -119,4 +121,9 @@ final class StatementAttempt implements ResultSink {
             throw failure;
         }
     }
+
+private Plan resolvePlan(Catalog catalog) {
+try { return request.resolvePlan(session, catalog, control.canBlock()); } catch (SqlException error) {
+// The statement is valid in a later catalog, so an unknown table or column would be a misleading answer.
+throw catalog.getVersion() < request.getPlan().catalogVersion() ? new SqlException(ErrorCode.TABLE_DEF_CHANGED).withCause(error) : error; } }
 }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.parser.tree.ShowStatement;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.WouldBlockException;
@@ -59,7 +60,8 @@ final class StatementExecution {
     /** Whether the transaction consists of this statement alone, so that executing it again loses nothing. */
     private boolean ownsTransaction;
 
-    private int retryCount;
+    private boolean takesFirstSnapshot;
+private int retryCount;
 
     StatementExecution(Session session, StatementRequest request) {
         this.session = session;
@@ -171,6 +173,7 @@ final class StatementExecution {
         Plan plan = request.getPlan();
         if (plan.usesTransaction()) {
             ownsTransaction = transaction.isAutocommitted();
+takesFirstSnapshot = !transaction.hasSnapshot();
             awaitedFuture = transaction.beginStatement();
         } else if (plan.isDefinition() && !isCatalogCurrent) {
             refreshCatalog();
@@ -181,6 +184,9 @@ final class StatementExecution {
 
     private Phase execute() {
         attempt.execute();
+if (takesFirstSnapshot && !ownsTransaction && request.getPlan().syntax() instanceof ShowStatement) {
+// As in MySQL, the snapshot of a transaction dates from its first statement that reads rows.
+transaction.discardSnapshot(); }
         return transaction.isOpen() && transaction.isAutocommitted() ? Phase.AUTOCOMMIT : Phase.REPLY;
     }
 
@@ -191,9 +197,7 @@ final class StatementExecution {
     }
 
     private Phase commit(Phase nextPhase) {
-        if (transaction.hasBulkWrites()) {
-            control.requireWorkerThread();
-        }
+        
         isCommitting = true;
         awaitedFuture = transaction.commit();
         return nextPhase;

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.executor.MemoryAccount;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.catalog.Catalog;
@@ -26,6 +27,7 @@ final class StatementRequest {
 
     private static final int MAX_DISPLAY_LENGTH = 2000;
     private static final int ERROR_EXCERPT_LENGTH = 80;
+private static final long PLAN_BYTES_PER_TOKEN = 128;
 
     private final String sql;
     private final int offset;
@@ -34,6 +36,7 @@ final class StatementRequest {
     private boolean hasNextStatement;
     private @Nullable StatementSource source;
     private @Nullable Plan plan;
+private @Nullable MemoryAccount planMemory;
 
     private StatementRequest(String sql, int offset, @Nullable StatementSource source) {
         this.sql = sql;
@@ -81,7 +84,9 @@ final class StatementRequest {
         return hasNextStatement;
     }
 
-    StatementRequest createNextRequest() {
+    void releaseMemory() { if (planMemory != null) { planMemory.reset(); } }
+
+StatementRequest createNextRequest() {
         return ofText(sql, endOffset);
     }
 
@@ -109,7 +114,8 @@ final class StatementRequest {
                     excerpt.strip(),
                     1);
         }
-        TextStatement text = new TextStatement(shape, settings);
+        if (isLarge()) { reservePlanMemory(shape.getSkippedTokenCount()); }
+TextStatement text = new TextStatement(shape, settings);
         Plan cachedPlan = text.findCachedPlan(cache, request);
         if (cachedPlan != null) {
             source = text;
@@ -121,7 +127,14 @@ final class StatementRequest {
         return source.getPlan(cache, request);
     }
 
-    private static StatementSource bindNamedStatement(SessionStatement.Execute execute, Session session) {
+    /** The syntax tree and plan of a bulk statement are many times the size of its text. */
+private void reservePlanMemory(int tokenCount) {
+releaseMemory();
+planMemory = new MemoryAccount();
+try { planMemory.reserve(tokenCount * PLAN_BYTES_PER_TOKEN); } catch (SqlException error) {
+throw new SqlException(ErrorCode.OUT_OF_RESOURCES, "a statement of " + tokenCount + " tokens needs more memory than is free; split it").withCause(error); } }
+
+private static StatementSource bindNamedStatement(SessionStatement.Execute execute, Session session) {
         PreparedStatement statement = session.getPreparedStatements().getNamedStatement(execute.name(), "EXECUTE");
         if (execute.variableNames().size() != statement.getParameterCount()) {
             throw new SqlException(ErrorCode.WRONG_ARGUMENTS, "EXECUTE");

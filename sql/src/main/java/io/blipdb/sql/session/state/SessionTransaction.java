@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SessionTransaction {
     private static final int MAX_SAVEPOINT_COUNT = 100_000;
-    private static final int BULK_WRITE_COUNT = 2000;
+    
 
     /** The isolation level and access mode of a transaction. */
     public record Characteristics(IsolationLevel isolationLevel, boolean readOnly) {}
@@ -38,8 +38,8 @@ public final class SessionTransaction {
     private @Nullable Transaction transaction;
     private boolean hasSnapshot;
     private boolean isExplicit;
-    /** Those of the open transaction, or those that SET TRANSACTION chose for the next one. */
     private @Nullable Characteristics characteristics;
+private @Nullable Characteristics nextCharacteristics;
 
     private @Nullable Characteristics endedCharacteristics;
 
@@ -72,9 +72,8 @@ public final class SessionTransaction {
     }
 
     public Characteristics getCharacteristics() {
-        return characteristics != null
-                ? characteristics
-                : new Characteristics(
+        Characteristics chosen = isOpen() ? characteristics : nextCharacteristics;
+return chosen != null ? chosen : new Characteristics(
                         parseIsolationLevel(variables.getText(SystemVariable.TRANSACTION_ISOLATION)),
                         variables.isEnabled(SystemVariable.TRANSACTION_READ_ONLY));
     }
@@ -83,7 +82,7 @@ public final class SessionTransaction {
         if (isOpen()) {
             throw new SqlException(ErrorCode.CANT_CHANGE_TX_CHARACTERISTICS);
         }
-        characteristics = nextCharacteristics;
+        this.nextCharacteristics = nextCharacteristics;
     }
 
     /** Starts a transaction like the one that has just ended, for AND CHAIN. */
@@ -127,10 +126,7 @@ public final class SessionTransaction {
         return requireNonNull(transaction, "the statement was not declared to read or write data");
     }
 
-    /** Returns whether building the writeset would take too long for an event loop. */
-    public boolean hasBulkWrites() {
-        return transaction != null && transaction.createSavepoint().writeCount() > BULK_WRITE_COUNT;
-    }
+    
 
     /** Ends the transaction, whatever the outcome of the future. */
     public CompletableFuture<?> commit() {
@@ -194,6 +190,7 @@ public final class SessionTransaction {
         hasSnapshot = false;
         isExplicit = false;
         endedCharacteristics = characteristics;
+nextCharacteristics = null;
         characteristics = null;
         savepoints.clear();
     }
