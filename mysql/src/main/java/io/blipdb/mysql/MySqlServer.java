@@ -39,11 +39,13 @@ public final class MySqlServer implements AutoCloseable {
 
     private static final int MAX_READ_BUFFER_BYTES = 256 * 1024;
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+/** Decoding and parsing a request hold several copies of it, at up to two bytes a character. */
+private static final int HEAP_BYTES_PER_INPUT_BYTE = 16;
 
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final AtomicLong availableInputBytes =
-            new AtomicLong(Runtime.getRuntime().maxMemory() / 6);
+            new AtomicLong(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_INPUT_BYTE);
     private final SqlEngine engine;
     private final MySqlServerOptions options;
     private final EventLoopGroup eventLoops;
