@@ -1,5 +1,6 @@
 package io.blipdb.mysql;
 
+import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
@@ -18,14 +19,16 @@ final class Authenticator {
     private final Connection connection;
     private final ConnectionOutput output;
     private final MySqlServerOptions options;
+private final Executor handshakeExecutor;
     private final Challenge challenge = new Challenge();
     private boolean isEncrypted;
     private boolean isAuthenticated;
 
-    Authenticator(Connection connection, ConnectionOutput output, MySqlServerOptions options) {
+    Authenticator(Connection connection, ConnectionOutput output, ServerResources resources) {
         this.connection = connection;
         this.output = output;
-        this.options = options;
+        options = resources.options();
+handshakeExecutor = resources.handshakeExecutor();
     }
 
     boolean isAuthenticated() {
@@ -55,7 +58,7 @@ final class Authenticator {
         if (capabilities.contains(Capabilities.SSL) && !isEncrypted) {
             isEncrypted = true;
             connection.expectPayload(this::readHandshakeResponse);
-            connection.startTls(requireNonNull(options.tlsContext()));
+            connection.startTls(requireNonNull(options.tlsContext()), handshakeExecutor);
         } else if (options.requireTls() && !isEncrypted) {
             throw new SqlException(ErrorCode.SECURE_TRANSPORT_REQUIRED);
         } else {

@@ -1,5 +1,7 @@
 package io.blipdb.mysql;
 
+import java.util.concurrent.Executor;
+import io.netty.handler.ssl.SslHandler;
 import io.blipdb.mysql.packet.InputBudget;
 import io.blipdb.mysql.packet.PacketAssembler;
 import io.blipdb.mysql.statement.StatementHandles;
@@ -34,9 +36,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private static final int MAX_LOGIN_PAYLOAD_BYTES = 64 * 1024;
     private static final int LINGER_SECONDS = 2;
 
-    enum Event {
-        DRAIN
-    }
+    
 
     private final SocketChannel channel;
     private final InputBudget inputBudget;
@@ -57,20 +57,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean isDraining;
     private boolean isClosing;
 
-    Connection(SocketChannel channel, SqlEngine engine, MySqlServerOptions options, AtomicLong availableInputBytes) {
+    Connection(SocketChannel channel, ServerResources resources) {
         this.channel = channel;
-        inputBudget = new InputBudget(availableInputBytes);
+        inputBudget = new InputBudget(resources.availableInputBytes());
         assembler = new PacketAssembler(inputBudget);
-        output = new ConnectionOutput(this, channel, engine);
+        output = new ConnectionOutput(this, channel, resources.engine());
         session = output.getSession();
-        authenticator = new Authenticator(this, output, options);
-        dispatcher = new CommandDispatcher(output, authenticator, engine, new StatementHandles(availableInputBytes));
+        authenticator = new Authenticator(this, output, resources);
+        dispatcher = new CommandDispatcher(output, authenticator, resources.engine(), new StatementHandles(resources.availableInputBytes()));
         timeouts = new ConnectionTimeouts(this, channel, session);
         commandHandler = dispatcher::dispatchCommand;
     }
 
     void startHandshake() {
-        timeouts.scheduleCheck();
+        
         authenticator.sendGreeting();
     }
 
@@ -89,7 +89,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         expectPayload(commandHandler);
     }
 
-    boolean isIdle() {
+    void startDraining() { isDraining = true; closeIfDrained(); }
+
+/** Must be called once a second. */
+void checkTimeouts() { timeouts.countSecond(); }
+
+boolean isIdle() {
         return isIdle;
     }
 
@@ -106,10 +111,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /** Encrypts the connection from here on. Input that has already arrived is the start of the TLS handshake. */
-    void startTls(SslContext context) {
+    void startTls(SslContext context, Executor handshakeExecutor) {
         ByteBuf encryptedInput = input;
         input = Unpooled.EMPTY_BUFFER;
-        channel.pipeline().addFirst(context.newHandler(channel.alloc())).fireChannelRead(encryptedInput);
+        SslHandler handler = context.newHandler(channel.alloc(), handshakeExecutor);
+handler.setHandshakeTimeoutMillis(0); // connect_timeout applies instead.
+channel.pipeline().addFirst(handler).fireChannelRead(encryptedInput);
     }
 
     /**
@@ -133,8 +140,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return;
         }
         input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, bytes);
-        processInput();
-        if (isWaitingForInput()) {
+        processInput(); }
+
+/** Unlike {@link #channelRead}, this also reports the progress of a TLS handshake. */
+@Override public void channelReadComplete(ChannelHandlerContext context) { if (isWaitingForInput()) {
             timeouts.recordActivity();
         }
     }
@@ -145,20 +154,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
         processInput();
     }
 
-    @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event == Event.DRAIN) {
-            isDraining = true;
-            closeIfDrained();
-        }
-    }
+    
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         isClosing = true;
         releaseInput();
         inputBudget.releaseAll();
-        timeouts.cancelCheck();
+        
         dispatcher.closeStatements();
         session.close();
     }

@@ -8,14 +8,17 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Closes a connection whose client does not log in, stays idle or stops reading. A request only sets a flag here: one
- * periodic check per connection is far cheaper than one timer per request.
+ * Closes a connection whose client does not log in, stays idle or stops reading. A request only resets a counter: one
+ * periodic sweep per event loop is far cheaper than one timer per request.
  */
 final class ConnectionTimeouts {
-    private final Connection connection;
+    /** Each step of a login gets connect_timeout. This bounds the total, for a client that trickles bytes. */
+private static final int MAX_LOGIN_STEP_COUNT = 5;
+
+private final Connection connection;
     private final Channel channel;
     private final Session session;
-    private @Nullable Future<?> check;
+    
     private long unauthenticatedSeconds;
     private long inactiveSeconds;
 
@@ -25,22 +28,11 @@ final class ConnectionTimeouts {
         this.session = session;
     }
 
-    void scheduleCheck() {
-        // With a fixed delay, the time for which the process itself is paused does not count against the client.
-        check = channel.eventLoop().scheduleWithFixedDelay(this::checkTimeouts, 1, 1, TimeUnit.SECONDS);
-    }
-
-    void cancelCheck() {
-        if (check != null) {
-            check.cancel(false);
-        }
-    }
-
     void recordActivity() {
         inactiveSeconds = 0;
     }
 
-    private void checkTimeouts() {
+    void countSecond() {
         inactiveSeconds++;
         unauthenticatedSeconds = connection.isAuthenticated() ? 0 : unauthenticatedSeconds + 1;
         if (isTimedOut()) {
@@ -56,7 +48,8 @@ final class ConnectionTimeouts {
             return false;
         }
         if (!connection.isAuthenticated()) {
-            return unauthenticatedSeconds > session.getVariables().getInteger(SystemVariable.CONNECT_TIMEOUT);
+            long timeoutSeconds = session.getVariables().getInteger(SystemVariable.CONNECT_TIMEOUT);
+return inactiveSeconds > timeoutSeconds || unauthenticatedSeconds > MAX_LOGIN_STEP_COUNT * timeoutSeconds;
         }
         return inactiveSeconds
                 > session.getVariables()

@@ -1,5 +1,11 @@
 package io.blipdb.mysql;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import static java.util.Objects.requireNonNull;import io.netty.util.concurrent.EventExecutor;
+
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.SqlEngine;
@@ -39,30 +45,27 @@ public final class MySqlServer implements AutoCloseable {
 
     private static final int MAX_READ_BUFFER_BYTES = 256 * 1024;
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
-/** Decoding and parsing a request hold several copies of it, at up to two bytes a character. */
-private static final int HEAP_BYTES_PER_INPUT_BYTE = 16;
 
-    private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+
+    private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final AtomicInteger connectionCount = new AtomicInteger();
-    private final AtomicLong availableInputBytes =
-            new AtomicLong(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_INPUT_BYTE);
-    private final SqlEngine engine;
-    private final MySqlServerOptions options;
+    private final Map<EventExecutor, Set<Connection>> connectionsByEventLoop = new HashMap<>();
+private final ServerResources resources;
     private final EventLoopGroup eventLoops;
     private final Channel listener;
 
     private MySqlServer(SqlEngine engine, MySqlServerOptions options) throws IOException {
-        this.engine = engine;
-        this.options = options;
+        resources = new ServerResources(engine, options);
         engine.getGlobalVariables().setValue(SystemVariable.MAX_CONNECTIONS, (long) options.maxConnections());
         engine.getGlobalVariables().setValue(SystemVariable.REQUIRE_SECURE_TRANSPORT, options.requireTls());
         eventLoops = new MultiThreadIoEventLoopGroup(
                 options.eventLoopThreadCount(),
                 new DefaultThreadFactory("sql-event-loop"),
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-        ChannelFuture binding = createBootstrap().bind(options.address()).awaitUninterruptibly();
+        eventLoops.forEach(this::scheduleTimeoutChecks);
+ChannelFuture binding = createBootstrap().bind(options.address()).awaitUninterruptibly();
         if (!binding.isSuccess()) {
-            stopEventLoops();
+            stopThreads();
             throw new IOException(
                     "Cannot listen for SQL clients on " + options.address() + ": "
                             + binding.cause().getMessage(),
@@ -86,8 +89,8 @@ private static final int HEAP_BYTES_PER_INPUT_BYTE = 16;
      */
     public void drain(Duration timeout) {
         listener.close().awaitUninterruptibly();
-        connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(Connection.Event.DRAIN));
-        connections.newCloseFuture().awaitUninterruptibly(timeout.toMillis());
+        connectionsByEventLoop.forEach((eventLoop, connections) -> eventLoop.execute(() -> connections.forEach(Connection::startDraining)));
+        channels.newCloseFuture().awaitUninterruptibly(timeout.toMillis());
     }
 
     /** Closes all connections at once, which rolls back their open transactions. */
@@ -95,10 +98,10 @@ private static final int HEAP_BYTES_PER_INPUT_BYTE = 16;
     public void close() {
         if (!eventLoops.isShuttingDown()) {
             listener.close().awaitUninterruptibly();
-            connections.close().awaitUninterruptibly();
+            channels.close().awaitUninterruptibly();
             // A statement that is still on a worker needs its event loop to release its transaction.
-            engine.awaitIdleWorkers(Duration.ofSeconds(SHUTDOWN_TIMEOUT_SECONDS));
-            stopEventLoops();
+            resources.engine().awaitIdleWorkers(Duration.ofSeconds(SHUTDOWN_TIMEOUT_SECONDS));
+            stopThreads();
         }
     }
 
@@ -124,10 +127,12 @@ private static final int HEAP_BYTES_PER_INPUT_BYTE = 16;
     }
 
     private void acceptConnection(SocketChannel channel) {
-        boolean isAdmitted = connectionCount.incrementAndGet() <= options.maxConnections();
-        channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-        connections.add(channel);
-        Connection connection = new Connection(channel, engine, options, availableInputBytes);
+        boolean isAdmitted = connectionCount.incrementAndGet() <= resources.options().maxConnections();
+        Connection connection = new Connection(channel, resources);
+Set<Connection> connections = requireNonNull(connectionsByEventLoop.get(channel.eventLoop()));
+connections.add(connection);
+channels.add(channel);
+channel.closeFuture().addListener(_ -> { connections.remove(connection); connectionCount.decrementAndGet(); });
         channel.pipeline().addLast(connection);
         if (isAdmitted) {
             connection.startHandshake();
@@ -136,7 +141,14 @@ private static final int HEAP_BYTES_PER_INPUT_BYTE = 16;
         }
     }
 
-    private void stopEventLoops() {
+    /** With a fixed delay, the time for which the process itself is paused does not count against its clients. */
+private void scheduleTimeoutChecks(EventExecutor eventLoop) {
+Set<Connection> connections = ConcurrentHashMap.newKeySet();
+connectionsByEventLoop.put(eventLoop, connections);
+eventLoop.scheduleWithFixedDelay(() -> connections.forEach(Connection::checkTimeouts), 1, 1, TimeUnit.SECONDS);
+}
+
+private void stopThreads() { resources.handshakeExecutor().shutdown();
         eventLoops
                 .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .awaitUninterruptibly();
