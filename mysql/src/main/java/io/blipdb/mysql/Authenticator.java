@@ -1,6 +1,5 @@
 package io.blipdb.mysql;
 
-import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
@@ -13,13 +12,14 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.Login;
 import io.blipdb.sql.session.PasswordProof;
 import io.blipdb.sql.type.Collation;
+import java.util.concurrent.Executor;
 
 /** Runs the connection phase: greeting, optional TLS upgrade, login and plugin switch. Any failure closes the connection. */
 final class Authenticator {
     private final Connection connection;
     private final ConnectionOutput output;
     private final MySqlServerOptions options;
-private final Executor handshakeExecutor;
+    private final Executor handshakeExecutor;
     private final Challenge challenge = new Challenge();
     private boolean isEncrypted;
     private boolean isAuthenticated;
@@ -28,7 +28,7 @@ private final Executor handshakeExecutor;
         this.connection = connection;
         this.output = output;
         options = resources.options();
-handshakeExecutor = resources.handshakeExecutor();
+        handshakeExecutor = resources.handshakeExecutor();
     }
 
     boolean isAuthenticated() {

@@ -155,8 +155,8 @@ final class CommandDispatcher {
     }
 
     private String decodeArgument(byte[] payload) {
-// Some C clients, such as mysqlslap, send the terminator of their string too.
-int end = payload[payload.length - 1] == 0 ? payload.length - 1 : payload.length;
+        // Some C clients, such as mysqlslap, send the terminator of their string too.
+        int end = payload[payload.length - 1] == 0 ? payload.length - 1 : payload.length;
         return getCharacterSet() == CharacterSet.LATIN1
                 ? CharacterSet.LATIN1.decode(Arrays.copyOfRange(payload, 1, end))
                 : SqlText.decode(payload, 1, end - 1);

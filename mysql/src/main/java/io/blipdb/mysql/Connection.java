@@ -1,13 +1,10 @@
 package io.blipdb.mysql;
 
-import java.util.concurrent.Executor;
-import io.netty.handler.ssl.SslHandler;
 import io.blipdb.mysql.packet.InputBudget;
 import io.blipdb.mysql.packet.PacketAssembler;
 import io.blipdb.mysql.statement.StatementHandles;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.Session;
-import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -18,9 +15,10 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,8 +33,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private static final int MAX_PIPELINED_BYTES = 64 * 1024;
     private static final int MAX_LOGIN_PAYLOAD_BYTES = 64 * 1024;
     private static final int LINGER_SECONDS = 2;
-
-    
 
     private final SocketChannel channel;
     private final InputBudget inputBudget;
@@ -64,13 +60,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
         output = new ConnectionOutput(this, channel, resources.engine());
         session = output.getSession();
         authenticator = new Authenticator(this, output, resources);
-        dispatcher = new CommandDispatcher(output, authenticator, resources.engine(), new StatementHandles(resources.availableInputBytes()));
+        dispatcher = new CommandDispatcher(
+                output, authenticator, resources.engine(), new StatementHandles(resources.availableInputBytes()));
         timeouts = new ConnectionTimeouts(this, channel, session);
         commandHandler = dispatcher::dispatchCommand;
     }
 
     void startHandshake() {
-        
+
         authenticator.sendGreeting();
     }
 
@@ -89,12 +86,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
         expectPayload(commandHandler);
     }
 
-    void startDraining() { isDraining = true; closeIfDrained(); }
+    void startDraining() {
+        isDraining = true;
+        closeIfDrained();
+    }
 
-/** Must be called once a second. */
-void checkTimeouts() { timeouts.countSecond(); }
+    /** Must be called once a second. */
+    void checkTimeouts() {
+        timeouts.countSecond();
+    }
 
-boolean isIdle() {
+    boolean isIdle() {
         return isIdle;
     }
 
@@ -115,8 +117,8 @@ boolean isIdle() {
         ByteBuf encryptedInput = input;
         input = Unpooled.EMPTY_BUFFER;
         SslHandler handler = context.newHandler(channel.alloc(), handshakeExecutor);
-handler.setHandshakeTimeoutMillis(0); // connect_timeout applies instead.
-channel.pipeline().addFirst(handler).fireChannelRead(encryptedInput);
+        handler.setHandshakeTimeoutMillis(0); // connect_timeout applies instead.
+        channel.pipeline().addFirst(handler).fireChannelRead(encryptedInput);
     }
 
     /**
@@ -140,10 +142,13 @@ channel.pipeline().addFirst(handler).fireChannelRead(encryptedInput);
             return;
         }
         input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, bytes);
-        processInput(); }
+        processInput();
+    }
 
-/** Unlike {@link #channelRead}, this also reports the progress of a TLS handshake. */
-@Override public void channelReadComplete(ChannelHandlerContext context) { if (isWaitingForInput()) {
+    /** Unlike {@link #channelRead}, this also reports the progress of a TLS handshake. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (isWaitingForInput()) {
             timeouts.recordActivity();
         }
     }
@@ -154,14 +159,12 @@ channel.pipeline().addFirst(handler).fireChannelRead(encryptedInput);
         processInput();
     }
 
-    
-
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         isClosing = true;
         releaseInput();
         inputBudget.releaseAll();
-        
+
         dispatcher.closeStatements();
         session.close();
     }

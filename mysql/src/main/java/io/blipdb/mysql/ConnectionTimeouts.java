@@ -3,9 +3,6 @@ package io.blipdb.mysql;
 import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.netty.channel.Channel;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Closes a connection whose client does not log in, stays idle or stops reading. A request only resets a counter: one
@@ -13,12 +10,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConnectionTimeouts {
     /** Each step of a login gets connect_timeout. This bounds the total, for a client that trickles bytes. */
-private static final int MAX_LOGIN_STEP_COUNT = 5;
+    private static final int MAX_LOGIN_STEP_COUNT = 5;
 
-private final Connection connection;
+    private final Connection connection;
     private final Channel channel;
     private final Session session;
-    
+
     private long unauthenticatedSeconds;
     private long inactiveSeconds;
 
@@ -49,7 +46,7 @@ private final Connection connection;
         }
         if (!connection.isAuthenticated()) {
             long timeoutSeconds = session.getVariables().getInteger(SystemVariable.CONNECT_TIMEOUT);
-return inactiveSeconds > timeoutSeconds || unauthenticatedSeconds > MAX_LOGIN_STEP_COUNT * timeoutSeconds;
+            return inactiveSeconds > timeoutSeconds || unauthenticatedSeconds > MAX_LOGIN_STEP_COUNT * timeoutSeconds;
         }
         return inactiveSeconds
                 > session.getVariables()

@@ -1,10 +1,6 @@
 package io.blipdb.mysql;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
-import static java.util.Objects.requireNonNull;import io.netty.util.concurrent.EventExecutor;
+import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -28,13 +24,17 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Accepts MySQL client connections and gives each a session of a {@link SqlEngine}. */
 public final class MySqlServer implements AutoCloseable {
@@ -46,11 +46,10 @@ public final class MySqlServer implements AutoCloseable {
     private static final int MAX_READ_BUFFER_BYTES = 256 * 1024;
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
-
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final Map<EventExecutor, Set<Connection>> connectionsByEventLoop = new HashMap<>();
-private final ServerResources resources;
+    private final ServerResources resources;
     private final EventLoopGroup eventLoops;
     private final Channel listener;
 
@@ -63,7 +62,7 @@ private final ServerResources resources;
                 new DefaultThreadFactory("sql-event-loop"),
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
         eventLoops.forEach(this::scheduleTimeoutChecks);
-ChannelFuture binding = createBootstrap().bind(options.address()).awaitUninterruptibly();
+        ChannelFuture binding = createBootstrap().bind(options.address()).awaitUninterruptibly();
         if (!binding.isSuccess()) {
             stopThreads();
             throw new IOException(
@@ -89,7 +88,8 @@ ChannelFuture binding = createBootstrap().bind(options.address()).awaitUninterru
      */
     public void drain(Duration timeout) {
         listener.close().awaitUninterruptibly();
-        connectionsByEventLoop.forEach((eventLoop, connections) -> eventLoop.execute(() -> connections.forEach(Connection::startDraining)));
+        connectionsByEventLoop.forEach(
+                (eventLoop, connections) -> eventLoop.execute(() -> connections.forEach(Connection::startDraining)));
         channels.newCloseFuture().awaitUninterruptibly(timeout.toMillis());
     }
 
@@ -127,12 +127,16 @@ ChannelFuture binding = createBootstrap().bind(options.address()).awaitUninterru
     }
 
     private void acceptConnection(SocketChannel channel) {
-        boolean isAdmitted = connectionCount.incrementAndGet() <= resources.options().maxConnections();
+        boolean isAdmitted =
+                connectionCount.incrementAndGet() <= resources.options().maxConnections();
         Connection connection = new Connection(channel, resources);
-Set<Connection> connections = requireNonNull(connectionsByEventLoop.get(channel.eventLoop()));
-connections.add(connection);
-channels.add(channel);
-channel.closeFuture().addListener(_ -> { connections.remove(connection); connectionCount.decrementAndGet(); });
+        Set<Connection> connections = requireNonNull(connectionsByEventLoop.get(channel.eventLoop()));
+        connections.add(connection);
+        channels.add(channel);
+        channel.closeFuture().addListener(_ -> {
+            connections.remove(connection);
+            connectionCount.decrementAndGet();
+        });
         channel.pipeline().addLast(connection);
         if (isAdmitted) {
             connection.startHandshake();
@@ -142,13 +146,14 @@ channel.closeFuture().addListener(_ -> { connections.remove(connection); connect
     }
 
     /** With a fixed delay, the time for which the process itself is paused does not count against its clients. */
-private void scheduleTimeoutChecks(EventExecutor eventLoop) {
-Set<Connection> connections = ConcurrentHashMap.newKeySet();
-connectionsByEventLoop.put(eventLoop, connections);
-eventLoop.scheduleWithFixedDelay(() -> connections.forEach(Connection::checkTimeouts), 1, 1, TimeUnit.SECONDS);
-}
+    private void scheduleTimeoutChecks(EventExecutor eventLoop) {
+        Set<Connection> connections = ConcurrentHashMap.newKeySet();
+        connectionsByEventLoop.put(eventLoop, connections);
+        eventLoop.scheduleWithFixedDelay(() -> connections.forEach(Connection::checkTimeouts), 1, 1, TimeUnit.SECONDS);
+    }
 
-private void stopThreads() { resources.handshakeExecutor().shutdown();
+    private void stopThreads() {
+        resources.handshakeExecutor().shutdown();
         eventLoops
                 .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .awaitUninterruptibly();

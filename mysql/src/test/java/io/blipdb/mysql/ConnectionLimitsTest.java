@@ -47,6 +47,18 @@ class ConnectionLimitsTest {
     }
 
     @Test
+    void clientThatNeverClosesItsStatementsReachesALimitOfItsOwn() throws Exception {
+        String sql = "DO 1 /* " + "x".repeat(1 << 20) + " */";
+        for (int i = 0; i < 3; i++) {
+            root.execute("PREPARE s" + i + " FROM ?", sql);
+        }
+        JdbcClient.assertFailsWith(1461, () -> root.execute("PREPARE s FROM ?", sql));
+        try (JdbcClient other = server.connect("")) {
+            other.execute("PREPARE s FROM ?", sql);
+        }
+    }
+
+    @Test
     void connectionBeyondTheLimitIsRefused() throws Exception {
         List<Integer> greetingErrors = new ArrayList<>();
         try (Closer closer = Closer.create()) {

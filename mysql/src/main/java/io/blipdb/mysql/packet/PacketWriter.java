@@ -1,10 +1,10 @@
 package io.blipdb.mysql.packet;
 
-import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.error.SqlException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Ints;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 
@@ -17,7 +17,8 @@ public final class PacketWriter {
     public static final int MAX_PAYLOAD_BYTES = 0xFF_FFFF;
 
     private static final int INITIAL_CAPACITY_BYTES = 256;
-private static final int MAX_CAPACITY_BYTES = (int) Math.min(Runtime.getRuntime().maxMemory() / 6, 1 << 30);
+    private static final int MAX_CAPACITY_BYTES =
+            (int) Math.min(Runtime.getRuntime().maxMemory() / 6, 1 << 30);
     private static final int RETAINED_CAPACITY_BYTES = 16 * 1024;
 
     private byte[] buffer = new byte[INITIAL_CAPACITY_BYTES];
@@ -163,10 +164,13 @@ private static final int MAX_CAPACITY_BYTES = (int) Math.min(Runtime.getRuntime(
 
     private int reserveBytes(int byteCount) {
         int offset = sizeBytes;
-        if (byteCount > MAX_CAPACITY_BYTES - offset) { throw new SqlException(ErrorCode.OUT_OF_RESOURCES, "a result row exceeds " + MAX_CAPACITY_BYTES + " bytes"); }
-int newSizeBytes = offset + byteCount;
+        if (byteCount > MAX_CAPACITY_BYTES - offset) {
+            throw new SqlException(ErrorCode.OUT_OF_RESOURCES, "a result row exceeds " + MAX_CAPACITY_BYTES + " bytes");
+        }
+        int newSizeBytes = offset + byteCount;
         if (newSizeBytes > buffer.length) {
-            buffer = Arrays.copyOf(buffer, Math.clamp(newSizeBytes + newSizeBytes / 2L, newSizeBytes, MAX_CAPACITY_BYTES));
+            buffer = Arrays.copyOf(
+                    buffer, Math.clamp(newSizeBytes + newSizeBytes / 2L, newSizeBytes, MAX_CAPACITY_BYTES));
         }
         sizeBytes = newSizeBytes;
         return offset;

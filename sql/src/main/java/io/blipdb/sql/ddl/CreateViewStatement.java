@@ -89,8 +89,9 @@ final class CreateViewStatement {
             AccessControl.checkPrivilege(context.getAccount(), RequiredPrivilege.ofGlobal(Privilege.SUPER));
         }
         // Dumps name root@localhost, which a cluster does not have. A client of that name would log in as root@%.
-AccountName anyHostDefiner = new AccountName(definer.user(), "%");
-boolean isAliasOfCreator = anyHostDefiner.equals(context.getAccount().name()) && context.computeEdit(editor -> editor.findAccount(definer) == null);
-return isAliasOfCreator ? anyHostDefiner : definer;
+        AccountName anyHostDefiner = new AccountName(definer.user(), "%");
+        boolean isAliasOfCreator = anyHostDefiner.equals(context.getAccount().name())
+                && context.computeEdit(editor -> editor.findAccount(definer) == null);
+        return isAliasOfCreator ? anyHostDefiner : definer;
     }
 }

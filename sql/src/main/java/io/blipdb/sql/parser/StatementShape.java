@@ -32,7 +32,7 @@ public final class StatementShape {
     private int[] literalOffsets = new int[INITIAL_LITERAL_CAPACITY];
     private @Nullable String key;
     private int endOffset;
-private int skippedTokenCount;
+    private int skippedTokenCount;
     private boolean hasNextStatement;
 
     private StatementShape(String sql, int offset, ParserOptions options) {
@@ -65,9 +65,11 @@ private int skippedTokenCount;
     }
 
     /** Returns the number of tokens beyond the point at which the statement proved too large or irregular to cache. */
-public int getSkippedTokenCount() { return skippedTokenCount; }
+    public int getSkippedTokenCount() {
+        return skippedTokenCount;
+    }
 
-public boolean hasNextStatement() {
+    public boolean hasNextStatement() {
         return hasNextStatement;
     }
 
@@ -165,7 +167,7 @@ public boolean hasNextStatement() {
         TokenType type;
         do {
             type = lexer.scanToken();
-skippedTokenCount++;
+            skippedTokenCount++;
         } while (!isTerminator(type, lexer));
     }
 

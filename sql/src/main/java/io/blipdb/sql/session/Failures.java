@@ -40,7 +40,8 @@ final class Failures {
                             UNKNOWN_SYSTEM_VARIABLE,
                             INCORRECT_GLOBAL_LOCAL_VAR,
                             NO_DB_ERROR,
-                            OUT_OF_RESOURCES, QUERY_INTERRUPTED -> false;
+                            OUT_OF_RESOURCES,
+                            QUERY_INTERRUPTED -> false;
                     default -> true;
                 };
     }

@@ -1,7 +1,5 @@
 package io.blipdb.sql.session;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -13,32 +11,39 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Prepares the statements of one session, and keeps those that SQL's PREPARE names. */
 final class PreparedStatements {
     /** These bound the memory that one client holds if it never closes its statements. */
-private static final int MAX_SESSION_STATEMENT_COUNT = 16_382;
-private static final int MAX_SESSION_TEXT_LENGTH = 4 << 20;
+    private static final int MAX_SESSION_STATEMENT_COUNT = 16_382;
 
-private final SqlEngine engine;
+    private static final int MAX_SESSION_TEXT_LENGTH = 4 << 20;
+
+    private final SqlEngine engine;
     private final Executor eventLoop;
     private final Map<String, PreparedStatement> namedStatements = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
     private final AtomicInteger openCount = new AtomicInteger();
-private final AtomicLong openTextLength = new AtomicLong();
+    private final AtomicLong openTextLength = new AtomicLong();
 
-PreparedStatements(SqlEngine engine, Executor eventLoop) {
+    PreparedStatements(SqlEngine engine, Executor eventLoop) {
         this.engine = engine;
         this.eventLoop = eventLoop;
     }
 
     CompletableFuture<PreparedStatement> prepareStatement(String sql, SessionState state) {
-        
+
         long maxCount = state.getVariables().getInteger(SystemVariable.MAX_PREPARED_STMT_COUNT);
-        if (openCount.get() >= MAX_SESSION_STATEMENT_COUNT || openTextLength.get() + sql.length() > MAX_SESSION_TEXT_LENGTH) {
-return CompletableFuture.failedFuture(SqlException.withMessage(ErrorCode.MAX_PREPARED_STMT_COUNT_REACHED, "A connection can hold at most %d prepared statements with %d characters in total".formatted(MAX_SESSION_STATEMENT_COUNT, MAX_SESSION_TEXT_LENGTH))); }
-if (engine.getCounter(StatusCounter.PREPARED_STATEMENTS).sum() >= maxCount) {
+        if (openCount.get() >= MAX_SESSION_STATEMENT_COUNT
+                || openTextLength.get() + sql.length() > MAX_SESSION_TEXT_LENGTH) {
+            return CompletableFuture.failedFuture(SqlException.withMessage(
+                    ErrorCode.MAX_PREPARED_STMT_COUNT_REACHED,
+                    "A connection can hold at most %d prepared statements with %d characters in total"
+                            .formatted(MAX_SESSION_STATEMENT_COUNT, MAX_SESSION_TEXT_LENGTH)));
+        }
+        if (engine.getCounter(StatusCounter.PREPARED_STATEMENTS).sum() >= maxCount) {
             return CompletableFuture.failedFuture(
                     new SqlException(ErrorCode.MAX_PREPARED_STMT_COUNT_REACHED, maxCount));
         }
@@ -47,8 +52,8 @@ if (engine.getCounter(StatusCounter.PREPARED_STATEMENTS).sum() >= maxCount) {
                         throw new WouldBlockException();
                     }
                     PlanRequest request = new PlanRequest(catalog, state, canBlock, System.nanoTime());
-                    PreparedStatement statement =
-                            new PreparedStatement(sql, engine.getPlanCache(), request, () -> addOpenStatements(-1, sql));
+                    PreparedStatement statement = new PreparedStatement(
+                            sql, engine.getPlanCache(), request, () -> addOpenStatements(-1, sql));
                     addOpenStatements(1, sql);
                     return statement;
                 })
@@ -81,5 +86,9 @@ if (engine.getCounter(StatusCounter.PREPARED_STATEMENTS).sum() >= maxCount) {
         namedStatements.clear();
     }
 
-private void addOpenStatements(int count, String sql) { engine.getCounter(StatusCounter.PREPARED_STATEMENTS).add(count); openCount.addAndGet(count); openTextLength.addAndGet((long) count * sql.length()); }
+    private void addOpenStatements(int count, String sql) {
+        engine.getCounter(StatusCounter.PREPARED_STATEMENTS).add(count);
+        openCount.addAndGet(count);
+        openTextLength.addAndGet((long) count * sql.length());
+    }
 }

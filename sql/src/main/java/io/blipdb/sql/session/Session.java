@@ -230,7 +230,7 @@ public final class Session implements AutoCloseable {
     /** Ends the current statement, and returns whether the client is still there to be answered. */
     boolean endStatement(StatementRequest request) {
         request.releaseMemory();
-execution = null;
+        execution = null;
         idleSinceNanos = System.nanoTime();
         SlowQueryLog.recordStatement(this, request, idleSinceNanos - request.getStartNanos());
         if (isClosed) {

@@ -1,10 +1,10 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.error.SqlException;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.ShowStatement;
@@ -122,8 +122,14 @@ final class StatementAttempt implements ResultSink {
         }
     }
 
-private Plan resolvePlan(Catalog catalog) {
-try { return request.resolvePlan(session, catalog, control.canBlock()); } catch (SqlException error) {
-// The statement is valid in a later catalog, so an unknown table or column would be a misleading answer.
-throw catalog.getVersion() < request.getPlan().catalogVersion() ? new SqlException(ErrorCode.TABLE_DEF_CHANGED).withCause(error) : error; } }
+    private Plan resolvePlan(Catalog catalog) {
+        try {
+            return request.resolvePlan(session, catalog, control.canBlock());
+        } catch (SqlException error) {
+            // The statement is valid in a later catalog, so an unknown table or column would be a misleading answer.
+            throw catalog.getVersion() < request.getPlan().catalogVersion()
+                    ? new SqlException(ErrorCode.TABLE_DEF_CHANGED).withCause(error)
+                    : error;
+        }
+    }
 }

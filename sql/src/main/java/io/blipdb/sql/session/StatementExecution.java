@@ -1,12 +1,12 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.parser.tree.ShowStatement;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.parser.tree.ShowStatement;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.state.SessionTransaction;
 import io.blipdb.sql.session.variable.SystemVariable;
@@ -61,7 +61,7 @@ final class StatementExecution {
     private boolean ownsTransaction;
 
     private boolean takesFirstSnapshot;
-private int retryCount;
+    private int retryCount;
 
     StatementExecution(Session session, StatementRequest request) {
         this.session = session;
@@ -173,7 +173,7 @@ private int retryCount;
         Plan plan = request.getPlan();
         if (plan.usesTransaction()) {
             ownsTransaction = transaction.isAutocommitted();
-takesFirstSnapshot = !transaction.hasSnapshot();
+            takesFirstSnapshot = !transaction.hasSnapshot();
             awaitedFuture = transaction.beginStatement();
         } else if (plan.isDefinition() && !isCatalogCurrent) {
             refreshCatalog();
@@ -184,9 +184,10 @@ takesFirstSnapshot = !transaction.hasSnapshot();
 
     private Phase execute() {
         attempt.execute();
-if (takesFirstSnapshot && !ownsTransaction && request.getPlan().syntax() instanceof ShowStatement) {
-// As in MySQL, the snapshot of a transaction dates from its first statement that reads rows.
-transaction.discardSnapshot(); }
+        if (takesFirstSnapshot && !ownsTransaction && request.getPlan().syntax() instanceof ShowStatement) {
+            // As in MySQL, the snapshot of a transaction dates from its first statement that reads rows.
+            transaction.discardSnapshot();
+        }
         return transaction.isOpen() && transaction.isAutocommitted() ? Phase.AUTOCOMMIT : Phase.REPLY;
     }
 
@@ -197,7 +198,7 @@ transaction.discardSnapshot(); }
     }
 
     private Phase commit(Phase nextPhase) {
-        
+
         isCommitting = true;
         awaitedFuture = transaction.commit();
         return nextPhase;

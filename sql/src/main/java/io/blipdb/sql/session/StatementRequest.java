@@ -1,11 +1,11 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.executor.MemoryAccount;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.parser.StatementShape;
 import io.blipdb.sql.parser.tree.AccountStatement;
 import io.blipdb.sql.parser.tree.SessionStatement;
@@ -17,7 +17,6 @@ import io.blipdb.sql.session.plan.StatementSource;
 import io.blipdb.sql.session.plan.TextStatement;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.type.TypedValue;
-import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /** One statement of a client's request, on its way from text or a prepared statement to a plan. */
@@ -27,7 +26,7 @@ final class StatementRequest {
 
     private static final int MAX_DISPLAY_LENGTH = 2000;
     private static final int ERROR_EXCERPT_LENGTH = 80;
-private static final long PLAN_BYTES_PER_TOKEN = 128;
+    private static final long PLAN_BYTES_PER_TOKEN = 128;
 
     private final String sql;
     private final int offset;
@@ -36,7 +35,7 @@ private static final long PLAN_BYTES_PER_TOKEN = 128;
     private boolean hasNextStatement;
     private @Nullable StatementSource source;
     private @Nullable Plan plan;
-private @Nullable MemoryAccount planMemory;
+    private @Nullable MemoryAccount planMemory;
 
     private StatementRequest(String sql, int offset, @Nullable StatementSource source) {
         this.sql = sql;
@@ -84,9 +83,13 @@ private @Nullable MemoryAccount planMemory;
         return hasNextStatement;
     }
 
-    void releaseMemory() { if (planMemory != null) { planMemory.reset(); } }
+    void releaseMemory() {
+        if (planMemory != null) {
+            planMemory.reset();
+        }
+    }
 
-StatementRequest createNextRequest() {
+    StatementRequest createNextRequest() {
         return ofText(sql, endOffset);
     }
 
@@ -114,8 +117,10 @@ StatementRequest createNextRequest() {
                     excerpt.strip(),
                     1);
         }
-        if (isLarge()) { reservePlanMemory(shape.getSkippedTokenCount()); }
-TextStatement text = new TextStatement(shape, settings);
+        if (isLarge()) {
+            reservePlanMemory(shape.getSkippedTokenCount());
+        }
+        TextStatement text = new TextStatement(shape, settings);
         Plan cachedPlan = text.findCachedPlan(cache, request);
         if (cachedPlan != null) {
             source = text;
@@ -128,13 +133,20 @@ TextStatement text = new TextStatement(shape, settings);
     }
 
     /** The syntax tree and plan of a bulk statement are many times the size of its text. */
-private void reservePlanMemory(int tokenCount) {
-releaseMemory();
-planMemory = new MemoryAccount();
-try { planMemory.reserve(tokenCount * PLAN_BYTES_PER_TOKEN); } catch (SqlException error) {
-throw new SqlException(ErrorCode.OUT_OF_RESOURCES, "a statement of " + tokenCount + " tokens needs more memory than is free; split it").withCause(error); } }
+    private void reservePlanMemory(int tokenCount) {
+        releaseMemory();
+        planMemory = new MemoryAccount();
+        try {
+            planMemory.reserve(tokenCount * PLAN_BYTES_PER_TOKEN);
+        } catch (SqlException error) {
+            throw new SqlException(
+                            ErrorCode.OUT_OF_RESOURCES,
+                            "a statement of " + tokenCount + " tokens needs more memory than is free; split it")
+                    .withCause(error);
+        }
+    }
 
-private static StatementSource bindNamedStatement(SessionStatement.Execute execute, Session session) {
+    private static StatementSource bindNamedStatement(SessionStatement.Execute execute, Session session) {
         PreparedStatement statement = session.getPreparedStatements().getNamedStatement(execute.name(), "EXECUTE");
         if (execute.variableNames().size() != statement.getParameterCount()) {
             throw new SqlException(ErrorCode.WRONG_ARGUMENTS, "EXECUTE");
@@ -144,11 +156,7 @@ private static StatementSource bindNamedStatement(SessionStatement.Execute execu
             TypedValue variable = session.getState()
                     .getUserVariables()
                     .getValue(execute.variableNames().get(i));
-            parameters[i] = variable.value() instanceof Long bits
-                            && bits < 0
-                            && variable.type().unsigned()
-                    ? new BigDecimal(Long.toUnsignedString(bits))
-                    : variable.value();
+            parameters[i] = variable.getSignedValue();
         }
         return statement.bindParameters(parameters);
     }

@@ -63,6 +63,12 @@ class SessionVariablesTest {
     }
 
     @Test
+    void largestUnsignedValueMeansNoLimit() {
+        assertThat(connection.query("SET sql_select_limit = 18446744073709551615; SELECT 1"))
+                .containsExactly("1");
+    }
+
+    @Test
     void superReadOnlyRefusesWrites() {
         assertThat(connection.getErrorNumber("SET GLOBAL super_read_only = ON; CREATE TABLE t (id INT)"))
                 .isEqualTo(1290);

@@ -87,20 +87,20 @@ class TransactionControlTest {
     }
 
     @Test
-void showDoesNotStartTheSnapshot() {
-first.execute("SET autocommit = 0; SHOW TABLES");
-second.execute("DELETE FROM seat");
-assertThat(first.query("SELECT * FROM seat")).isEmpty();
-}
+    void showDoesNotStartTheSnapshot() {
+        first.execute("SET autocommit = 0; SHOW TABLES");
+        second.execute("DELETE FROM seat");
+        assertThat(first.query("SELECT * FROM seat")).isEmpty();
+    }
 
-@Test
-void tableThatIsNewerThanTheSnapshotAsksForARetry() {
-first.execute("BEGIN; SELECT * FROM seat");
-second.execute("CREATE TABLE other (id INT)");
-assertThat(first.getErrorNumber("SELECT * FROM other")).isEqualTo(1412);
-}
+    @Test
+    void tableThatIsNewerThanTheSnapshotAsksForARetry() {
+        first.execute("BEGIN; SELECT * FROM seat");
+        second.execute("CREATE TABLE other (id INT)");
+        assertThat(first.getErrorNumber("SELECT * FROM other")).isEqualTo(1412);
+    }
 
-@Test
+    @Test
     void readCommittedSeesCommitsBetweenItsStatements() {
         first.execute("SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN; SELECT * FROM seat");
         second.execute("DELETE FROM seat");

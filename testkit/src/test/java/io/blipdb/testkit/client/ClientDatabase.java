@@ -70,5 +70,7 @@ final class ClientDatabase {
         return password;
     }
 
-LocalCluster getCluster() { return cluster; }
+    LocalCluster getCluster() {
+        return cluster;
+    }
 }

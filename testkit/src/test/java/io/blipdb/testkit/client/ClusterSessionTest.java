@@ -1,21 +1,22 @@
 package io.blipdb.testkit.client;
 
-import org.junit.jupiter.api.AutoClose;
+import static io.blipdb.testkit.client.ClientDatabase.execute;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.testkit.fault.host.SystemCommands;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.io.IOException;
-import java.util.List;
-import java.util.Random;
-import io.blipdb.testkit.fault.host.SystemCommands;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;import java.sql.PreparedStatement;
-import java.sql.DriverManager;
-
-import static io.blipdb.testkit.client.ClientDatabase.execute;
-import java.sql.Connection;
-import java.sql.SQLException;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /** What a session sees when nodes pause, crash or lose their quorum. */
@@ -23,7 +24,9 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Timeout(300)
 class ClusterSessionTest {
     private final ClientDatabase database;
-    @AutoClose private final ExecutorService executor = Executors.newCachedThreadPool();
+
+    @AutoClose
+    private final ExecutorService executor = Executors.newCachedThreadPool();
 
     ClusterSessionTest(ClientDatabase database) throws SQLException {
         this.database = database;
@@ -32,19 +35,29 @@ class ClusterSessionTest {
 
     @Test
     void nodeWithoutAQuorumFollowsTheErrorContract() throws Exception {
-        try (Connection writer = database.connect(0); Connection reader = database.connect(0); Connection lockHolder = database.connect(0)) {
+        try (Connection writer = database.connect(0);
+                Connection reader = database.connect(0);
+                Connection lockHolder = database.connect(0)) {
             execute(lockHolder, "DO GET_LOCK('quorum', 0)");
             execute(writer, "BEGIN; INSERT INTO booking VALUES (1, NULL)");
-            try (AutoCloseable _ = pauseNode(1); AutoCloseable _ = pauseNode(2)) {
+            try (AutoCloseable _ = pauseNode(1);
+                    AutoCloseable _ = pauseNode(2)) {
                 Future<String> commit = submitFailingStatement(writer, "COMMIT");
                 Future<String> read = submitFailingStatement(reader, "SELECT * FROM booking");
                 Future<String> lockedWork = submitFailingStatement(lockHolder, "DO SLEEP(120)");
-                assertThat(commit.get()).as("an unknown outcome closes the connection").isEqualTo("0/08S01");
+                assertThat(commit.get())
+                        .as("an unknown outcome closes the connection")
+                        .isEqualTo("0/08S01");
                 assertThat(read.get()).isEqualTo("1047/08S01");
-                assertThat(lockedWork.get()).as("a lost lock closes the connection").isEqualTo("0/08S01");
+                assertThat(lockedWork.get())
+                        .as("a lost lock closes the connection")
+                        .isEqualTo("0/08S01");
                 try (Connection monitor = database.connect(0)) {
-                    assertThat(execute(monitor, "SHOW STATUS LIKE 'wsrep_ready'")).containsExactly("wsrep_ready|OFF");
-                    assertThat(submitFailingStatement(monitor, "DELETE FROM booking").get()).isEqualTo("1047/08S01");
+                    assertThat(execute(monitor, "SHOW STATUS LIKE 'wsrep_ready'"))
+                            .containsExactly("wsrep_ready|OFF");
+                    assertThat(submitFailingStatement(monitor, "DELETE FROM booking")
+                                    .get())
+                            .isEqualTo("1047/08S01");
                 }
             }
         }
@@ -54,12 +67,14 @@ class ClusterSessionTest {
 
     @Test
     void namedLockSurvivesAPauseOfItsNodeAndEndsWithItsEviction() throws Exception {
-        try (Connection holder = database.connect(0); Connection waiter = database.connect(1)) {
+        try (Connection holder = database.connect(0);
+                Connection waiter = database.connect(1)) {
             execute(holder, "DO GET_LOCK('job', 0)");
             try (AutoCloseable _ = pauseNode(0)) {
                 assertThat(execute(waiter, "SELECT GET_LOCK('job', 1)")).containsExactly("0");
             }
-            assertThat(execute(holder, "SELECT IS_USED_LOCK('job') = CONNECTION_ID()")).containsExactly("1");
+            assertThat(execute(holder, "SELECT IS_USED_LOCK('job') = CONNECTION_ID()"))
+                    .containsExactly("1");
             database.getCluster().getNodes().getFirst().kill();
             assertThat(execute(waiter, "SELECT GET_LOCK('job', 120)")).containsExactly("1");
         }
@@ -67,15 +82,22 @@ class ClusterSessionTest {
 
     @Test
     void schemaAndAccountChangesAreVisibleAtOnceOnAnotherNode() throws Exception {
-        try (Connection administrator = database.connect(0); Connection other = database.connect(1)) {
+        try (Connection administrator = database.connect(0);
+                Connection other = database.connect(1)) {
             for (int i = 0; i < 20; i++) {
                 String name = database.getName() + "_" + i;
                 execute(administrator, "CREATE DATABASE " + name);
                 execute(other, "USE " + name);
                 execute(administrator, "CREATE TABLE %s.t (id INT)".formatted(name));
                 execute(other, "PREPARE s FROM 'SELECT id FROM t'");
-                execute(administrator, "CREATE USER %1$s IDENTIFIED BY 'secret'; GRANT SELECT ON * TO %1$s".formatted(name));
-                DriverManager.getConnection(database.getUrl("mariadb", 1), name, "secret").close();
+                execute(administrator, "CREATE OR REPLACE VIEW constant AS SELECT %d AS value".formatted(i));
+                assertThat(execute(other, "SELECT * FROM %s.constant".formatted(database.getName())))
+                        .containsExactly(Integer.toString(i));
+                execute(
+                        administrator,
+                        "CREATE USER %1$s IDENTIFIED BY 'secret'; GRANT SELECT ON * TO %1$s".formatted(name));
+                DriverManager.getConnection(database.getUrl("mariadb", 1), name, "secret")
+                        .close();
             }
         }
     }
@@ -86,7 +108,8 @@ class ClusterSessionTest {
         List<String> initialView = database.execute(viewQuery);
         Random random = new Random(1);
         byte[] content = new byte[1 << 20];
-        try (Connection connection = DriverManager.getConnection(database.getUrl("mariadb", 0) + "?useServerPrepStmts=true", "root", database.getPassword());
+        try (Connection connection = DriverManager.getConnection(
+                        database.getUrl("mariadb", 0) + "?useServerPrepStmts=true", "root", database.getPassword());
                 PreparedStatement insert = connection.prepareStatement("INSERT INTO booking VALUES (?, ?)")) {
             connection.setAutoCommit(false);
             for (int id = 0; id < 128; id++) {

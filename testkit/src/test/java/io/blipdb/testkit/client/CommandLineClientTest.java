@@ -1,13 +1,14 @@
 package io.blipdb.testkit.client;
-import java.sql.SQLException;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableList;
 import io.blipdb.testkit.fault.host.SystemCommands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -18,6 +19,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(SharedCluster.class)
 class CommandLineClientTest {
+    private static final ImmutableList<String> DATA_QUERIES =
+            ImmutableList.of("SELECT *, HEX(poster) FROM event", "SELECT * FROM ticket", "SELECT * FROM sold_ticket");
+
     private final ClientDatabase database;
 
     @TempDir
@@ -52,14 +56,17 @@ class CommandLineClientTest {
                 ClientPrograms.runClient(dumper, database, mode, "--routines", "--events", "--result-file=" + dump);
         assertThat(messages).isEmpty();
         ClientPrograms.runClientWithInput(client, copy, dump);
-        for (String query : List.of(
-                "SHOW CREATE TABLE event",
-                "SHOW CREATE TABLE ticket",
-                "SELECT *, HEX(poster) FROM event",
-                "SELECT * FROM ticket",
-                "SELECT * FROM sold_ticket")) {
-            assertThat(queryText(copy, query)).isNotEmpty().isEqualTo(queryText(database, query));
-        }
+        assertEqualResults(copy, database, List.of("SHOW CREATE TABLE event", "SHOW CREATE TABLE ticket"));
+        assertEqualResults(copy, database, DATA_QUERIES);
+    }
+
+    /** MySQL 8.4 and MariaDB 10.11 produced these dumps after they had loaded shop.sql. */
+    @ParameterizedTest
+    @ValueSource(strings = {"mysql", "mariadb"})
+    void dumpOfAnotherServerRestores(String client, ClientDatabase copy) throws Exception {
+        ClientPrograms.runClientWithInput(client, database, ClientPrograms.getResource("shop.sql"));
+        ClientPrograms.runClientWithInput(client, copy, ClientPrograms.getResource("shop-from-" + client + ".dump"));
+        assertEqualResults(copy, database, DATA_QUERIES);
     }
 
     @ParameterizedTest
@@ -134,6 +141,15 @@ class CommandLineClientTest {
                 step);
     }
 
-/** Omits the AUTO_INCREMENT counter, which advances by whole blocks. */
-private static String queryText(ClientDatabase source, String query) throws SQLException { return String.join("\n", source.execute(query)).replaceAll(" AUTO_INCREMENT=\\d+", ""); }
+    private static void assertEqualResults(ClientDatabase actual, ClientDatabase expected, List<String> queries)
+            throws SQLException {
+        for (String query : queries) {
+            assertThat(queryText(actual, query)).isNotEmpty().isEqualTo(queryText(expected, query));
+        }
+    }
+
+    /** Omits the AUTO_INCREMENT counter, which advances by whole blocks. */
+    private static String queryText(ClientDatabase source, String query) throws SQLException {
+        return String.join("\n", source.execute(query)).replaceAll(" AUTO_INCREMENT=\\d+", "");
+    }
 }

@@ -33,5 +33,5 @@ CREATE DEFINER = root@localhost VIEW sold_ticket AS
 INSERT INTO event VALUES
   (1, 'It''s a "gala"; \\ 😀\r\n', 'Opéra', '2030-01-02 20:00:00.125', '-100:30:00', 2030, 4.5e-7, b'10100101',
    'music,outdoor', '{"doors": ["é", 2.5]}', x'00ff275c0d0a1a80c3', '2024-03-31 01:30:00');
-INSERT INTO event (id, title) VALUES (2, '');
+INSERT INTO event (id, title, updated_at) VALUES (2, '', '2024-01-01');
 INSERT INTO ticket (event_id, seat, price, status) VALUES (1, 'A1', 99.95, 'sold'), (1, 'A2', 10, 'free');

@@ -33,7 +33,7 @@ record ValueList(ExecutableStatement query) {
 
     /** Returns a number or null unchanged, and any other value as text. */
     static @Nullable Object toNumberOrText(TypedValue typedValue, StatementContext context) {
-        Object value = typedValue.value();
+        Object value = typedValue.getSignedValue();
         return value == null || value instanceof Number
                 ? value
                 : TextFormat.formatValue(typedValue.type(), value, context.getTimeZone());

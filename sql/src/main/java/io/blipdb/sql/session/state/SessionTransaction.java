@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SessionTransaction {
     private static final int MAX_SAVEPOINT_COUNT = 100_000;
-    
 
     /** The isolation level and access mode of a transaction. */
     public record Characteristics(IsolationLevel isolationLevel, boolean readOnly) {}
@@ -39,7 +38,7 @@ public final class SessionTransaction {
     private boolean hasSnapshot;
     private boolean isExplicit;
     private @Nullable Characteristics characteristics;
-private @Nullable Characteristics nextCharacteristics;
+    private @Nullable Characteristics nextCharacteristics;
 
     private @Nullable Characteristics endedCharacteristics;
 
@@ -73,7 +72,9 @@ private @Nullable Characteristics nextCharacteristics;
 
     public Characteristics getCharacteristics() {
         Characteristics chosen = isOpen() ? characteristics : nextCharacteristics;
-return chosen != null ? chosen : new Characteristics(
+        return chosen != null
+                ? chosen
+                : new Characteristics(
                         parseIsolationLevel(variables.getText(SystemVariable.TRANSACTION_ISOLATION)),
                         variables.isEnabled(SystemVariable.TRANSACTION_READ_ONLY));
     }
@@ -125,8 +126,6 @@ return chosen != null ? chosen : new Characteristics(
     public Transaction getTransaction() {
         return requireNonNull(transaction, "the statement was not declared to read or write data");
     }
-
-    
 
     /** Ends the transaction, whatever the outcome of the future. */
     public CompletableFuture<?> commit() {
@@ -190,7 +189,7 @@ return chosen != null ? chosen : new Characteristics(
         hasSnapshot = false;
         isExplicit = false;
         endedCharacteristics = characteristics;
-nextCharacteristics = null;
+        nextCharacteristics = null;
         characteristics = null;
         savepoints.clear();
     }

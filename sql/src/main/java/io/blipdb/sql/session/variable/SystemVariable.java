@@ -84,8 +84,11 @@ public enum SystemVariable {
     EXPLICIT_DEFAULTS_FOR_TIMESTAMP(FIXED, ofFlag(true)),
     GENERAL_LOG(FIXED, ofFlag(false)),
     INIT_CONNECT(FIXED, ofText("")),
+    INSERT_ID(FIXED, ofInteger(0)),
     LC_MESSAGES(FIXED, ofText("en_US")),
     LC_TIME_NAMES(FIXED, ofText("en_US")),
+    MAX_JOIN_SIZE(FIXED, ofInteger(Long.MAX_VALUE)),
+    PROFILING(FIXED, ofFlag(false)),
     SQL_AUTO_IS_NULL(FIXED, ofFlag(false)),
     SQL_GENERATE_INVISIBLE_PRIMARY_KEY(FIXED, ofFlag(false)),
     SQL_REQUIRE_PRIMARY_KEY(FIXED, ofFlag(false)),
@@ -97,8 +100,10 @@ public enum SystemVariable {
 
     // Hints and tuning that drivers and dumps set. They are stored, and no value changes a result.
     DEFAULT_STORAGE_ENGINE(BOTH, ofText("InnoDB")),
+    DEFAULT_TMP_STORAGE_ENGINE(BOTH, ofText("InnoDB")),
     GTID_PURGED(GLOBAL, ofText("")),
     INFORMATION_SCHEMA_STATS_EXPIRY(BOTH, ofInteger(0)),
+    INNODB_STATS_AUTO_RECALC(GLOBAL, ofFlag(true)),
     INNODB_STRICT_MODE(BOTH, ofFlag(true)),
     JOIN_BUFFER_SIZE(BOTH, ofInteger(262_144)),
     MAX_HEAP_TABLE_SIZE(BOTH, ofInteger(16 << 20)),
@@ -124,10 +129,13 @@ public enum SystemVariable {
     WSREP_SYNC_WAIT(BOTH, ofInteger(15, 0, 15)),
 
     // Descriptions of the server.
+    BINLOG_FORMAT(ofText("ROW")),
     CHARACTER_SET_SYSTEM(ofText("utf8mb3")),
+    DATADIR(ofText("")),
     ENFORCE_GTID_CONSISTENCY(ofText("OFF")),
     GTID_EXECUTED(ofText("")),
     GTID_MODE(ofText("OFF")),
+    HAVE_QUERY_CACHE(ofText("NO")),
     HOSTNAME(ofText("")),
     INNODB_AUTOINC_LOCK_MODE(ofInteger(2)),
     INNODB_READ_ONLY(ofFlag(false)),

@@ -5,6 +5,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -67,6 +68,9 @@ sealed interface VariableType {
     record IntegerRange(Long defaultValue, long minimum, long maximum) implements VariableType {
         @Override
         public Object parseValue(String variableName, Object value) {
+            if (value instanceof BigDecimal number && number.compareTo(BigDecimal.valueOf(Long.MAX_VALUE)) > 0) {
+                return maximum;
+            }
             return Math.clamp(requireType(Long.class, variableName, value), minimum, maximum);
         }
     }
