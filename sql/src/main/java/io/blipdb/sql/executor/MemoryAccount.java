@@ -9,9 +9,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * a process draw on one limit, so that no combination of queries exhausts the heap.
  */
 public final class MemoryAccount {
+    /** The heap that the statements of a process may hold together. */
+    public static final long PROCESS_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 3;
+
     private static final long CHUNK_BYTES = 256 * 1024;
-    private static final AtomicLong PROCESS_AVAILABLE_BYTES =
-            new AtomicLong(Runtime.getRuntime().maxMemory() / 3);
+    private static final AtomicLong PROCESS_AVAILABLE_BYTES = new AtomicLong(PROCESS_LIMIT_BYTES);
 
     private final AtomicLong availableBytes;
     private long usedBytes;

@@ -92,7 +92,10 @@ final class QueryParser {
         while (tokens.isAt("UNION") || tokens.isAt("EXCEPT")) {
             SetOperator operator = SetOperator.valueOf(tokens.advance().keyword());
             body = new SetOperation(operator, parseAll(tokens), body, parseIntersections(tokens, parsePrimary(tokens)));
-            tokens.extendChain();
+            // Generated SQL has thousands of UNION operands, and the binder flattens them without recursion.
+            if (operator != SetOperator.UNION) {
+                tokens.extendChain();
+            }
         }
         List<OrderItem> orderBy = QueryClauseParser.parseOrderBy(tokens);
         Limit limit = QueryClauseParser.parseLimit(tokens);

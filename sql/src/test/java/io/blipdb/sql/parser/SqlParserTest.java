@@ -101,7 +101,7 @@ class SqlParserTest {
                 "@a := ",
                 "1 BETWEEN 1 AND ",
                 "INTERVAL ",
-                "1 UNION SELECT ",
+                "1 EXCEPT SELECT ",
                 "CASE ",
                 "POSITION(",
                 "* FROM (SELECT "

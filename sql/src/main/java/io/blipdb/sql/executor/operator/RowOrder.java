@@ -1,53 +1,99 @@
 package io.blipdb.sql.executor.operator;
 
+import com.google.common.math.LongMath;
 import io.blipdb.sql.executor.StatementContext;
-import io.blipdb.sql.expression.Expression;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Compares buffered rows, whose sort keys are computed once and stored from {@code offset} on. */
+/** Compares and sorts buffered rows, whose sort keys are computed once and stored from {@code offset} on. */
 public final class RowOrder implements Comparator<@Nullable Object[]> {
-    private final Expression[] expressions;
+    private static final int MINIMUM_PREFIX_SORT_SIZE = 64;
+
+    private final List<SortKey> keys;
     private final List<Comparator<@Nullable Object>> comparators = new ArrayList<>();
     private final int offset;
 
     public RowOrder(List<SortKey> keys, int offset) {
-        this.expressions = keys.stream().map(SortKey::expression).toArray(Expression[]::new);
+        this.keys = List.copyOf(keys);
         this.offset = offset;
-        for (SortKey key : keys) {
-
-            comparators.add(key.createComparator());
-        }
+        keys.forEach(key -> comparators.add(key.createComparator()));
     }
 
     /** Returns the index that follows the last sort key in a buffered row. */
     public int getEndOffset() {
-        return offset + expressions.length;
+        return offset + keys.size();
     }
 
     /** Evaluates the sort keys on {@code frame} into {@code row}. */
     public void computeKeys(@Nullable Object[] frame, StatementContext context, @Nullable Object[] row) {
-        for (int index = 0; index < expressions.length; index++) {
-            row[offset + index] = expressions[index].evaluate(frame, context);
+        for (int index = 0; index < keys.size(); index++) {
+            row[offset + index] = keys.get(index).expression().evaluate(frame, context);
         }
     }
 
-    /** Sorts {@code rows} stably, and remains killable meanwhile. */
+    /** Sorts {@code rows} stably. */
     public void sortRows(List<@Nullable Object[]> rows, StatementContext context) {
-        int[] comparisonCount = {0};
-        rows.sort((left, right) -> {
-            if (++comparisonCount[0] % 16 == 0) {
-                context.countExaminedRow();
+        sortFromKey(0, rows, context);
+    }
+
+    /** Sorts {@code rows} whose keys before {@code keyIndex} are equal. */
+    private void sortFromKey(int keyIndex, List<@Nullable Object[]> rows, StatementContext context) {
+        if (keyIndex == keys.size() || rows.size() < MINIMUM_PREFIX_SORT_SIZE) {
+            rows.sort(this);
+            return;
+        }
+        long[] prefixes = sortByPrefix(keyIndex, rows, context);
+        int start = 0;
+        for (int end = 1; end <= prefixes.length; end++) {
+            if (end == prefixes.length || prefixes[end] != prefixes[start]) {
+                if (end - start > 1) {
+                    sortEqualPrefixes(keyIndex, rows.subList(start, end), context);
+                }
+                start = end;
             }
+        }
+    }
+
+    /**
+     * Orders {@code rows} by the {@link SortPrefix} of one key, and returns the prefixes in that order. Sorting an array
+     * of numbers avoids the cache misses of comparing the values.
+     */
+    private long[] sortByPrefix(int keyIndex, List<@Nullable Object[]> rows, StatementContext context) {
+        SortKey key = keys.get(keyIndex);
+        long rowIndexMask = LongMath.ceilingPowerOfTwo(rows.size()) - 1;
+        long[] entries = new long[rows.size()];
+        for (int index = 0; index < entries.length; index++) {
+            context.countExaminedRow();
+            long prefix = SortPrefix.computePrefix(key.expression().type(), rows.get(index)[offset + keyIndex]);
+            entries[index] = ((key.descending() ? ~prefix : prefix) & ~rowIndexMask) | index;
+        }
+        Arrays.sort(entries);
+        List<@Nullable Object[]> unsorted = new ArrayList<>(rows);
+        for (int index = 0; index < entries.length; index++) {
+            rows.set(index, unsorted.get((int) (entries[index] & rowIndexMask)));
+            entries[index] &= ~rowIndexMask;
+        }
+        return entries;
+    }
+
+    private void sortEqualPrefixes(int keyIndex, List<@Nullable Object[]> rows, StatementContext context) {
+        if (rows.size() >= MINIMUM_PREFIX_SORT_SIZE
+                && rows.stream().allMatch(row -> compareKeys(row, rows.getFirst(), keyIndex + 1) == 0)) {
+            sortFromKey(keyIndex + 1, rows, context);
+            return;
+        }
+        rows.sort((left, right) -> {
+            context.countExaminedRow();
             return compare(left, right);
         });
     }
 
     @Override
     public int compare(@Nullable Object[] left, @Nullable Object[] right) {
-        return compareKeys(left, right, expressions.length);
+        return compareKeys(left, right, keys.size());
     }
 
     /** Compares the first {@code keyCount} keys. */

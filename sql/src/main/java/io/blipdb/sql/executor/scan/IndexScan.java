@@ -32,6 +32,8 @@ public record IndexScan(
         long columnMask,
         RowAccess access)
         implements RowSource {
+    private static final byte[] EMPTY_VALUE = {};
+
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         List<KeyRange> keyRanges = ranges.computeRanges(frame, context);
@@ -57,11 +59,14 @@ public record IndexScan(
             KeyRange range, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         Transaction transaction = context.getTransaction();
 
+        // The entries of a non-unique index have no value, and asking the store for one costs a native call.
+        boolean hasValue = layout.getIndex().unique();
         try (Cursor cursor = transaction.scan(
                 range.from(), range.to(), reverse, getEntryMask(), access.lockMode(), access.waitPolicy())) {
             while (cursor.next()) {
                 context.countExaminedRow();
-                if (loadRow(cursor.getKey(), cursor.getValue(), false, transaction, frame) && !consumer.acceptRow()) {
+                byte[] value = hasValue ? cursor.getValue() : EMPTY_VALUE;
+                if (loadRow(cursor.getKey(), value, false, transaction, frame) && !consumer.acceptRow()) {
                     return false;
                 }
             }

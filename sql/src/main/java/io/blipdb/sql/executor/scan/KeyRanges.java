@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.scan;
 
+import com.google.common.primitives.Ints;
 import io.blipdb.replication.Keys;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.type.codec.KeyPart;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param unique whether values for all {@code parts}, none of them NULL, form a complete key
  */
 public record KeyRanges(int keyspaceId, List<KeyPart> parts, boolean unique, List<Pattern> patterns) {
-    /** Bounds the cross product of several IN lists. Beyond it, the remaining columns are left to the filter. */
-    private static final long MAXIMUM_COMBINATION_COUNT = 100_000;
+    /** Bounds the cross product of IN and OR lists. Beyond it, the remaining columns are left to the filter. */
+    private static final int MAXIMUM_COMBINATION_COUNT = 100_000;
 
     /** Conditions on the leading parts of the index, one each, and then {@code intervals} on the next part. */
     public record Pattern(List<PointCondition> points, List<IntervalCondition> intervals) {}
@@ -35,8 +36,8 @@ public record KeyRanges(int keyspaceId, List<KeyPart> parts, boolean unique, Lis
         int partCount = 0;
         for (PointCondition point : pattern.points) {
             List<@Nullable Object> values = point.computeValues(frame, context);
-            if (Math.min(prefixes.length, values.size()) > 1
-                    && (long) prefixes.length * values.size() > MAXIMUM_COMBINATION_COUNT) {
+            if ((double) patterns.size() * prefixes.length * values.size()
+                    > Ints.max(MAXIMUM_COMBINATION_COUNT, patterns.size(), prefixes.length, values.size())) {
                 break;
             }
             prefixes = extendPrefixes(prefixes, parts.get(partCount++), values, context);

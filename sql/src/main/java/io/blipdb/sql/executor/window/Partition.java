@@ -4,15 +4,19 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.operator.FrameSlots;
+import io.blipdb.sql.executor.operator.MemoryReservation;
 import io.blipdb.sql.executor.operator.RowOrder;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.function.aggregate.Accumulator;
+import io.blipdb.sql.function.aggregate.InvertibleAccumulator;
+import io.blipdb.sql.type.Values;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The sorted rows of one window partition. Rows with equal ORDER BY keys are peers. */
-public final class Partition {
+public final class Partition implements AutoCloseable {
+    private final MemoryReservation resultMemory;
     private final List<@Nullable Object[]> rows;
     private final FrameSlots slots;
     private final @Nullable Object[] frame;
@@ -30,6 +34,7 @@ public final class Partition {
         this.slots = slots;
         this.frame = frame;
         this.context = context;
+        this.resultMemory = new MemoryReservation(context);
         this.peerStarts = new int[rows.size()];
         this.peerEnds = new int[rows.size()];
         int start = 0;
@@ -68,7 +73,16 @@ public final class Partition {
             loadRow(rowIndex);
             accumulator.addRow(frame, context);
         }
-        return accumulator.getResult(context);
+        Object result = accumulator.getResult(context);
+        resultMemory.reserveBytes(Values.estimateSizeBytes(result));
+        return result;
+    }
+
+    void removeRows(int start, int end, InvertibleAccumulator accumulator) {
+        for (int rowIndex = start; rowIndex < end; rowIndex++) {
+            loadRow(rowIndex);
+            accumulator.removeRow(frame, context);
+        }
     }
 
     /** Evaluates a constant {@code argument} that must be an integer of at least {@code minimum}. */
@@ -77,6 +91,11 @@ public final class Partition {
             return Math.min(count, Integer.MAX_VALUE);
         }
         throw new SqlException(ErrorCode.WRONG_ARGUMENTS, functionName);
+    }
+
+    @Override
+    public void close() {
+        resultMemory.close();
     }
 
     void loadRow(int rowIndex) {

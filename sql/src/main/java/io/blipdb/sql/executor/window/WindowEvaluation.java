@@ -31,9 +31,10 @@ public record WindowEvaluation(
             int start = 0;
             for (int end = 1; end <= rows.size(); end++) {
                 if (end == rows.size() || order.compareKeys(rows.get(start), rows.get(end), partitionKeyCount) != 0) {
-                    Partition partition = new Partition(rows.subList(start, end), order, slots, frame, context);
-                    if (!producePartition(partition, frame, consumer)) {
-                        return false;
+                    try (Partition partition = new Partition(rows.subList(start, end), order, slots, frame, context)) {
+                        if (!producePartition(partition, frame, consumer)) {
+                            return false;
+                        }
                     }
                     start = end;
                 }

@@ -73,12 +73,8 @@ public final class AggregateFunctions {
         }
         SqlType type = SqlType.ofDecimalDigits(
                 CommonTypes.countIntegerDigits(source) + (isAverage ? 0 : SUM_EXTRA_DIGITS), scale);
-        return new Reduction<BigDecimal>(
-                        call.asDecimal(0),
-                        BigDecimal::add,
-                        null,
-                        (sum, count) -> isAverage ? Decimals.divide(sum, BigDecimal.valueOf(count)) : sum)
-                .toAggregate(type);
+        Operand<BigDecimal> operand = call.asDecimal(0);
+        return new Aggregate(type, true, () -> new DecimalSumAccumulator(operand, isAverage));
     }
 
     private static Aggregate createExtreme(Expression operand, int direction) {

@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the rows in which no argument is NULL. */
-final class CountAccumulator implements Accumulator {
+final class CountAccumulator implements InvertibleAccumulator {
     private final List<Expression> arguments;
     private long rowCount;
 
@@ -16,13 +16,22 @@ final class CountAccumulator implements Accumulator {
 
     @Override
     public long addRow(@Nullable Object[] row, EvaluationContext context) {
+        rowCount += countRow(row, context);
+        return 0;
+    }
+
+    @Override
+    public void removeRow(@Nullable Object[] row, EvaluationContext context) {
+        rowCount -= countRow(row, context);
+    }
+
+    private int countRow(@Nullable Object[] row, EvaluationContext context) {
         for (Expression argument : arguments) {
             if (argument.evaluate(row, context) == null) {
                 return 0;
             }
         }
-        rowCount++;
-        return 0;
+        return 1;
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.expression.Variability;
 import io.blipdb.sql.function.aggregate.Aggregate;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
@@ -124,8 +125,12 @@ final class WindowBinder {
                 throw SqlException.unsupported("<window function>(DISTINCT ..)");
             }
             Aggregate aggregate = scope.createExpressionBinder().bindAggregate(aggregateCall);
+            boolean isDeterministic = aggregateCall.arguments().stream()
+                    .noneMatch(argument -> bindValue(argument).variability() == Variability.VOLATILE);
             return new TypedFunction(
-                    new FrameAggregateFunction(aggregate, frame), aggregate.type(), aggregate.nullable());
+                    new FrameAggregateFunction(aggregate, frame, isDeterministic),
+                    aggregate.type(),
+                    aggregate.nullable());
         }
         List<Expression> arguments =
                 ExpressionNodes.getChildren(call).stream().map(this::bindValue).toList();

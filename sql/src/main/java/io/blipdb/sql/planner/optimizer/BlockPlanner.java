@@ -1,11 +1,13 @@
 package io.blipdb.sql.planner.optimizer;
 
 import io.blipdb.replication.LockWaitPolicy;
+import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.operator.Distinct;
 import io.blipdb.sql.executor.operator.Filter;
 import io.blipdb.sql.executor.operator.FrameSlots;
 import io.blipdb.sql.executor.operator.HashKey;
+import io.blipdb.sql.executor.operator.LimitChoice;
 import io.blipdb.sql.executor.operator.Projection;
 import io.blipdb.sql.executor.operator.RowLimit;
 import io.blipdb.sql.executor.operator.Slice;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class BlockPlanner {
     /** The assumed value of a LIMIT that is a parameter. */
     private static final double TYPICAL_LIMIT = 20;
+
+    private static final long ROW_OVERHEAD_BYTES = 128;
+    private static final long VALUE_OVERHEAD_BYTES = 48;
 
     private final QueryBlock block;
     private final JoinPlanner joins;
@@ -71,12 +76,41 @@ final class BlockPlanner {
                 || filterPath == null
                 || !filterPath.hasUnpredictableSize()
                 || streamed.usedConditions().containsAll(sorted.usedConditions())) {
-            return Plan.chooseCheaper(streamed, sorted);
+            return streamed.cost() <= sorted.cost() ? limitRowFetches(streamed, sorted) : sorted;
         }
         // With m matches, sorting costs m point reads, and streaming reads rowCount * limit / m rows.
         long breakEvenCount = Math.round(Math.sqrt(orderPath.getRowCount() * estimateLimit() / Costs.POINT_READ));
-        return sorted.addOperator(source ->
-                new RangeSizeChoice(filterPath.createRanges(), breakEvenCount, source, streamed.buildSource()));
+        return sorted.addOperator(source -> new RangeSizeChoice(
+                filterPath.createRanges(),
+                breakEvenCount,
+                source,
+                block.state().getExplanation().buildUnexplained(streamed)));
+    }
+
+    /** Fetching most of a table in the order of a secondary index is slower than sorting it, if it fits in memory. */
+    private Plan limitRowFetches(Plan streamed, Plan sorted) {
+        IndexPath orderPath = streamed.drivingPath();
+        IndexPath sortPath = sorted.drivingPath();
+        long rowBytes = block.getValues().stream()
+                .mapToLong(value -> VALUE_OVERHEAD_BYTES + value.type().getDisplayLength())
+                .sum();
+        if (orderPath == null
+                || sortPath == null
+                || !orderPath.fetchesRow()
+                || sortPath.fetchesRow()
+                || !findLockedTables().isEmpty()
+                || sortPath.getRowCount() * (rowBytes + ROW_OVERHEAD_BYTES) > MemoryAccount.PROCESS_LIMIT_BYTES / 8.0) {
+            return streamed;
+        }
+        RowLimit limit = block.limit();
+        long breakEvenCount = Math.round(sortPath.getRowCount() / Costs.POINT_READ);
+        return limit == null
+                ? sorted
+                : streamed.addOperator(source -> new LimitChoice(
+                        limit,
+                        breakEvenCount,
+                        source,
+                        block.state().getExplanation().buildUnexplained(sorted)));
     }
 
     /** Returns a plan that takes {@code order} from an index instead of sorting, or null if there is none. */

@@ -1,6 +1,7 @@
 package io.blipdb.sql.planner.optimizer;
 
 import io.blipdb.sql.executor.ResultColumn;
+import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.planner.SourceTable;
 import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
@@ -56,6 +57,16 @@ public final class Explanation {
     private final IdentityHashMap<Relation, Set<String>> relationNotes = new IdentityHashMap<>();
     private final Map<Block, Set<String>> blockNotes = new HashMap<>();
 
+    private int alternativeDepth;
+
+    /** Builds a plan that an execution may choose instead of the explained one, without adding its notes. */
+    RowSource buildUnexplained(Plan alternative) {
+        alternativeDepth++;
+        RowSource source = alternative.buildSource();
+        alternativeDepth--;
+        return source;
+    }
+
     /** Adds the next table of a join; {@code isDependent} if it is looked up with values from other rows. */
     void addStep(SourceTable table, double rowCount, boolean isDependent) {
         steps.putIfAbsent(table, new Step(table, rowCount, isDependent));
@@ -66,12 +77,16 @@ public final class Explanation {
     }
 
     void addNote(Relation relation, String note) {
-        relationNotes.computeIfAbsent(relation, _ -> new LinkedHashSet<>()).add(note);
+        if (alternativeDepth == 0) {
+            relationNotes.computeIfAbsent(relation, _ -> new LinkedHashSet<>()).add(note);
+        }
     }
 
     /** Adds a note to the first table of {@code block}. */
     void addNote(Block block, String note) {
-        blockNotes.computeIfAbsent(block, _ -> new LinkedHashSet<>()).add(note);
+        if (alternativeDepth == 0) {
+            blockNotes.computeIfAbsent(block, _ -> new LinkedHashSet<>()).add(note);
+        }
     }
 
     public List<@Nullable Object[]> createRows() {

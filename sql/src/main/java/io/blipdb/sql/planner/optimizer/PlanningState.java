@@ -12,6 +12,8 @@ public final class PlanningState {
     /** Views and common table expressions are expanded at each use, so nesting them grows a plan exponentially. */
     private static final int MAXIMUM_TABLE_COUNT = 10_000;
 
+    private static final int MAXIMUM_BLOCK_COUNT = 20_000;
+
     private final PlanningContext context;
     private final Explanation explanation = new Explanation();
     private int frameSize;
@@ -50,6 +52,9 @@ public final class PlanningState {
     }
 
     public int allocateBlockId() {
+        if (blockCount == MAXIMUM_BLOCK_COUNT) {
+            throw SqlException.unsupported("more than " + MAXIMUM_BLOCK_COUNT + " SELECTs in one statement");
+        }
         return ++blockCount;
     }
 

@@ -12,6 +12,9 @@ public record Restriction(List<List<ColumnPredicate>> alternatives) {
     /** The restriction that every row satisfies. */
     public static final Restriction NONE = new Restriction(List.of(List.of()));
 
+    /** The number of AND operands that are analyzed. Omitting the others is safe and keeps planning linear. */
+    static final int MAXIMUM_CONJUNCTION_SIZE = 64;
+
     private static final int MAXIMUM_PRODUCT_SIZE = 64;
 
     public static Restriction of(ColumnPredicate predicate) {
@@ -34,7 +37,8 @@ public record Restriction(List<List<ColumnPredicate>> alternatives) {
                 product = product.multiplyBy(restriction);
             }
         }
-        return product.multiplyBy(new Restriction(List.of(common)));
+        return product.multiplyBy(new Restriction(
+                List.of(common.stream().limit(MAXIMUM_CONJUNCTION_SIZE).toList())));
     }
 
     private static Restriction ofAlternatives(Stream<List<ColumnPredicate>> alternatives) {

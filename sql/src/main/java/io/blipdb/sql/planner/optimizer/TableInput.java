@@ -149,6 +149,7 @@ final class TableInput implements JoinInput {
         return conjuncts.stream()
                 .map(conjunct -> retainUsablePredicates(conjunct, available))
                 .filter(restriction -> !restriction.isEmpty())
+                .limit(Restriction.MAXIMUM_CONJUNCTION_SIZE)
                 .toList();
     }
 
