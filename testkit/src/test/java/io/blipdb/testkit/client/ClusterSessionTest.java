@@ -9,6 +9,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
@@ -100,6 +101,23 @@ class ClusterSessionTest {
                         .close();
             }
         }
+    }
+
+    @Test
+    void conflictingAutocommitUpdatesFromAllNodesEachApplyOnceWithoutAnError() throws Exception {
+        database.execute("INSERT INTO booking VALUES (1, '')");
+        List<Future<?>> writers = new ArrayList<>();
+        for (int nodeIndex : List.of(0, 1, 2)) {
+            writers.add(executor.submit(() -> {
+                try (Connection connection = database.connect(nodeIndex)) {
+                    return execute(connection, "UPDATE booking SET content = CONCAT(content, 'x');".repeat(100));
+                }
+            }));
+        }
+        for (Future<?> writer : writers) {
+            writer.get();
+        }
+        assertThat(database.execute("SELECT LENGTH(content) FROM booking")).containsExactly("300");
     }
 
     @Test
