@@ -2,7 +2,6 @@ package io.blipdb.storage;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * An ordered key-value store without a write-ahead log. After a crash it holds exactly the writes that preceded one
@@ -17,11 +16,6 @@ public interface Store extends AutoCloseable {
 
     /** Applies {@code mutations} in order. Readers see them through the next snapshot. */
     void write(List<Mutation> mutations);
-
-    /** Like {@link #write}, in the background. The writer makes no other call until the future has completed. */
-    default CompletableFuture<?> startWrite(List<Mutation> mutations) {
-        return CompletableFuture.runAsync(() -> write(mutations), Runnable::run);
-    }
 
     StoreSnapshot createSnapshot();
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.storage.buffer.BufferedStore;
 import io.blipdb.storage.memory.MemoryStore;
 import io.blipdb.storage.rocks.RocksSettings;
 import io.blipdb.storage.rocks.RocksStore;
@@ -25,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The RocksDB store, with the memory store as its reference. */
+/** The production store, a buffer over RocksDB, with the memory store as its reference. */
 class StoreTest {
     private static final RocksSettings SETTINGS = new RocksSettings(32 << 20, 8);
     private static final int KEY_COUNT = 3000;
@@ -198,7 +199,7 @@ class StoreTest {
     }
 
     private Store openStore(String name) {
-        return RocksStore.open(directory.resolve(name), SETTINGS);
+        return new BufferedStore(RocksStore.open(directory.resolve(name), SETTINGS), 32 << 20);
     }
 
     private Store openFilledStore(String name) {

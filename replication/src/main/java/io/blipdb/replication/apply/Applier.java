@@ -8,7 +8,6 @@ import io.blipdb.group.Delivery;
 import io.blipdb.group.DeliveryBatch;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.Group;
-import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.certification.Certifier;
 import io.blipdb.replication.certification.MutationBatch;
@@ -19,7 +18,6 @@ import io.blipdb.replication.metrics.Counters;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
-import io.blipdb.storage.Mutation;
 import io.blipdb.storage.Store;
 import io.blipdb.storage.StoreSnapshot;
 import java.nio.file.Path;
@@ -30,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Certifies and applies deliveries in batches, and publishes one snapshot per batch. Except where noted, its methods
@@ -53,15 +50,6 @@ public final class Applier {
 
     private record LocalVerdict(Object context, long seqno, Verdict verdict) {}
 
-    /** Deliveries whose mutations are being written, and what to report once they are. */
-    private record PendingWrite(
-            CompletableFuture<?> completion,
-            long seqno,
-            long catalogVersion,
-            long batchEndSeqno,
-            List<LocalVerdict> localVerdicts,
-            Listener listener) {}
-
     private final Store store;
     private final Group group;
     private final Counters counters;
@@ -70,11 +58,10 @@ public final class Applier {
     private final AppliedState appliedState;
     private final Queue<DeliveryBatch> receiveQueue = new ConcurrentLinkedQueue<>();
     private final AtomicLong receiveQueueLength = new AtomicLong();
-    private List<LocalVerdict> localVerdicts = new ArrayList<>();
+    private final List<LocalVerdict> localVerdicts = new ArrayList<>();
     private Certifier certifier;
     private DeliveryPosition position;
-    private MutationBatch mutations = new MutationBatch(this::awaitCurrentSnapshot);
-    private @Nullable PendingWrite pendingWrite;
+    private MutationBatch mutations = new MutationBatch(this::getCurrentSnapshot);
     private SharedSnapshot snapshot;
     private volatile List<Integer> viewMemberIds;
 
@@ -139,12 +126,11 @@ public final class Applier {
             sizeBytes += certifyBatch(batch, listener);
             deliveryCount += batch.deliveries().size();
         }
-        // In catch-up, the next batch is certified while this one is written.
-        writeMutations(listener, hasQueuedBatches() && sizeBytes >= MAX_BATCH_BYTES);
+        writeMutations(listener);
         receiveQueueLength.addAndGet(-deliveryCount);
         counters.add(Counter.APPLIED_WRITESET_BYTES, sizeBytes);
         counters.increment(Counter.APPLIED_BATCHES);
-        if (pendingWrite == null && store.isFlushNeeded()) {
+        if (store.isFlushNeeded()) {
             startFlush();
         }
     }
@@ -159,7 +145,6 @@ public final class Applier {
     /** Returns a future that completes, at a later tick, once everything applied so far is durable in the store. */
     @CanIgnoreReturnValue
     public CompletableFuture<DeliveryPosition> startFlush() {
-        finishPendingWrite();
         return flushScheduler.startFlush(new PersistentState(position, viewMemberIds, certifier));
     }
 
@@ -198,7 +183,7 @@ public final class Applier {
     private void certifyMessage(Delivery.Message message, Listener listener) {
         if (Writeset.isMarker(message.payload())) {
             certifier.advanceTo(message.seqno(), mutations);
-            writeMutations(listener, false);
+            writeMutations(listener);
             listener.onMarker(message);
             return;
         }
@@ -210,43 +195,20 @@ public final class Applier {
         }
     }
 
-    private void writeMutations(Listener listener, boolean backgroundAllowed) {
-        finishPendingWrite();
-        boolean background = backgroundAllowed && !store.isFlushNeeded();
-        List<Mutation> written = mutations.getMutations();
-        pendingWrite = new PendingWrite(
-                background ? store.startWrite(written) : CompletableFuture.allOf(),
-                certifier.getWindow().getCertifiedSeqno(),
-                certifier.getCatalogVersion(),
-                position.seqno(),
-                localVerdicts,
-                listener);
-        localVerdicts = new ArrayList<>();
-        mutations = new MutationBatch(this::awaitCurrentSnapshot);
-        if (!background) {
-            store.write(written);
-            finishPendingWrite();
-        }
-    }
-
-    private void finishPendingWrite() {
-        PendingWrite write = pendingWrite;
-        if (write == null) {
-            return;
-        }
-        pendingWrite = null;
-        BlockingTransactions.awaitCompletion(write.completion());
+    private void writeMutations(Listener listener) {
+        store.write(mutations.getMutations());
+        mutations = new MutationBatch(this::getCurrentSnapshot);
         try (var completions = new CompletionBatch()) {
-            publishSnapshot(write.seqno(), write.catalogVersion(), completions);
-            for (LocalVerdict local : write.localVerdicts()) {
-                write.listener().onLocalVerdict(local.context(), local.seqno(), local.verdict(), completions);
+            publishSnapshot(certifier.getWindow().getCertifiedSeqno(), certifier.getCatalogVersion(), completions);
+            for (LocalVerdict local : localVerdicts) {
+                listener.onLocalVerdict(local.context(), local.seqno(), local.verdict(), completions);
             }
         }
-        group.acknowledge(write.batchEndSeqno());
+        localVerdicts.clear();
+        group.acknowledge(position.seqno());
     }
 
-    private StoreSnapshot awaitCurrentSnapshot() {
-        finishPendingWrite();
+    private StoreSnapshot getCurrentSnapshot() {
         return snapshot.getContents();
     }
 

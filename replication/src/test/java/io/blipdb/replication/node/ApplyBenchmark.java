@@ -26,6 +26,7 @@ import io.blipdb.replication.testing.Rows;
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.Store;
 import io.blipdb.storage.StoreCursor;
+import io.blipdb.storage.buffer.BufferedStore;
 import io.blipdb.storage.memory.MemoryStore;
 import io.blipdb.storage.rocks.RocksSettings;
 import io.blipdb.storage.rocks.RocksStore;
@@ -54,7 +55,8 @@ final class ApplyBenchmark {
 
     public static void main(String[] arguments) {
         Path directory = Path.of(arguments[0]);
-        try (Store store = RocksStore.open(directory, new RocksSettings(3L << 30, Integer.parseInt(arguments[1])))) {
+        var settings = new RocksSettings(3L << 30, Integer.parseInt(arguments[1]));
+        try (Store store = new BufferedStore(RocksStore.open(directory, settings), 900 << 20)) {
             new ApplyBenchmark().runPhases(store);
         }
     }

@@ -18,6 +18,7 @@ import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.testing.Rows;
 import io.blipdb.replication.verification.ChecksumReport;
 import io.blipdb.storage.Store;
+import io.blipdb.storage.buffer.BufferedStore;
 import io.blipdb.storage.rocks.RocksSettings;
 import io.blipdb.storage.rocks.RocksStore;
 import java.nio.file.Path;
@@ -91,7 +92,8 @@ class ReplicaTest {
     }
 
     private Replica startReplica(String storeName) {
-        Store store = RocksStore.open(directory.resolve(storeName), new RocksSettings(64 << 20, 4));
+        Store store = new BufferedStore(
+                RocksStore.open(directory.resolve(storeName), new RocksSettings(64 << 20, 4)), 32 << 20);
         var options =
                 new ReplicaOptions(directory.resolve("transfer"), ReplicaOptions.DEFAULT_TRANSFER_BYTES_PER_SECOND);
         return Replica.start(store, new LoopbackGroup(), new Rows(), options, Throwable::printStackTrace);

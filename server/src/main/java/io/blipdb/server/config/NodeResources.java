@@ -41,6 +41,11 @@ public record NodeResources(int coreCount, long memoryBytes, long logRetentionBy
         return memoryBytes >= 2L << 30 ? memoryBytes * 2 / 5 : memoryBytes / 5;
     }
 
+    /** Heap for the store's write buffers and range cache. */
+    public long getStoreHeapBytes() {
+        return Math.min(memoryBytes / 8, Runtime.getRuntime().maxMemory() / 4);
+    }
+
     /** Older entries come from the page cache, which costs the garbage collector nothing. */
     public long getLogTailBytes() {
         return Math.min(32L << 20, memoryBytes / 64);

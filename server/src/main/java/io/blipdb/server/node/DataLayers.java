@@ -13,6 +13,7 @@ import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.config.NodeResources;
 import io.blipdb.server.config.SecretFiles;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
+import io.blipdb.storage.buffer.BufferedStore;
 import io.blipdb.storage.rocks.RocksSettings;
 import io.blipdb.storage.rocks.RocksStore;
 import java.io.Closeable;
@@ -68,8 +69,9 @@ final class DataLayers implements Closeable {
 
     /** Opens the store and starts the group at its position. */
     Replica startReplica(GroupRuntime runtime) {
-        RocksStore store = RocksStore.open(
+        RocksStore diskStore = RocksStore.open(
                 storeDirectory, new RocksSettings(resources.getStoreMemoryBytes(), resources.coreCount()));
+        var store = new BufferedStore(diskStore, resources.getStoreHeapBytes());
         ReplicaOptions options = new ReplicaOptions(
                 config.dataDirectory().resolve("transfer"),
                 config.limits().snapshotBytesPerSecond().orElse(ReplicaOptions.DEFAULT_TRANSFER_BYTES_PER_SECOND));

@@ -36,7 +36,6 @@ final class Database {
     private final RocksDB rocks;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
     private final Queue<Long> flushingSeqnos = new ArrayDeque<>();
-    private final ScanStartCache scanStarts = new ScanStartCache();
     private long durableSeqno;
     private volatile boolean obsolete;
 
@@ -98,10 +97,6 @@ final class Database {
                 Directories.deleteRecursively(directory);
             }
         }
-    }
-
-    ScanStartCache getScanStarts() {
-        return scanStarts;
     }
 
     void releaseAndDelete() {

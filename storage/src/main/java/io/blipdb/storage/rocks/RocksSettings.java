@@ -14,7 +14,7 @@ import org.rocksdb.Options;
  * The resources of a {@link RocksStore}.
  *
  * @param memoryBytes native memory for the block cache and the write buffers together
- * @param coreCount the cores available to the node, which size the writer and compaction pools
+ * @param coreCount the cores available to the node, which size the compaction pool
  */
 public record RocksSettings(long memoryBytes, int coreCount) {
     private static final long MIB = 1 << 20;
@@ -36,10 +36,6 @@ public record RocksSettings(long memoryBytes, int coreCount) {
         return memoryBytes - WRITE_BUFFER_COUNT * getWriteBufferBytes();
     }
 
-    int getWriterCount() {
-        return Math.clamp(coreCount / 2, 1, 4);
-    }
-
     Options createOptions() {
         // The options keep their own native references to the cache and the filter.
         try (var blockCache = new HyperClockCache(getBlockCacheBytes(), 0, -1, false);
@@ -59,12 +55,10 @@ public record RocksSettings(long memoryBytes, int coreCount) {
                     .setWriteBufferSize(AUTOMATIC_FLUSH_BYTES)
                     .setArenaBlockSize(MIB)
                     .setMaxWriteBufferNumber(WRITE_BUFFER_COUNT)
-                    .setMemtableWholeKeyFiltering(true)
-                    .setMemtablePrefixBloomSizeRatio(getWriteBufferBytes() / 100.0 / AUTOMATIC_FLUSH_BYTES)
                     .setAvoidFlushDuringShutdown(true)
                     .setMaxBgErrorResumeCount(0)
-                    // Safe because snapshots are created only while no write is in progress.
-                    .setUnorderedWrite(true)
+                    // A single writer continues from its last position, so sorted keys need no search.
+                    .setAllowConcurrentMemtableWrite(false)
                     .setAvoidUnnecessaryBlockingIO(true)
                     .setMaxBackgroundJobs(Math.clamp(coreCount / 2, 2, 8))
                     .setMaxBytesForLevelBase(4 * getWriteBufferBytes())

@@ -18,10 +18,12 @@ import org.rocksdb.Snapshot;
 final class RocksSnapshot implements StoreSnapshot {
     private static final int COPY_BUFFER_BYTES = 256;
 
+    /** Stepping over more consecutive tombstones takes as long as a disk read, and is reported as a cache miss. */
+    private static final int MAX_CACHE_ONLY_SKIP_COUNT = 2000;
+
     private final Database database;
     private final RocksDB rocks;
     private final Snapshot snapshot;
-    private final long version;
     private final ReadOptions blockingOptions;
     private final ReadOptions cacheOnlyOptions;
 
@@ -29,9 +31,11 @@ final class RocksSnapshot implements StoreSnapshot {
         this.database = database;
         this.rocks = database.retain();
         this.snapshot = rocks.getSnapshot();
-        this.version = database.getScanStarts().getVersion();
         this.blockingOptions = new ReadOptions().setSnapshot(snapshot);
-        this.cacheOnlyOptions = new ReadOptions().setSnapshot(snapshot).setReadTier(ReadTier.BLOCK_CACHE_TIER);
+        this.cacheOnlyOptions = new ReadOptions()
+                .setSnapshot(snapshot)
+                .setReadTier(ReadTier.BLOCK_CACHE_TIER)
+                .setMaxSkippableInternalKeys(MAX_CACHE_ONLY_SKIP_COUNT);
     }
 
     @Override
@@ -58,8 +62,6 @@ final class RocksSnapshot implements StoreSnapshot {
 
     /** Native bounds stop the iterator at the end of the range instead of skipping the tombstones beyond it. */
     private final class RangeCursor implements StoreCursor {
-        private final byte[] from;
-        private final byte[] to;
         private final boolean reverse;
         private final Slice lowerBound;
         private final Slice upperBound;
@@ -72,8 +74,6 @@ final class RocksSnapshot implements StoreSnapshot {
         private boolean exhausted;
 
         RangeCursor(byte[] from, byte[] to, boolean reverse, ReadOptions template) {
-            this.from = from;
-            this.to = to;
             this.reverse = reverse;
             this.exhausted = Arrays.compareUnsigned(from, to) >= 0;
             this.lowerBound = new Slice(from);
@@ -105,24 +105,9 @@ final class RocksSnapshot implements StoreSnapshot {
             } else if (reverse) {
                 iterator.seekToLast();
             } else {
-                seekToFirstKey();
+                iterator.seekToFirst();
             }
             started = true;
-        }
-
-        private void seekToFirstKey() {
-            EmptyRange emptyRange = database.getScanStarts().findRange(from);
-            if (emptyRange != null) {
-                iterator.seek(emptyRange.getEnd(version));
-                checkStatus();
-                emptyRange.recordObservation(iterator.isValid() ? iterator.key() : to, version);
-                return;
-            }
-            long startNanos = System.nanoTime();
-            iterator.seekToFirst();
-            if (System.nanoTime() - startNanos > ScanStartCache.SLOW_SEEK_NANOS) {
-                database.getScanStarts().recordSlowSeek(from);
-            }
         }
 
         private void checkStatus() {

@@ -14,13 +14,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.rocksdb.Options;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The production store. Its directory holds one numbered generation, a complete RocksDB database. Installing a
+ * The store on disk. Its directory holds one numbered generation, a complete RocksDB database. Installing a
  * checkpoint is one atomic rename to the next number, and readers of the previous generation finish undisturbed.
  */
 public final class RocksStore implements Store {
@@ -29,7 +30,7 @@ public final class RocksStore implements Store {
     private final StoreDirectory directory;
     private final RocksSettings settings;
     private final Options options;
-    private final ParallelWriter writer;
+    private final WriteOptions writeOptions;
     private volatile Database database;
     private long unflushedBytes;
     private boolean closed;
@@ -39,7 +40,7 @@ public final class RocksStore implements Store {
         this.settings = settings;
         this.options = settings.createOptions();
         this.database = openDatabase(directory, options);
-        this.writer = new ParallelWriter(settings.getWriterCount());
+        this.writeOptions = new WriteOptions().setDisableWAL(true);
     }
 
     /**
@@ -93,13 +94,15 @@ public final class RocksStore implements Store {
 
     @Override
     public void write(List<Mutation> mutations) {
-        database.getScanStarts().recordWrite(mutations);
-        unflushedBytes += writer.write(database, mutations);
-    }
-
-    @Override
-    public CompletableFuture<?> startWrite(List<Mutation> mutations) {
-        return CompletableFuture.runAsync(() -> write(mutations), writer.getExecutor());
+        var encoder = new BatchEncoder(mutations);
+        unflushedBytes += database.execute(rocks -> {
+            while (encoder.hasNextBatch()) {
+                try (var batch = new WriteBatch(encoder.encodeNextBatch())) {
+                    rocks.write(writeOptions, batch);
+                }
+            }
+            return encoder.getMemtableBytes();
+        });
     }
 
     @Override
@@ -152,7 +155,7 @@ public final class RocksStore implements Store {
     public synchronized void close() {
         if (!closed) {
             closed = true;
-            writer.close();
+            writeOptions.close();
             database.release();
             options.close();
         }

@@ -1,4 +1,4 @@
-package io.blipdb.storage.rocks;
+package io.blipdb.storage.buffer;
 
 import io.blipdb.storage.Mutation;
 import java.util.Arrays;
@@ -12,8 +12,14 @@ import org.jspecify.annotations.Nullable;
  * A version counts the writes to the store. Thread-safe.
  */
 final class ScanStartCache {
-    /** About 300 tombstones. */
-    static final long SLOW_SEEK_NANOS = 50_000;
+    /** Positions a cursor. */
+    @FunctionalInterface
+    interface Seek {
+        byte @Nullable [] findCeilingKey(byte[] start);
+    }
+
+    /** Several hundred tombstones. */
+    private static final long SLOW_SEEK_NANOS = 50_000;
 
     private static final int MAX_RANGE_COUNT = 16;
     private static final int SLOW_SEEK_SLOT_COUNT = 16;
@@ -24,19 +30,31 @@ final class ScanStartCache {
     private final int[] slowSeekCounts = new int[SLOW_SEEK_SLOT_COUNT];
     private long version;
 
-    synchronized long getVersion() {
-        return version;
-    }
-
-    /** Must be called before {@code mutations} are written. */
-    void recordWrite(List<Mutation> mutations) {
+    /** Returns the version that includes {@code mutations}. Must be called before a snapshot includes them. */
+    long recordWrite(List<Mutation> mutations) {
         long writeVersion = incrementVersion();
         ranges.forEach(range -> range.recordWrite(mutations, writeVersion));
         ranges.removeIf(range -> range.isIdle(writeVersion));
+        return writeVersion;
     }
 
-    @Nullable
-    EmptyRange findRange(byte[] start) {
+    /** Calls {@code seek} once, with the greatest start that is known to skip no key at {@code snapshotVersion}. */
+    byte @Nullable [] findFirstKey(byte[] from, byte[] to, long snapshotVersion, Seek seek) {
+        EmptyRange emptyRange = findRange(from);
+        if (emptyRange != null) {
+            byte[] key = seek.findCeilingKey(emptyRange.getEnd(snapshotVersion));
+            emptyRange.recordObservation(key != null ? key : to, snapshotVersion);
+            return key;
+        }
+        long startNanos = System.nanoTime();
+        byte[] key = seek.findCeilingKey(from);
+        if (System.nanoTime() - startNanos > SLOW_SEEK_NANOS) {
+            recordSlowSeek(from);
+        }
+        return key;
+    }
+
+    private @Nullable EmptyRange findRange(byte[] start) {
         for (EmptyRange range : ranges) {
             if (range.startsAt(start)) {
                 return range;
@@ -46,7 +64,7 @@ final class ScanStartCache {
     }
 
     /** Tracks {@code start} once its seeks are repeatedly slow, which those delayed by a disk read are not. */
-    synchronized void recordSlowSeek(byte[] start) {
+    private synchronized void recordSlowSeek(byte[] start) {
         int hash = Arrays.hashCode(start);
         int slot = Math.floorMod(hash, SLOW_SEEK_SLOT_COUNT);
         slowSeekCounts[slot] = slowStartHashes[slot] == hash ? slowSeekCounts[slot] + 1 : 1;

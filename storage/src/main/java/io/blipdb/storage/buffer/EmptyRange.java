@@ -1,4 +1,4 @@
-package io.blipdb.storage.rocks;
+package io.blipdb.storage.buffer;
 
 import io.blipdb.storage.Mutation;
 import java.util.ArrayDeque;

@@ -1,0 +1,122 @@
+package io.blipdb.storage.buffer;
+
+import static io.blipdb.storage.buffer.EntryArena.NO_ADDRESS;
+
+import com.google.common.collect.Sets;
+import com.google.common.primitives.ImmutableLongArray;
+import io.blipdb.storage.Mutation;
+import io.blipdb.storage.Store;
+import io.blipdb.storage.cache.CachedSnapshot;
+import io.blipdb.storage.index.SearchKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies a sealed buffer to the backing store, in stages. A stage ends at each version that a snapshot reads and at each
+ * range deletion, and holds the last mutation of each key in key order. Usually the first holds almost everything.
+ */
+final class BufferDrain {
+    private static final int BATCH_MUTATION_COUNT = 1024;
+
+    private final WriteBuffer buffer;
+    private final Store backingStore;
+    private final Set<Long> snapshotVersions;
+    private final Map<Long, Mutation> rangeDeletionByAddress = new HashMap<>();
+    private final long[] stageEnds;
+
+    /** {@code snapshotVersions} includes the final version of {@code buffer}. */
+    BufferDrain(WriteBuffer buffer, Store backingStore, Set<Long> snapshotVersions) {
+        this.buffer = buffer;
+        this.backingStore = backingStore;
+        this.snapshotVersions = snapshotVersions;
+        buffer.getRangeTombstones()
+                .forEach(tombstone -> rangeDeletionByAddress.put(tombstone.address(), tombstone.range()));
+        this.stageEnds = Sets.union(snapshotVersions, rangeDeletionByAddress.keySet()).stream()
+                .mapToLong(Long::longValue)
+                .sorted()
+                .toArray();
+    }
+
+    /** Returns a backing snapshot for each version. The last one inherits the cache of {@code previousBase}. */
+    NavigableMap<Long, CachedSnapshot> writeStages(CachedSnapshot previousBase) {
+        NavigableMap<Long, CachedSnapshot> baseByVersion = new TreeMap<>();
+        List<ImmutableLongArray.Builder> stages = partitionEntries();
+        try {
+            for (int index = 0; index < stageEnds.length; index++) {
+                writeEntries(stages.get(index).build());
+                if (snapshotVersions.contains(stageEnds[index])) {
+                    baseByVersion.put(stageEnds[index], new CachedSnapshot(backingStore.createSnapshot()));
+                }
+                Mutation rangeDeletion = rangeDeletionByAddress.get(stageEnds[index]);
+                if (rangeDeletion != null) {
+                    backingStore.write(List.of(rangeDeletion));
+                }
+            }
+        } catch (RuntimeException failure) {
+            baseByVersion.values().forEach(CachedSnapshot::release);
+            throw failure;
+        }
+        baseByVersion.lastEntry().getValue().inheritCache(previousBase, this::listMutations);
+        return baseByVersion;
+    }
+
+    private List<ImmutableLongArray.Builder> partitionEntries() {
+        List<ImmutableLongArray.Builder> stages = Stream.generate(ImmutableLongArray::builder)
+                .limit(stageEnds.length)
+                .toList();
+        for (Leaf leaf : buffer.getLeaves().listValues()) {
+            long permutation = leaf.getPermutation();
+            for (int rank = 0; rank < Leaf.getKeyCount(permutation); rank++) {
+                addVersions(leaf.getAddress(permutation, rank), stages);
+            }
+        }
+        return stages;
+    }
+
+    private void addVersions(long latestAddress, List<ImmutableLongArray.Builder> stages) {
+        long address = latestAddress;
+        while (address != NO_ADDRESS) {
+            int searchResult = Arrays.binarySearch(stageEnds, address);
+            int stageIndex = searchResult < 0 ? ~searchResult : searchResult + 1;
+            stages.get(stageIndex).add(address);
+            address = stageIndex == 0 ? NO_ADDRESS : buffer.findVisibleAddress(address, stageEnds[stageIndex - 1]);
+        }
+    }
+
+    private void writeEntries(ImmutableLongArray addresses) {
+        for (int startIndex = 0; startIndex < addresses.length(); startIndex += BATCH_MUTATION_COUNT) {
+            List<Mutation> batch = new ArrayList<>(BATCH_MUTATION_COUNT);
+            addresses
+                    .subArray(startIndex, Math.min(startIndex + BATCH_MUTATION_COUNT, addresses.length()))
+                    .forEach(address ->
+                            batch.add(buffer.getArena().getEntry(address).toMutation()));
+            backingStore.write(batch);
+        }
+    }
+
+    private @Nullable List<Mutation> listMutations(SearchKey from, SearchKey to, int maxCount) {
+        for (WriteBuffer.RangeTombstone tombstone : buffer.getRangeTombstones()) {
+            if (tombstone.overlapsRange(from.bytes(), to.bytes())) {
+                return null;
+            }
+        }
+        List<Mutation> mutations = new ArrayList<>();
+        var cursor = new LeafCursor(from, to, false);
+        while (mutations.size() <= maxCount) {
+            long address = cursor.findNextAddress(buffer, buffer.getVersion());
+            if (address == NO_ADDRESS) {
+                return mutations;
+            }
+            mutations.add(buffer.getArena().getEntry(address).toMutation());
+        }
+        return null;
+    }
+}

@@ -1,0 +1,60 @@
+package io.blipdb.storage.buffer;
+
+import io.blipdb.storage.StoreCursor;
+import io.blipdb.storage.StoreSnapshot;
+import io.blipdb.storage.cache.CachedSnapshot;
+import io.blipdb.storage.index.SearchKey;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A snapshot whose contents never change, while drains move them from its layers into its base. */
+final class BufferedSnapshot implements StoreSnapshot {
+    private final SnapshotRegistry registry;
+    private final ScanStartCache scanStarts;
+    private final long scanStartVersion;
+
+    /** Includes replaced bases, which a read in progress may still use. Guarded by the registry. */
+    private final List<CachedSnapshot> retainedBases = new ArrayList<>(2);
+
+    private volatile LayerStack stack;
+
+    BufferedSnapshot(SnapshotRegistry registry, LayerStack stack, ScanStartCache scanStarts, long scanStartVersion) {
+        this.registry = registry;
+        this.stack = stack;
+        this.scanStarts = scanStarts;
+        this.scanStartVersion = scanStartVersion;
+        retainedBases.add(stack.base().retain());
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key, boolean cacheOnly) {
+        return stack.findValue(SearchKey.of(key), cacheOnly);
+    }
+
+    @Override
+    public StoreCursor scan(byte[] from, byte[] to, boolean reverse, boolean cacheOnly) {
+        return new SnapshotCursor(this, from, to, reverse, cacheOnly);
+    }
+
+    @Override
+    public void close() {
+        if (registry.removeSnapshot(this)) {
+            retainedBases.forEach(CachedSnapshot::release);
+        }
+    }
+
+    LayerStack getStack() {
+        return stack;
+    }
+
+    void removeOldestLayer(CachedSnapshot newBase) {
+        retainedBases.add(newBase.retain());
+        LayerStack previous = stack;
+        stack = previous.removeOldestLayer(newBase);
+    }
+
+    byte @Nullable [] findFirstKey(byte[] from, byte[] to, ScanStartCache.Seek seek) {
+        return scanStarts.findFirstKey(from, to, scanStartVersion, seek);
+    }
+}

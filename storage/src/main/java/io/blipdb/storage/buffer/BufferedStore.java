@@ -1,0 +1,175 @@
+package io.blipdb.storage.buffer;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.blipdb.storage.Mutation;
+import io.blipdb.storage.RecoveryPoint;
+import io.blipdb.storage.SizeEstimate;
+import io.blipdb.storage.StorageException;
+import io.blipdb.storage.Store;
+import io.blipdb.storage.StoreCursor;
+import io.blipdb.storage.StoreSnapshot;
+import io.blipdb.storage.cache.CachedSnapshot;
+import io.blipdb.storage.index.SearchKey;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * Puts a write buffer and a range cache in front of another store. A write or a snapshot touches only the heap. A flush
+ * seals the buffer, and a background thread, the only writer of the backing store, drains it there in key order.
+ * Between drains the backing store is constant, so its cache needs no invalidation. See {@code journal/storage-engine.md}.
+ */
+public final class BufferedStore implements Store {
+    private static final long MAX_BUFFER_BYTES = 160 << 20;
+
+    /** Every read checks each range tombstone. */
+    private static final int MAX_RANGE_TOMBSTONE_COUNT = 64;
+
+    private static final int EXACT_KEY_COUNT = 2048;
+
+    private final Store backingStore;
+    private final long bufferCapacityBytes;
+    private final long cacheCapacityBytes;
+    private final ExecutorService drainExecutor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("store-drain").factory());
+    private WriteBuffer buffer = new WriteBuffer();
+    private SnapshotRegistry registry;
+    private CompletableFuture<?> previousDrain = CompletableFuture.allOf();
+    private volatile CompletableFuture<?> latestDrain = previousDrain;
+
+    /**
+     * Takes ownership of {@code backingStore}. Half of {@code heapBytes} is for the active buffer and two sealed ones,
+     * a quarter for the cache, and a quarter for the pages that a drain replaces.
+     */
+    public BufferedStore(Store backingStore, long heapBytes) {
+        checkArgument(heapBytes > 0, "heapBytes must be positive, but is %s", heapBytes);
+        this.backingStore = backingStore;
+        this.bufferCapacityBytes = Math.min(heapBytes / 6, MAX_BUFFER_BYTES);
+        this.cacheCapacityBytes = heapBytes / 4;
+        this.registry = createRegistry();
+    }
+
+    @Override
+    public RecoveryPoint readRecoveryPoint() {
+        return backingStore.readRecoveryPoint();
+    }
+
+    @Override
+    public void write(List<Mutation> mutations) {
+        for (Mutation mutation : mutations) {
+            buffer.applyMutation(mutation);
+        }
+        registry.publishWrite(buffer, mutations);
+    }
+
+    @Override
+    public StoreSnapshot createSnapshot() {
+        return registry.createSnapshot();
+    }
+
+    @Override
+    public boolean isFlushNeeded() {
+        return buffer.getSizeBytes() >= bufferCapacityBytes
+                || buffer.getRangeTombstones().size() >= MAX_RANGE_TOMBSTONE_COUNT;
+    }
+
+    /** Waits only while two earlier buffers are still being drained. */
+    @Override
+    public void flush(RecoveryPoint recoveryPoint) {
+        awaitDrain(previousDrain);
+        WriteBuffer sealed = buffer;
+        buffer = new WriteBuffer();
+        registry.addBuffer(buffer);
+        previousDrain = latestDrain;
+        // After a failed drain no later one runs, because its recovery point would cover the lost writes.
+        latestDrain = previousDrain.thenRunAsync(() -> drainBuffer(sealed, recoveryPoint), drainExecutor);
+    }
+
+    @Override
+    public long getDurableSeqno() {
+        CompletableFuture<?> drain = latestDrain;
+        if (drain.isDone()) {
+            awaitDrain(drain);
+        }
+        return backingStore.getDurableSeqno();
+    }
+
+    /** Counts a short range exactly. */
+    @Override
+    public SizeEstimate estimateSize(byte[] from, byte[] to) {
+        try (BufferedSnapshot snapshot = createSnapshotConcurrently();
+                StoreCursor cursor = snapshot.scan(from, to, false, false)) {
+            long sampleBytes = 0;
+            for (int keyCount = 0; keyCount < EXACT_KEY_COUNT; keyCount++) {
+                if (!cursor.next()) {
+                    return new SizeEstimate(keyCount, sampleBytes);
+                }
+                sampleBytes += cursor.getKey().length + cursor.getValue().length;
+            }
+            long bufferedCount = snapshot.getStack().countBufferedKeys(SearchKey.of(from), SearchKey.of(to));
+            long keyCount = Math.max(
+                    EXACT_KEY_COUNT,
+                    bufferedCount + backingStore.estimateSize(from, to).keyCount());
+            return new SizeEstimate(keyCount, keyCount * (sampleBytes / EXACT_KEY_COUNT));
+        }
+    }
+
+    @Override
+    public RecoveryPoint createCheckpoint(Path directory) {
+        return backingStore.createCheckpoint(directory);
+    }
+
+    @Override
+    public void verifyCheckpoint(Path directory) {
+        backingStore.verifyCheckpoint(directory);
+    }
+
+    @Override
+    public void installCheckpoint(Path directory) {
+        awaitDrain(latestDrain);
+        backingStore.installCheckpoint(directory);
+        SnapshotRegistry previous = registry;
+        buffer = new WriteBuffer();
+        synchronized (this) {
+            registry = createRegistry();
+        }
+        previous.close();
+    }
+
+    @Override
+    public synchronized void close() {
+        // Waits for either outcome; a failure is reported by getDurableSeqno.
+        latestDrain.handle((_, _) -> true).join();
+        registry.close();
+        drainExecutor.close();
+        backingStore.close();
+    }
+
+    private synchronized BufferedSnapshot createSnapshotConcurrently() {
+        return registry.createSnapshot();
+    }
+
+    private SnapshotRegistry createRegistry() {
+        var base = new CachedSnapshot(backingStore.createSnapshot());
+        base.enableCache(cacheCapacityBytes, drainExecutor);
+        return new SnapshotRegistry(buffer, base);
+    }
+
+    private void drainBuffer(WriteBuffer sealed, RecoveryPoint recoveryPoint) {
+        var drain = new BufferDrain(sealed, backingStore, registry.listOldestBufferVersions());
+        registry.removeOldestBuffer(drain.writeStages(registry.getBase()));
+        backingStore.flush(recoveryPoint);
+    }
+
+    private static void awaitDrain(CompletableFuture<?> drain) {
+        try {
+            drain.join();
+        } catch (CompletionException failure) {
+            throw failure.getCause() instanceof StorageException cause ? cause : failure;
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package io.blipdb.storage.buffer;
+
+import static io.blipdb.storage.buffer.EntryArena.NO_ADDRESS;
+
+import io.blipdb.storage.StoreCursor;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Merges one layer of a {@link LayerStack} with everything older. Like {@link LeafCursor}, it retains no buffer. */
+final class LayerCursor {
+    private final int layerIndex;
+    private final LeafCursor leafCursor;
+    private final @Nullable LayerCursor olderLayer;
+    private final StoreCursor baseCursor;
+    private long address;
+    private @Nullable Entry entry;
+    private byte @Nullable [] entryKey;
+    private byte @Nullable [] olderKey;
+
+    /** Negative if the current key is only in this layer, positive if it is only in older ones, else zero. */
+    private int order;
+
+    LayerCursor(int layerIndex, LeafCursor leafCursor, @Nullable LayerCursor olderLayer, StoreCursor baseCursor) {
+        this.layerIndex = layerIndex;
+        this.leafCursor = leafCursor;
+        this.olderLayer = olderLayer;
+        this.baseCursor = baseCursor;
+    }
+
+    /** Moves {@code cursor}, or {@code baseCursor} if it is null, and returns the key, or null at the end. */
+    static byte @Nullable [] findNextKey(@Nullable LayerCursor cursor, StoreCursor baseCursor, Layer[] layers) {
+        if (cursor != null) {
+            return cursor.findNextKey(layers);
+        }
+        return baseCursor.next() ? baseCursor.getKey() : null;
+    }
+
+    /** Returns the value of the key that {@link #findNextKey} returned for the same arguments. */
+    static byte[] readValue(@Nullable LayerCursor cursor, StoreCursor baseCursor) {
+        for (LayerCursor source = cursor; source != null; source = source.olderLayer) {
+            if (source.order <= 0 && source.entry != null) {
+                return source.entry.copyValue();
+            }
+        }
+        return baseCursor.getValue();
+    }
+
+    private byte @Nullable [] findNextKey(Layer[] layers) {
+        WriteBuffer buffer = layers[layerIndex].buffer();
+        long version = layers[layerIndex].version();
+        while (true) {
+            if (order <= 0) {
+                address = leafCursor.findNextAddress(buffer, version);
+                entry = address == NO_ADDRESS ? null : buffer.getArena().getEntry(address);
+                entryKey = entry == null ? null : entry.copyKey();
+            }
+            if (order >= 0) {
+                olderKey = findNextKey(olderLayer, baseCursor, layers);
+            }
+            order = compareKeys();
+            byte[] key = order <= 0 ? entryKey : olderKey;
+            if (key == null || isLive(key, buffer, version)) {
+                return key;
+            }
+        }
+    }
+
+    private int compareKeys() {
+        if (entryKey == null || olderKey == null) {
+            return entryKey == null ? 1 : -1;
+        }
+        int ascendingOrder = Arrays.compareUnsigned(entryKey, olderKey);
+        return leafCursor.isReverse() ? -ascendingOrder : ascendingOrder;
+    }
+
+    private boolean isLive(byte[] key, WriteBuffer buffer, long version) {
+        if (order > 0 || entry == null) {
+            return !buffer.isRangeDeleted(key, NO_ADDRESS, version);
+        }
+        return !entry.isTombstone() && !buffer.isRangeDeleted(key, address, version);
+    }
+}

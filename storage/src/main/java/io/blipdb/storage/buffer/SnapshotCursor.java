@@ -1,0 +1,92 @@
+package io.blipdb.storage.buffer;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.blipdb.storage.StoreCursor;
+import io.blipdb.storage.index.SearchKey;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A cursor of a {@link BufferedSnapshot}. When a drain removes a layer, it reopens behind its current key. */
+final class SnapshotCursor implements StoreCursor {
+    private static final String NOT_POSITIONED = "The cursor is not positioned on an entry";
+
+    private final BufferedSnapshot snapshot;
+    private final byte[] from;
+    private final byte[] to;
+    private final boolean reverse;
+    private final boolean cacheOnly;
+    private @Nullable StoreCursor baseCursor;
+    private @Nullable LayerCursor newestLayer;
+    private int layerCount;
+    private byte @Nullable [] key;
+    private boolean exhausted;
+
+    SnapshotCursor(BufferedSnapshot snapshot, byte[] from, byte[] to, boolean reverse, boolean cacheOnly) {
+        this.snapshot = snapshot;
+        this.from = from;
+        this.to = to;
+        this.reverse = reverse;
+        this.cacheOnly = cacheOnly;
+        this.exhausted = Arrays.compareUnsigned(from, to) >= 0;
+    }
+
+    @Override
+    public boolean next() {
+        if (exhausted) {
+            return false;
+        }
+        LayerStack stack = snapshot.getStack();
+        if (key == null || baseCursor == null) {
+            key = reverse
+                    ? openRange(stack, from, to)
+                    : snapshot.findFirstKey(from, to, start -> openRange(stack, start, to));
+        } else if (stack.layers().length == layerCount) {
+            key = LayerCursor.findNextKey(newestLayer, baseCursor, stack.layers());
+        } else {
+            key = reverse ? openRange(stack, from, key) : openRange(stack, Arrays.copyOf(key, key.length + 1), to);
+        }
+        exhausted = key == null;
+        return !exhausted;
+    }
+
+    @Override
+    public byte[] getKey() {
+        checkState(key != null, NOT_POSITIONED);
+        return key;
+    }
+
+    @Override
+    public byte[] getValue() {
+        checkState(!exhausted && baseCursor != null, NOT_POSITIONED);
+        return LayerCursor.readValue(newestLayer, baseCursor);
+    }
+
+    @Override
+    public void close() {
+        exhausted = true;
+        closeBaseCursor();
+    }
+
+    /** Returns the first key of the range in the cursor's direction. */
+    private byte @Nullable [] openRange(LayerStack stack, byte[] rangeStart, byte[] rangeEnd) {
+        closeBaseCursor();
+        SearchKey start = SearchKey.of(rangeStart);
+        SearchKey end = SearchKey.of(rangeEnd);
+        StoreCursor base = stack.base().openCursor(start, end, reverse, cacheOnly);
+        baseCursor = base;
+        layerCount = stack.layers().length;
+        newestLayer = null;
+        for (int index = layerCount - 1; index >= 0; index--) {
+            newestLayer = new LayerCursor(index, new LeafCursor(start, end, reverse), newestLayer, base);
+        }
+        return LayerCursor.findNextKey(newestLayer, base, stack.layers());
+    }
+
+    private void closeBaseCursor() {
+        if (baseCursor != null) {
+            baseCursor.close();
+            baseCursor = null;
+        }
+    }
+}

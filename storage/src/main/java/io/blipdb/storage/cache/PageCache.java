@@ -1,0 +1,152 @@
+package io.blipdb.storage.cache;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import com.google.common.collect.Iterables;
+import io.blipdb.storage.Mutation;
+import io.blipdb.storage.index.RangeIndex;
+import io.blipdb.storage.index.SearchKey;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cached pages of one snapshot. Concurrent loads may make pages overlap, which is harmless because each is correct.
+ * Recency is counted in epochs; an epoch ends with each eviction and each successor. Thread-safe.
+ */
+final class PageCache {
+    /** The limits of a page when it is loaded. Changes may double it before it is dropped. */
+    static final int PAGE_ROW_COUNT = 64;
+
+    static final int PAGE_BYTES = 8192;
+
+    /** A page that is written but not read for this long is not worth updating. */
+    private static final int MAX_IDLE_EPOCH_COUNT = 8;
+
+    private final long capacityBytes;
+    private final Executor evictionExecutor;
+    private final AdmissionPolicy admissionPolicy;
+    private volatile RangeIndex<Page> pages = createIndex();
+    private volatile int epoch;
+
+    /** False during an eviction, and once the cache is closed. */
+    private volatile boolean acceptingPages = true;
+
+    private long sizeBytes;
+    private boolean closed;
+
+    PageCache(long capacityBytes, Executor evictionExecutor, AdmissionPolicy admissionPolicy, int epoch) {
+        this.capacityBytes = capacityBytes;
+        this.evictionExecutor = evictionExecutor;
+        this.admissionPolicy = admissionPolicy;
+        this.epoch = epoch;
+    }
+
+    /** Returns a page whose range contains {@code key}. */
+    @Nullable
+    Page findPage(SearchKey key) {
+        Page page = pages.findFloor(key);
+        if (!key.isBefore(page.getEnd())) {
+            return null;
+        }
+        if (page.getLastUsedEpoch() != epoch) {
+            page.setLastUsedEpoch(epoch);
+            admissionPolicy.recordReuse();
+        }
+        return page;
+    }
+
+    @Nullable
+    SearchKey findNextPageStart(SearchKey key) {
+        return pages.findHigherStart(key);
+    }
+
+    boolean admitMiss(boolean scan) {
+        return acceptingPages && (scan ? admissionPolicy.admitScanMiss() : admissionPolicy.admitPointMiss());
+    }
+
+    void addLoadedPage(Page page) {
+        page.setLastUsedEpoch(epoch - 1);
+        addPage(page);
+    }
+
+    /** Returns the cache of the snapshot that results from {@code changes}. Unchanged pages are shared. */
+    PageCache createSuccessor(ChangeSource changes) {
+        var successor = new PageCache(capacityBytes, evictionExecutor, admissionPolicy, epoch + 1);
+        var builder = new PageBuilder(2 * PAGE_ROW_COUNT, 2 * PAGE_BYTES);
+        for (Page page : pages.listValues()) {
+            Page updated = updatePage(page, changes, builder);
+            if (updated != null) {
+                successor.putPage(updated);
+            }
+        }
+        successor.startEvictionIfFull();
+        return successor;
+    }
+
+    /** Stops the use of the executor. */
+    synchronized void close() {
+        closed = true;
+        acceptingPages = false;
+    }
+
+    private @Nullable Page updatePage(Page page, ChangeSource changes, PageBuilder builder) {
+        boolean idle = epoch - page.getLastUsedEpoch() > MAX_IDLE_EPOCH_COUNT;
+        List<Mutation> mutations = changes.listMutations(page.getStart(), page.getEnd(), idle ? 0 : 2 * PAGE_ROW_COUNT);
+        if (mutations != null && mutations.isEmpty()) {
+            return page;
+        }
+        builder.clearRows();
+        if (mutations == null || !page.mergeInto(builder, mutations)) {
+            return null;
+        }
+        Page updated = builder.buildPage(page.getStart(), page.getEnd());
+        updated.setLastUsedEpoch(page.getLastUsedEpoch());
+        return updated;
+    }
+
+    private synchronized void addPage(Page page) {
+        if (acceptingPages) {
+            putPage(page);
+            startEvictionIfFull();
+        }
+    }
+
+    private void putPage(Page page) {
+        pages.putValue(page.getStart(), page);
+        sizeBytes += page.getSizeBytes();
+    }
+
+    private void startEvictionIfFull() {
+        if (sizeBytes > capacityBytes) {
+            acceptingPages = false;
+            evictionExecutor.execute(this::evictPages);
+        }
+    }
+
+    /** Rebuilds the index from the most recently used pages that fill three quarters of the capacity. */
+    private void evictPages() {
+        TreeMap<Integer, List<Page>> pagesByEpoch =
+                pages.listValues().stream().collect(groupingBy(Page::getLastUsedEpoch, TreeMap::new, toList()));
+        RangeIndex<Page> retained = createIndex();
+        long retainedBytes = 0;
+        for (Page page : Iterables.concat(pagesByEpoch.descendingMap().values())) {
+            if (retainedBytes + page.getSizeBytes() <= capacityBytes / 4 * 3) {
+                retained.putValue(page.getStart(), page);
+                retainedBytes += page.getSizeBytes();
+            }
+        }
+        synchronized (this) {
+            pages = retained;
+            sizeBytes = retainedBytes;
+            epoch++;
+            acceptingPages = !closed;
+        }
+    }
+
+    private static RangeIndex<Page> createIndex() {
+        return new RangeIndex<>(Page.class, new PageBuilder(0, 0).buildPage(SearchKey.EMPTY, SearchKey.EMPTY));
+    }
+}

@@ -1,0 +1,86 @@
+package io.blipdb.storage.cache;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.storage.StoreCursor;
+import io.blipdb.storage.StoreSnapshot;
+import io.blipdb.storage.index.SearchKey;
+import org.jspecify.annotations.Nullable;
+
+/** Scans forward through cached pages and, from the first gap that it does not fill, through the source. */
+final class PageCursor implements StoreCursor {
+    /** Keeps a long scan from replacing the contents of the cache. */
+    private static final int MAX_LOAD_COUNT = 2;
+
+    private final CachedSnapshot snapshot;
+    private final StoreSnapshot source;
+    private final SearchKey to;
+    private final boolean cacheOnly;
+
+    /** The start of the part of the range that lies beyond the current page. */
+    private SearchKey from;
+
+    private @Nullable Page page;
+    private @Nullable StoreCursor sourceCursor;
+    private int rowIndex;
+    private int endIndex;
+    private int loadCount;
+
+    PageCursor(CachedSnapshot snapshot, StoreSnapshot source, SearchKey from, SearchKey to, boolean cacheOnly) {
+        this.snapshot = snapshot;
+        this.source = source;
+        this.from = from;
+        this.to = to;
+        this.cacheOnly = cacheOnly;
+    }
+
+    @Override
+    public boolean next() {
+        if (sourceCursor != null) {
+            return sourceCursor.next();
+        }
+        return ++rowIndex < endIndex || moveBeyondPage();
+    }
+
+    @Override
+    public byte[] getKey() {
+        return sourceCursor != null
+                ? sourceCursor.getKey()
+                : requireNonNull(page).copyKey(rowIndex);
+    }
+
+    @Override
+    public byte[] getValue() {
+        return sourceCursor != null
+                ? sourceCursor.getValue()
+                : requireNonNull(page).copyValue(rowIndex);
+    }
+
+    @Override
+    public void close() {
+        if (sourceCursor != null) {
+            sourceCursor.close();
+        }
+    }
+
+    private boolean moveBeyondPage() {
+        while (from.isBefore(to)) {
+            Page next = snapshot.findPage(from);
+            if (next == null && loadCount++ < MAX_LOAD_COUNT) {
+                next = snapshot.loadPage(from, true);
+            }
+            if (next == null) {
+                sourceCursor = source.scan(from.bytes(), to.bytes(), false, cacheOnly);
+                return sourceCursor.next();
+            }
+            page = next;
+            rowIndex = next.findCeilingIndex(from.bytes());
+            endIndex = to.isBefore(next.getEnd()) ? next.findCeilingIndex(to.bytes()) : next.getRowCount();
+            from = next.getEnd();
+            if (rowIndex < endIndex) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,48 @@
+package io.blipdb.storage.index;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * A key with an order-preserving 128-bit prefix: its first 15 bytes, padded with zeros, and its length, capped at 16.
+ * Index nodes store the prefix inline, so that a comparison seldom costs the CPU cache miss of following a pointer.
+ */
+public record SearchKey(byte[] bytes, long high, long low) {
+    /** The smallest key. */
+    public static final SearchKey EMPTY = new SearchKey(new byte[0], 0, 0);
+
+    private static final int PREFIX_BYTES = 15;
+    private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    public static SearchKey of(byte[] bytes) {
+        long low = (readPaddedLong(bytes, Long.BYTES) & ~0xFFL) | Math.min(bytes.length, PREFIX_BYTES + 1);
+        return new SearchKey(bytes, readPaddedLong(bytes, 0), low);
+    }
+
+    /** Returns whether the key is longer than its prefix, so that equal prefixes do not imply equal keys. */
+    public boolean isTruncated() {
+        return (low & 0xFF) > PREFIX_BYTES;
+    }
+
+    public int comparePrefix(long otherHigh, long otherLow) {
+        return high != otherHigh ? Long.compareUnsigned(high, otherHigh) : Long.compareUnsigned(low, otherLow);
+    }
+
+    public boolean isBefore(SearchKey other) {
+        int order = comparePrefix(other.high, other.low);
+        return (order == 0 && isTruncated() ? Arrays.compareUnsigned(bytes, other.bytes) : order) < 0;
+    }
+
+    private static long readPaddedLong(byte[] bytes, int offset) {
+        if (offset + Long.BYTES <= bytes.length) {
+            return (long) LONG_VIEW.get(bytes, offset);
+        }
+        long value = 0;
+        for (int index = offset; index < bytes.length; index++) {
+            value |= (bytes[index] & 0xFFL) << (Long.SIZE - Byte.SIZE * (index - offset + 1));
+        }
+        return value;
+    }
+}

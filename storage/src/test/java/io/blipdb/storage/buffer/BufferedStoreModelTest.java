@@ -1,0 +1,152 @@
+package io.blipdb.storage.buffer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import io.blipdb.storage.CacheMissException;
+import io.blipdb.storage.Mutation;
+import io.blipdb.storage.RecoveryPoint;
+import io.blipdb.storage.Store;
+import io.blipdb.storage.StoreCursor;
+import io.blipdb.storage.StoreSnapshot;
+import io.blipdb.storage.memory.MemoryStore;
+import io.blipdb.storage.rocks.RocksSettings;
+import io.blipdb.storage.rocks.RocksStore;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compares every read with the memory store, while other threads write, flush, drain and evict. */
+class BufferedStoreModelTest {
+    private static final int THREAD_COUNT = 4;
+    private static final int STEP_COUNT = Integer.getInteger("blipdb.storeModelSteps", 1200);
+    private static final int MAX_SNAPSHOT_COUNT = 6;
+
+    private record SnapshotPair(StoreSnapshot actual, StoreSnapshot expected) {}
+
+    @TempDir
+    Path directory;
+
+    private final Store model = new MemoryStore();
+    private long seqno;
+    private int keyCount;
+    private int flushInterval;
+
+    @ParameterizedTest(name = "{0} keys, {1} bytes of heap, a flush every {2} writes, on disk: {3}")
+    @CsvSource({
+        "60, 10000000, 10, false",
+        "3000, 10000000, 20, false",
+        "3000, 200000, 100, false",
+        "40000, 10000000, 1500, false",
+        "3000, 10000000, 100, true"
+    })
+    void everySnapshotAgreesWithTheModel(int keyCount, long heapBytes, int flushInterval, boolean onDisk)
+            throws Exception {
+        this.keyCount = keyCount;
+        this.flushInterval = flushInterval;
+        Store backingStore = onDisk ? RocksStore.open(directory, new RocksSettings(16 << 20, 2)) : new MemoryStore();
+        try (Store store = new BufferedStore(backingStore, heapBytes);
+                ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
+            List<Callable<Object>> clients = IntStream.range(0, THREAD_COUNT)
+                    .mapToObj(seed -> Executors.callable(() -> runClient(store, new Random(seed))))
+                    .toList();
+            for (Future<Object> result : executor.invokeAll(clients)) {
+                result.get();
+            }
+        }
+    }
+
+    private void runClient(Store store, Random random) {
+        List<SnapshotPair> snapshots = new ArrayList<>();
+        for (int step = 0; step < STEP_COUNT; step++) {
+            snapshots.add(writeBatch(store, random));
+            compareReads(snapshots.getLast(), random);
+            compareReads(snapshots.get(random.nextInt(snapshots.size())), random);
+            if (snapshots.size() == MAX_SNAPSHOT_COUNT) {
+                // The first two snapshots usually stay open across several flushes.
+                int index = random.nextInt(random.nextInt(30) == 0 ? 0 : 2, MAX_SNAPSHOT_COUNT);
+                snapshots.remove(index).actual().close();
+            }
+        }
+        for (SnapshotPair pair : snapshots) {
+            compareScan(pair, new byte[0], createKey(keyCount), random.nextBoolean(), false);
+            pair.actual().close();
+        }
+    }
+
+    private synchronized SnapshotPair writeBatch(Store store, Random random) {
+        List<Mutation> batch = Stream.generate(() -> createMutation(random))
+                .limit(random.nextInt(30))
+                .toList();
+        store.write(batch);
+        model.write(batch);
+        var pair = new SnapshotPair(store.createSnapshot(), model.createSnapshot());
+        if (random.nextInt(flushInterval) == 0) {
+            store.flush(new RecoveryPoint(++seqno, new byte[1]));
+        }
+        return pair;
+    }
+
+    private void compareReads(SnapshotPair pair, Random random) {
+        for (int round = 0; round < 4; round++) {
+            int id = random.nextInt(keyCount);
+            byte[] key = createKey(id);
+            byte[] end = createKey(Math.max(0, id + random.nextInt(-2, random.nextInt(10) == 0 ? 400 : 30)));
+            boolean cacheOnly = random.nextBoolean();
+            try {
+                assertThat(pair.actual().get(key, cacheOnly))
+                        .isEqualTo(pair.expected().get(key, false));
+                compareScan(pair, key, end, random.nextInt(3) == 0, cacheOnly);
+            } catch (CacheMissException miss) {
+                assertThat(cacheOnly).isTrue();
+            }
+        }
+    }
+
+    private static void compareScan(SnapshotPair pair, byte[] from, byte[] to, boolean reverse, boolean cacheOnly) {
+        try (StoreCursor actual = pair.actual().scan(from, to, reverse, cacheOnly);
+                StoreCursor expected = pair.expected().scan(from, to, reverse, false)) {
+            while (expected.next()) {
+                assertThat(actual.next()).isTrue();
+                assertThat(actual.getKey()).isEqualTo(expected.getKey());
+                assertThat(actual.getValue()).isEqualTo(expected.getValue());
+            }
+            assertThat(actual.next()).isFalse();
+        }
+    }
+
+    /** A few values exceed a cache page or an arena chunk. */
+    private Mutation createMutation(Random random) {
+        int id = random.nextInt(4) == 0 ? random.nextInt(8) : random.nextInt(keyCount);
+        if (random.nextInt(1000) == 0) {
+            return new Mutation.DeleteRange(createKey(id), createKey(id + random.nextInt(1, 100)));
+        }
+        if (random.nextInt(4) == 0) {
+            return new Mutation.Delete(createKey(id));
+        }
+        byte[] buffer = new byte[1 + random.nextInt(random.nextInt(300) == 0 ? 90_000 : 60)];
+        random.nextBytes(buffer);
+        return new Mutation.Put(createKey(id), buffer, 1, buffer.length - 1);
+    }
+
+    /** Keys ascend with {@code id}. Neighbours differ only in trailing zeros, or only beyond the inline prefix. */
+    private static byte[] createKey(int id) {
+        byte[] group = Ints.toByteArray(id / 50 * 5_000_000);
+        int member = id % 50;
+        return member < 20
+                ? Arrays.copyOf(group, group.length + member)
+                : Bytes.concat(group, new byte[20], new byte[] {(byte) (5 * member)});
+    }
+}
