@@ -44,3 +44,6 @@ load 20. The row has 8 columns and encodes to 356 bytes.
 - PAD SPACE was implemented by trimming. That gives the right equality but sorts `'a\t'` after `'a'`, where MySQL sorts it before. Keys now mark each
   space with what follows its run, for two more bytes a key and one a space. The default collation is NO PAD and pays nothing.
 - JSON was stored as text, which turns the DECIMAL in `JSON_OBJECT('price', 1.50)` into the double 1.5. It is now stored with type tags.
+- All Unicode collations used ICU's root rules. `utf8mb4_unicode_ci` then made `o` equal `ø`, so a valid dump could fail on a unique key. Ranking 575
+  characters on both servers gave the letters that needed rules; equality now agrees for all of them in the five collations checked. Loading ICU and
+  compiling the rules takes 257 ms, once per process (one run).

@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 /**
  * The static type of a column or expression. {@link TypeFamily} lists the Java class of its values.
  *
- * @param length decimal digits for integers and DECIMAL (BOOL is a TINYINT of length 1), bits for BIT, characters for
+ * @param length decimal digits for integers and DECIMAL (1 marks a truth value), bits for BIT, characters for
  *     CHAR, VARCHAR, ENUM and SET, bytes for the binary types and TEXT, and 0 for temporal types
  * @param scale fractional digits of a number or of seconds; {@link #FLOATING_SCALE} for plain FLOAT and DOUBLE
  * @param unsigned on VARBINARY, marks a hexadecimal or bit literal, whose bytes are an integer in a numeric context

@@ -99,21 +99,13 @@ class DifferentialTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void expressionsHaveTheSameValuesAndTypes(long seed) throws IOException {
-        Grammar grammar = createTables("expressions", seed);
-        for (int i = 0; i < 2500; i++) {
-            servers.compareStatement(grammar.expandTemplate("SELECT <expression> FROM <table> a"), Detail.TYPES);
-        }
-        assertNoDifference();
+        compareReads(createTables("expressions", seed), "SELECT <expression> FROM <table> a", 2500, Detail.TYPES);
     }
 
     @ParameterizedTest
     @MethodSource("listSeeds")
     void queriesReturnTheSameRows(long seed) throws IOException {
-        Grammar grammar = createTables("queries", seed);
-        for (int i = 0; i < 1500; i++) {
-            servers.compareStatement(grammar.expandTemplate("<query>"), Detail.TYPE_FAMILIES);
-        }
-        assertNoDifference();
+        compareReads(createTables("queries", seed), "<query>", 1500, Detail.TYPE_FAMILIES);
     }
 
     @ParameterizedTest
@@ -145,6 +137,13 @@ class DifferentialTest {
             String load = "LOAD DATA LOCAL INFILE '" + file + "' INTO TABLE t " + grammar.expandTemplate("<format>");
             Stream.of("BEGIN", load, "SELECT * FROM t", "ROLLBACK")
                     .forEach(sql -> servers.compareStatement(sql, Detail.TYPES));
+        }
+        assertNoDifference();
+    }
+
+    private void compareReads(Grammar grammar, String template, int statementCount, Detail detail) throws IOException {
+        for (int i = 0; i < statementCount; i++) {
+            servers.compareStatement(grammar.expandTemplate(template), detail);
         }
         assertNoDifference();
     }

@@ -45,8 +45,8 @@ public final class Arithmetic {
                     .apply(Operand.asDouble(operand), (value, _) -> -value);
         }
         if (type.kind() == TypeKind.DECIMAL
-                || (type.length() > SqlType.BIGINT.length()
-                        && (operand instanceof Constant || operand instanceof ParameterValue))) {
+                || operand instanceof Constant(Long _, SqlType _)
+                || (type.length() > SqlType.BIGINT.length() && operand instanceof ParameterValue)) {
             return Derivation.of(SqlType.ofDecimal((int) type.length(), type.scale()))
                     .withInheritedNullability()
                     .apply(Operand.asDecimal(operand), (value, _) -> value.negate());

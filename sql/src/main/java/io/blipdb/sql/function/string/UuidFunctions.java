@@ -4,8 +4,10 @@ import com.google.common.primitives.Longs;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.Variability;
 import io.blipdb.sql.expression.operator.Logic;
+import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
@@ -57,8 +59,8 @@ public final class UuidFunctions {
                 call -> EncodingFunctions.deriveBytes(UUID_BYTES)
                         .apply(
                                 call.asText(0),
-                                call.withDefault(1, 0L).asLong(1),
-                                (text, swapFlag, _) -> toBytes(text, swapFlag != 0)));
+                                asSwapFlag(call),
+                                (text, isTimeOrdered, _) -> toBytes(text, isTimeOrdered)));
         registry.define(
                 "bin_to_uuid",
                 1,
@@ -66,14 +68,18 @@ public final class UuidFunctions {
                 call -> call.deriveText(UUID_LENGTH)
                         .apply(
                                 call.asBytes(0),
-                                call.withDefault(1, 0L).asLong(1),
-                                (bytes, swapFlag, _) -> toText(bytes, swapFlag != 0)));
+                                asSwapFlag(call),
+                                (bytes, isTimeOrdered, _) -> toText(bytes, isTimeOrdered)));
         registry.define(
                 "random_bytes",
                 1,
                 call -> EncodingFunctions.deriveBytes(MAX_RANDOM_BYTES)
                         .withVariability(Variability.VOLATILE)
                         .apply(call.asLong(0), (length, _) -> generateBytes(length)));
+    }
+
+    private static Operand<Boolean> asSwapFlag(Call call) {
+        return call.withDefault(1, 0L).asLong(1).map((flag, _) -> flag != 0);
     }
 
     private static UUID generateUuid() {

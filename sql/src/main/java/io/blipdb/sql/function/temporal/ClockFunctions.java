@@ -57,7 +57,7 @@ public final class ClockFunctions {
     }
 
     private static Expression bindCurrentTime(Call call, TypeKind kind, boolean isUtc) {
-        // A precision that was lifted to a parameter is known only at run time.
+        // A precision that is a placeholder is known only at run time.
         Call complete = call.withDefault(0, 0L);
         SqlType type = SqlType.of(kind, 0, checkScale(complete.getConstantOr(0, SqlType.MAX_TEMPORAL_SCALE), call));
         return Derivation.of(type)
