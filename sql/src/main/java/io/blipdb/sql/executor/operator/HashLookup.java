@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.operator;
 
+import static java.util.Objects.requireNonNull;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
@@ -19,13 +20,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param input must not depend on any other table of the statement
  * @param stateSlot holds the hash table
+ * @param fallback produces the same rows without a hash table, and takes over if memory is scarce; or null
  */
-public record HashLookup(RowSource input, HashKey buildKey, HashKey probeKey, FrameSlots slots, int stateSlot)
-        implements RowSource {
+public record HashLookup(RowSource input, HashKey buildKey, HashKey probeKey, FrameSlots slots, int stateSlot, @Nullable RowSource fallback) implements RowSource {
     private record HashTable(Map<Object, List<@Nullable Object[]>> rowsByKey) {}
 
     /** Creates a lookup of the rows in which each of {@code buildValues} equals that of {@code probeValues}. */
-    public static RowSource of(
+    public static HashLookup of(
             RowSource input,
             List<? extends Expression> buildValues,
             List<Expression> probeValues,
@@ -38,8 +39,10 @@ public record HashLookup(RowSource input, HashKey buildKey, HashKey probeKey, Fr
             buildParts.add(Coercions.coerceTo(buildValues.get(index), type));
             probeParts.add(Coercions.coerceTo(probeValues.get(index), type));
         }
-        return new HashLookup(input, new HashKey(buildParts), new HashKey(probeParts), slots, stateSlot);
-    }
+        return new HashLookup(input, new HashKey(buildParts), new HashKey(probeParts), slots, stateSlot, null);
+}
+
+public HashLookup withFallback(RowSource source) { return new HashLookup(input, buildKey, probeKey, slots, stateSlot, source); }
 
     /** Creates a source that runs {@code input} once, and from then on repeats the values of its {@code columns}. */
     public static RowSource ofAllRows(RowSource input, List<RowValue> columns, int stateSlot) {
@@ -52,15 +55,17 @@ public record HashLookup(RowSource input, HashKey buildKey, HashKey probeKey, Fr
         if (key == null) {
             return true;
         }
-        HashTable table = frame[stateSlot] instanceof HashTable built ? built : buildTable(frame, context);
+        if (frame[stateSlot] == null) { frame[stateSlot] = buildTable(frame, context); }
+if (!(frame[stateSlot] instanceof HashTable table)) { return requireNonNull(fallback).produceRows(frame, context, consumer); }
         List<@Nullable Object[]> rows = table.rowsByKey.get(key);
         return rows == null || slots.replayRows(rows, frame, context, consumer);
     }
 
-    private HashTable buildTable(@Nullable Object[] frame, StatementContext context) {
+    /** Returns the hash table, or {@link #fallback} if building it was abandoned. */
+private @Nullable Object buildTable(@Nullable Object[] frame, StatementContext context) {
         HashTable table = new HashTable(new HashMap<>());
         MemoryReservation memory = new MemoryReservation(context);
-        input.produceRows(frame, context, () -> {
+        boolean isComplete = input.produceRows(frame, context, () -> {
             Object key = buildKey.computeJoinKey(frame, context);
             if (key != null) {
                 @Nullable Object[] row = slots.saveValues(frame);
@@ -68,9 +73,8 @@ public record HashLookup(RowSource input, HashKey buildKey, HashKey probeKey, Fr
                 memory.reserveHashEntry(key);
                 table.rowsByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(row);
             }
-            return true;
-        });
-        frame[stateSlot] = table;
+            return fallback == null || context.getMemoryAccount().hasSpareCapacity(); });
+if (!isComplete) { memory.releaseAll(); return fallback; }
         return table;
     }
 }

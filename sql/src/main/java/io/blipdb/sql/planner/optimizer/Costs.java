@@ -5,6 +5,12 @@ final class Costs {
     static final double POINT_READ = 5;
     static final double SEEK = 12;
 
+/**
+ * How much longer point reads and seeks take than their costs say. With the true costs, join ordering would scan
+ * small tables, and so certify all their rows.
+ */
+static final double LOOKUP_DISCOUNT = 2;
+
     /**
      * Following a secondary index entry to its row. The value is deliberately below the time that this takes: whatever
      * a transaction reads is certified, so the narrower index is better than the slightly faster one.

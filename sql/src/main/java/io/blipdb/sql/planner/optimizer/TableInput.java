@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Plans the reading of one table in a join: directly for each outer row, or through a hash table. */
 final class TableInput implements JoinInput {
     /** Where an index can serve a join, a larger hash table is not worth its memory. */
-    private static final double MAXIMUM_OPTIONAL_HASH_ROW_COUNT = 250_000;
+    private static final double MAXIMUM_OPTIONAL_HASH_ROW_COUNT = 2_000_000;
 
     private final PlanningState state;
     private final SourceTable table;
@@ -74,20 +74,20 @@ final class TableInput implements JoinInput {
                 : Math.min(direct.rowCount(), Math.max(1, build.rowCount() / runCount));
         double buildCost = build.cost() + build.rowCount() * Costs.HASH_INSERTION;
         double probeCost = (1 + (keys.isEmpty() ? build.rowCount() : matchCount)) * Costs.BUFFERED_ROW;
-        long directRunCount = hasLookup ? Math.round(buildCost / direct.cost()) : runCount < 2 ? 1 : 0;
+        IndexPath path = direct.drivingPath();
+double lookupCost = direct.cost() + (path != null && path.fetchesRow() ? path.getRowCount() * Costs.POINT_READ : 0);
+long directRunCount = hasLookup ? 1 + Math.round(buildCost / (lookupCost * Costs.LOOKUP_DISCOUNT)) : runCount < 2 ? 1 : 0;
         double cost = Math.min(direct.cost(), (directRunCount * direct.cost() + buildCost) / runCount + probeCost);
         return new Plan(matchCount, cost, () -> {
             if (!hasLookup) {
-                state.getExplanation().addNote(relation, "Using join buffer (hash join)");
-            }
-            return directRunCount == 0
-                    ? buildHashLookup(build, keys, available)
-                    : new AdaptiveChoice(
-                            direct.buildSource(),
-                            buildHashLookup(build, keys, available),
-                            directRunCount,
-                            state.allocateSlot());
-        });
+  state.getExplanation().addNote(relation, "Using join buffer (hash join)");
+}
+RowSource unbuffered = direct.buildSource();
+HashLookup lookup = createHashLookup(build, keys);
+RowSource buffered = Conjunct.addFilter(hasLookup || keys.isEmpty() ? lookup.withFallback(unbuffered) : lookup,
+   findConjuncts(available).stream().filter(conjunct -> conjunct.dependencies() != table.getMask()).toList());
+return new AdaptiveChoice(unbuffered, buffered, directRunCount, state.allocateSlot());
+});
     }
 
     Plan planTableScan(long available) {
@@ -169,17 +169,13 @@ final class TableInput implements JoinInput {
                 .toList();
     }
 
-    private RowSource buildHashLookup(Plan build, List<Conjunct.Equality> keys, long available) {
-        RowSource lookup = HashLookup.of(
+    private HashLookup createHashLookup(Plan build, List<Conjunct.Equality> keys) {
+return HashLookup.of(
                 build.buildSource(),
                 Lists.transform(keys, key -> key.left().expression()),
                 Lists.transform(keys, key -> key.right().expression()),
                 FrameSlots.of(slots),
                 state.allocateSlot());
-        return Conjunct.addFilter(
-                lookup,
-                findConjuncts(available).stream()
-                        .filter(conjunct -> conjunct.dependencies() != table.getMask())
-                        .toList());
+        
     }
 }
