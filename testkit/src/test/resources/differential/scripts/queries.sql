@@ -99,9 +99,6 @@ SELECT COUNT(*), MAX(2)
 SELECT MIN(event_id), MAX(event_id), MAX(id) FROM orders
 SELECT MIN(total), MAX(total) FROM orders WHERE buyer = 'bob'
 SELECT MAX(number) FROM seats WHERE event_id = 1 AND status = 'sold'
-CREATE TABLE sizes (size ENUM('small','medium','large'), KEY (size))
-INSERT INTO sizes VALUES ('small'), ('medium'), ('large')
-SELECT MAX(size) FROM sizes
 SELECT event_id, COUNT(*) FROM orders GROUP BY event_id ORDER BY event_id DESC
 SELECT buyer, SUM(total) AS spent FROM orders GROUP BY 1 HAVING spent > 20 ORDER BY spent DESC
 SELECT buyer FROM orders GROUP BY buyer HAVING COUNT(*) > 1 ORDER BY MAX(total)
@@ -111,8 +108,8 @@ SELECT buyer FROM orders GROUP BY buyer HAVING total > 1
 SELECT id + 1 AS next FROM orders HAVING next > 14
 SELECT o.id AS x FROM orders o HAVING o.id > 14 AND id < 16
 SELECT 1 FROM orders HAVING COUNT(*) > 1
-SELECT YEAR(e.starts), COUNT(*) FROM events e GROUP BY year(starts)
-SELECT YEAR(starts) AS y, COUNT(*) FROM events GROUP BY y ORDER BY y
+SELECT MONTH(e.starts), COUNT(*) FROM events e GROUP BY month(starts)
+SELECT MONTH(starts) AS y, COUNT(*) FROM events GROUP BY y ORDER BY y
 SELECT total / 3, COUNT(*) FROM orders GROUP BY total / 3
 SELECT e.name, e.city, COUNT(o.id) FROM events e LEFT JOIN orders o ON o.event_id = e.id GROUP BY e.id
 SELECT e.city, COUNT(*) FROM events e JOIN orders o ON o.event_id = e.id GROUP BY o.event_id

@@ -38,14 +38,16 @@ public final class MemoryAccount {
 
     public void release(long sizeBytes) {
         usedBytes -= sizeBytes;
-if (borrowedBytes > usedBytes) {
-  availableBytes.addAndGet(borrowedBytes - usedBytes);
-  borrowedBytes = usedBytes;
-}
-}
+        if (borrowedBytes > usedBytes) {
+            availableBytes.addAndGet(borrowedBytes - usedBytes);
+            borrowedBytes = usedBytes;
+        }
+    }
 
-/** Returns whether memory is plentiful enough to be used for an optimization that the statement can do without. */
-public boolean hasSpareCapacity() { return availableBytes.get() > PROCESS_LIMIT_BYTES / 2; }
+    /** Returns whether memory is plentiful enough to be used for an optimization that the statement can do without. */
+    public boolean hasSpareCapacity() {
+        return availableBytes.get() > PROCESS_LIMIT_BYTES / 2;
+    }
 
     /** Releases everything. The session calls it after each execution, whether or not that succeeded. */
     public void reset() {

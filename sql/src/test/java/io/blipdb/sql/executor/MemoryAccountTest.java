@@ -3,8 +3,8 @@ package io.blipdb.sql.executor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.blipdb.sql.error.SqlException;
 import com.google.common.reflect.Reflection;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.operator.FrameSlots;
 import io.blipdb.sql.executor.operator.HashLookup;
 import io.blipdb.sql.executor.operator.Projection;
@@ -19,15 +19,19 @@ import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class MemoryAccountTest {
     private static final long MEBIBYTE = 1 << 20;
-private static final RowValue NUMBER = new RowValue(0, SqlType.BIGINT, false);
-private static final FrameSlots SLOTS = FrameSlots.ofColumns(List.of(NUMBER));
-private static final RowSource MILLION_NUMBERS = (frame, _, consumer) -> LongStream.range(0, 1_000_000).allMatch(number -> { frame[0] = number; return consumer.acceptRow(); });
+    private static final RowValue NUMBER = new RowValue(0, SqlType.BIGINT, false);
+    private static final FrameSlots SLOTS = FrameSlots.ofColumns(List.of(NUMBER));
+    private static final RowSource MILLION_NUMBERS =
+            (frame, _, consumer) -> LongStream.range(0, 1_000_000).allMatch(number -> {
+                frame[0] = number;
+                return consumer.acceptRow();
+            });
 
     private final AtomicLong availableBytes = new AtomicLong(10 * MEBIBYTE);
     private final MemoryAccount first = new MemoryAccount(availableBytes);
@@ -53,34 +57,36 @@ private static final RowSource MILLION_NUMBERS = (frame, _, consumer) -> LongStr
 
     @Test
     void releasedMemoryIsAvailableToOtherStatementsAtOnce() {
- first.reserve(6 * MEBIBYTE);
- first.release(5 * MEBIBYTE);
- assertThat(availableBytes).hasValue(9 * MEBIBYTE);
-}
+        first.reserve(6 * MEBIBYTE);
+        first.release(5 * MEBIBYTE);
+        assertThat(availableBytes).hasValue(9 * MEBIBYTE);
+    }
 
-@Test
-void sortFailsAtTheLimitUnlessALimitClauseBoundsIt() {
- List<SortKey> keys = List.of(new SortKey(NUMBER, true));
- RowLimit topThree = new RowLimit(new Constant(3L, SqlType.BIGINT), new Constant(0L, SqlType.BIGINT));
- assertThat(readNumbers(new Slice(new Sort(MILLION_NUMBERS, keys, SLOTS, topThree), topThree))).containsExactly(999_999L, 999_998L, 999_997L);
- assertThatThrownBy(() -> readNumbers(new Sort(MILLION_NUMBERS, keys, SLOTS, null))).hasMessageContaining("Out of query memory");
-}
+    @Test
+    void sortFailsAtTheLimitUnlessALimitClauseBoundsIt() {
+        List<SortKey> keys = List.of(new SortKey(NUMBER, true));
+        RowLimit topThree = new RowLimit(new Constant(3L, SqlType.BIGINT), new Constant(0L, SqlType.BIGINT));
+        assertThat(readNumbers(new Slice(new Sort(MILLION_NUMBERS, keys, SLOTS, topThree), topThree)))
+                .containsExactly(999_999L, 999_998L, 999_997L);
+        assertThatThrownBy(() -> readNumbers(new Sort(MILLION_NUMBERS, keys, SLOTS, null)))
+                .hasMessageContaining("Out of query memory");
+    }
 
-@Test
-void hashJoinFailsAtTheLimitUnlessItCanFallBackToAnIndex() {
- Expression seven = new Constant(7L, SqlType.BIGINT);
- HashLookup lookup = HashLookup.of(MILLION_NUMBERS, List.of(NUMBER), List.of(seven), SLOTS, 1);
- RowSource index = Projection.of(new SingleRow(), List.of(new Projection.Computation(0, seven)));
- assertThat(readNumbers(lookup.withFallback(index))).containsExactly(7L);
- assertThatThrownBy(() -> readNumbers(lookup)).hasMessageContaining("Out of query memory");
-}
+    @Test
+    void hashJoinFailsAtTheLimitUnlessItCanFallBackToAnIndex() {
+        Expression seven = new Constant(7L, SqlType.BIGINT);
+        HashLookup lookup = HashLookup.of(MILLION_NUMBERS, List.of(NUMBER), List.of(seven), SLOTS, 1);
+        RowSource index = Projection.of(new SingleRow(), List.of(new Projection.Computation(0, seven)));
+        assertThat(readNumbers(lookup.withFallback(index))).containsExactly(7L);
+        assertThatThrownBy(() -> readNumbers(lookup)).hasMessageContaining("Out of query memory");
+    }
 
-private List<Object> readNumbers(RowSource source) {
- // These operators use the context only for memory and for counting rows.
- StatementContext context = Reflection.newProxy(StatementContext.class, (_, _, _) -> first);
- Object[] frame = new Object[2];
- List<Object> numbers = new ArrayList<>();
- source.produceRows(frame, context, () -> numbers.add(frame[0]));
- return numbers;
-}
+    private List<Object> readNumbers(RowSource source) {
+        // These operators use the context only for memory and for counting rows.
+        StatementContext context = Reflection.newProxy(StatementContext.class, (_, _, _) -> first);
+        Object[] frame = new Object[2];
+        List<Object> numbers = new ArrayList<>();
+        source.produceRows(frame, context, () -> numbers.add(frame[0]));
+        return numbers;
+    }
 }

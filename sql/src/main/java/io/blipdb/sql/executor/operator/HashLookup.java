@@ -1,6 +1,7 @@
 package io.blipdb.sql.executor.operator;
 
 import static java.util.Objects.requireNonNull;
+
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
@@ -22,7 +23,14 @@ import org.jspecify.annotations.Nullable;
  * @param stateSlot holds the hash table
  * @param fallback produces the same rows without a hash table, and takes over if memory is scarce; or null
  */
-public record HashLookup(RowSource input, HashKey buildKey, HashKey probeKey, FrameSlots slots, int stateSlot, @Nullable RowSource fallback) implements RowSource {
+public record HashLookup(
+        RowSource input,
+        HashKey buildKey,
+        HashKey probeKey,
+        FrameSlots slots,
+        int stateSlot,
+        @Nullable RowSource fallback)
+        implements RowSource {
     private record HashTable(Map<Object, List<@Nullable Object[]>> rowsByKey) {}
 
     /** Creates a lookup of the rows in which each of {@code buildValues} equals that of {@code probeValues}. */
@@ -40,9 +48,11 @@ public record HashLookup(RowSource input, HashKey buildKey, HashKey probeKey, Fr
             probeParts.add(Coercions.coerceTo(probeValues.get(index), type));
         }
         return new HashLookup(input, new HashKey(buildParts), new HashKey(probeParts), slots, stateSlot, null);
-}
+    }
 
-public HashLookup withFallback(RowSource source) { return new HashLookup(input, buildKey, probeKey, slots, stateSlot, source); }
+    public HashLookup withFallback(RowSource source) {
+        return new HashLookup(input, buildKey, probeKey, slots, stateSlot, source);
+    }
 
     /** Creates a source that runs {@code input} once, and from then on repeats the values of its {@code columns}. */
     public static RowSource ofAllRows(RowSource input, List<RowValue> columns, int stateSlot) {
@@ -55,14 +65,18 @@ public HashLookup withFallback(RowSource source) { return new HashLookup(input, 
         if (key == null) {
             return true;
         }
-        if (frame[stateSlot] == null) { frame[stateSlot] = buildTable(frame, context); }
-if (!(frame[stateSlot] instanceof HashTable table)) { return requireNonNull(fallback).produceRows(frame, context, consumer); }
+        if (frame[stateSlot] == null) {
+            frame[stateSlot] = buildTable(frame, context);
+        }
+        if (!(frame[stateSlot] instanceof HashTable table)) {
+            return requireNonNull(fallback).produceRows(frame, context, consumer);
+        }
         List<@Nullable Object[]> rows = table.rowsByKey.get(key);
         return rows == null || slots.replayRows(rows, frame, context, consumer);
     }
 
     /** Returns the hash table, or {@link #fallback} if building it was abandoned. */
-private @Nullable Object buildTable(@Nullable Object[] frame, StatementContext context) {
+    private @Nullable Object buildTable(@Nullable Object[] frame, StatementContext context) {
         HashTable table = new HashTable(new HashMap<>());
         MemoryReservation memory = new MemoryReservation(context);
         boolean isComplete = input.produceRows(frame, context, () -> {
@@ -73,8 +87,12 @@ private @Nullable Object buildTable(@Nullable Object[] frame, StatementContext c
                 memory.reserveHashEntry(key);
                 table.rowsByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(row);
             }
-            return fallback == null || context.getMemoryAccount().hasSpareCapacity(); });
-if (!isComplete) { memory.releaseAll(); return fallback; }
+            return fallback == null || context.getMemoryAccount().hasSpareCapacity();
+        });
+        if (!isComplete) {
+            memory.releaseAll();
+            return fallback;
+        }
         return table;
     }
 }

@@ -5,11 +5,11 @@ final class Costs {
     static final double POINT_READ = 5;
     static final double SEEK = 12;
 
-/**
- * How much longer point reads and seeks take than their costs say. With the true costs, join ordering would scan
- * small tables, and so certify all their rows.
- */
-static final double LOOKUP_DISCOUNT = 2;
+    /**
+     * How much longer point reads and seeks take than their costs say. With the true costs, join ordering would scan
+     * small tables, and so certify all their rows.
+     */
+    static final double LOOKUP_DISCOUNT = 2;
 
     /**
      * Following a secondary index entry to its row. The value is deliberately below the time that this takes: whatever

@@ -75,19 +75,24 @@ final class TableInput implements JoinInput {
         double buildCost = build.cost() + build.rowCount() * Costs.HASH_INSERTION;
         double probeCost = (1 + (keys.isEmpty() ? build.rowCount() : matchCount)) * Costs.BUFFERED_ROW;
         IndexPath path = direct.drivingPath();
-double lookupCost = direct.cost() + (path != null && path.fetchesRow() ? path.getRowCount() * Costs.POINT_READ : 0);
-long directRunCount = hasLookup ? 1 + Math.round(buildCost / (lookupCost * Costs.LOOKUP_DISCOUNT)) : runCount < 2 ? 1 : 0;
+        double lookupCost =
+                direct.cost() + (path != null && path.fetchesRow() ? path.getRowCount() * Costs.POINT_READ : 0);
+        long directRunCount =
+                hasLookup ? 1 + Math.round(buildCost / (lookupCost * Costs.LOOKUP_DISCOUNT)) : runCount < 2 ? 1 : 0;
         double cost = Math.min(direct.cost(), (directRunCount * direct.cost() + buildCost) / runCount + probeCost);
         return new Plan(matchCount, cost, () -> {
             if (!hasLookup) {
-  state.getExplanation().addNote(relation, "Using join buffer (hash join)");
-}
-RowSource unbuffered = direct.buildSource();
-HashLookup lookup = createHashLookup(build, keys);
-RowSource buffered = Conjunct.addFilter(hasLookup || keys.isEmpty() ? lookup.withFallback(unbuffered) : lookup,
-   findConjuncts(available).stream().filter(conjunct -> conjunct.dependencies() != table.getMask()).toList());
-return new AdaptiveChoice(unbuffered, buffered, directRunCount, state.allocateSlot());
-});
+                state.getExplanation().addNote(relation, "Using join buffer (hash join)");
+            }
+            RowSource unbuffered = direct.buildSource();
+            HashLookup lookup = createHashLookup(build, keys);
+            RowSource buffered = Conjunct.addFilter(
+                    hasLookup || keys.isEmpty() ? lookup.withFallback(unbuffered) : lookup,
+                    findConjuncts(available).stream()
+                            .filter(conjunct -> conjunct.dependencies() != table.getMask())
+                            .toList());
+            return new AdaptiveChoice(unbuffered, buffered, directRunCount, state.allocateSlot());
+        });
     }
 
     Plan planTableScan(long available) {
@@ -170,12 +175,11 @@ return new AdaptiveChoice(unbuffered, buffered, directRunCount, state.allocateSl
     }
 
     private HashLookup createHashLookup(Plan build, List<Conjunct.Equality> keys) {
-return HashLookup.of(
+        return HashLookup.of(
                 build.buildSource(),
                 Lists.transform(keys, key -> key.left().expression()),
                 Lists.transform(keys, key -> key.right().expression()),
                 FrameSlots.of(slots),
                 state.allocateSlot());
-        
     }
 }
