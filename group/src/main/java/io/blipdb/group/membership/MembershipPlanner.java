@@ -8,7 +8,6 @@ import io.blipdb.group.format.Session;
 import io.blipdb.group.format.VoterSet;
 import io.blipdb.group.order.Sequencer;
 import io.blipdb.group.state.ConditionTimer;
-import io.blipdb.group.state.IntervalTimer;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
 import io.blipdb.group.state.Peers;
@@ -27,7 +26,6 @@ public final class MembershipPlanner {
     private final Peers peers;
     private final Sequencer sequencer;
     private final VoterPlanner voterPlanner;
-    private final IntervalTimer planTimer;
     private final ConditionTimer settleTimer;
 
     public MembershipPlanner(NodeContext context, Sequencer sequencer) {
@@ -36,7 +34,6 @@ public final class MembershipPlanner {
         this.peers = context.peers();
         this.sequencer = sequencer;
         this.voterPlanner = new VoterPlanner(context);
-        this.planTimer = new IntervalTimer(context.clock(), context.timeouts().heartbeatNanos());
         this.settleTimer = new ConditionTimer(context.clock());
     }
 
@@ -50,12 +47,12 @@ public final class MembershipPlanner {
     public void onTick() {
         if (!mayAppend()) {
             settleTimer.reset();
-        } else if (planTimer.tryAcquire()) {
-            Membership next = planNextMembership(replica.getMembership());
-            if (next != null) {
-                settleTimer.reset();
-                sequencer.appendMembership(next);
-            }
+            return;
+        }
+        Membership next = planNextMembership(replica.getMembership());
+        if (next != null) {
+            settleTimer.reset();
+            sequencer.appendMembership(next);
         }
     }
 

@@ -1,12 +1,12 @@
 package io.blipdb.group.protocol;
 
-import io.blipdb.group.Member;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
 import io.blipdb.group.state.Peers;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Explains to an operator why a member cannot serve or commit. */
 final class WaitingReasons {
@@ -74,9 +74,9 @@ final class WaitingReasons {
     }
 
     private String listNames(Predicate<Peer> condition) {
-        return context.replica().getMembership().listAllMembers().stream()
-                .filter(member -> condition.test(peers.getPeer(member.id())))
-                .map(Member::name)
+        return Stream.concat(peers.getRemotes().stream(), Stream.of(peers.getLocal()))
+                .filter(condition)
+                .map(peer -> peers.getName(peer.getId()))
                 .collect(Collectors.joining(", "));
     }
 }

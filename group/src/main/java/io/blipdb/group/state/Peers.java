@@ -102,10 +102,15 @@ public final class Peers {
                         : ProtocolClock.NEVER);
     }
 
-    /** Returns whether {@code condition} holds for every member that has a vote, in whichever incarnation. */
+    /**
+     * Returns whether {@code condition} holds for every member that has a vote, in whichever incarnation. Members that
+     * only the configuration file lists count too, because a restored log may predate their addition.
+     */
     public boolean isUnanimous(Predicate<Peer> condition) {
+        Membership membership = replica.getMembership();
         return replica.isMembershipKnown()
-                && replica.getMembership().isUnanimous(voter -> condition.test(peersById[voter.memberId()]));
+                && membership.isUnanimous(voter -> condition.test(peersById[voter.memberId()]))
+                && remotes.stream().allMatch(peer -> membership.isConfigured(peer.getId()) || condition.test(peer));
     }
 
     /** Returns whether the members that satisfy {@code condition} can elect a sequencer. */

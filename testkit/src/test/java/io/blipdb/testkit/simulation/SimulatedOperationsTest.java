@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.Member;
+import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.invariant.TransactionRecord;
 import java.time.Duration;
@@ -78,6 +79,7 @@ class SimulatedOperationsTest {
     @Test
     void memberFormsAQuorumWithMembersThatWereAddedInItsAbsence() {
         try (var test = new ScriptedCluster(3)) {
+            // Dropped, not delayed: a late stream would tell node 0 about the new members.
             Runnable endIsolation = test.cluster
                     .getContext()
                     .network()
@@ -86,6 +88,23 @@ class SimulatedOperationsTest {
             addTwoMembers(test);
             test.runForMillis(3000);
             test.getNodes(1, 2).forEach(SimulatedNode::losePower);
+            endIsolation.run();
+            test.verifyRecovery();
+        }
+    }
+
+    @Test
+    void backupThatPredatesTheOtherMembersCannotElectItself() {
+        try (var test = new ScriptedCluster(1)) {
+            SimulatedNode founder = test.cluster.getNode(0);
+            NodeStorage backup = founder.getStorage().copyFiles(test.scheduler.getRandom());
+            addTwoMembers(test);
+            test.runForMillis(3000);
+            Runnable endIsolation = test.network.isolateNode(founder);
+            founder.replaceStorage(backup);
+            test.cluster.startNode(founder);
+            test.runForMillis(3000);
+            assertThat(founder.getStatus().waitingReason()).startsWith("waiting for node1, node2");
             endIsolation.run();
             test.verifyRecovery();
         }

@@ -37,7 +37,7 @@ final class ObservedLog extends ForwardingLog {
             checkMembership(entry, membership);
             reportStep(membership.isJoint() ? "joint membership appended" : "membership appended", entry.seqno());
         } else if (!Payloads.isFragment(entry.payload())) {
-            checkPromises(entry);
+            checkEpoch(entry);
             reportStep("epoch start appended", entry.seqno());
         }
     }
@@ -79,10 +79,11 @@ final class ObservedLog extends ForwardingLog {
         }
         OverlappingQuorums.checkMembership(ledger, membership);
         ledger.recordMembership(membership);
-        checkPromises(entry);
+        checkEpoch(entry);
     }
 
-    private void checkPromises(LogEntry entry) {
+    private void checkEpoch(LogEntry entry) {
+        context.invariants().sequencerCompleteness().checkAppend(this, entry.epoch());
         context.invariants().durablePromises().checkAppend(ledger, metadata, entry.epoch());
     }
 

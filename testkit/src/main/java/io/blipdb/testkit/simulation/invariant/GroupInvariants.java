@@ -10,6 +10,7 @@ public record GroupInvariants(
         SameViewDelivery sameViewDelivery,
         ExactlyOnce exactlyOnce,
         DurablePromises durablePromises,
+        SequencerCompleteness sequencerCompleteness,
         DiskLedger ledger) {
     public GroupInvariants() {
         this(
@@ -18,10 +19,12 @@ public record GroupInvariants(
                 new SameViewDelivery(),
                 new ExactlyOnce(),
                 new DurablePromises(),
+                new SequencerCompleteness(),
                 new DiskLedger());
     }
 
     public void checkDurability(LogPosition delivered) {
+        sequencerCompleteness.recordDelivered(delivered);
         QuorumDurability.checkDelivered(ledger, delivered, durablePromises.getEpochsFrom(delivered.epoch()));
     }
 
