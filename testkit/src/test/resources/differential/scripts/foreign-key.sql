@@ -43,3 +43,6 @@ INSERT INTO pair VALUES (1, 1), (1, 2)
 INSERT INTO pair_child VALUES (1, 1, 1), (1, 1, 2), (1, 2, 3), (9, NULL, 4)
 UPDATE pair SET b = 3 WHERE b = 1
 SELECT * FROM pair_child
+CREATE TABLE self (id INT PRIMARY KEY, parent INT, FOREIGN KEY (parent) REFERENCES self (id))
+INSERT INTO self VALUES (1, 1)
+DELETE FROM self

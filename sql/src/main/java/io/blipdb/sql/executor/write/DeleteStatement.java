@@ -49,12 +49,12 @@ record DeleteStatement(PlannedRows rows, List<Target> targets, boolean joined, b
 
     private List<Deletion> collectDeletions(StatementContext context) {
         List<Deletion> deletions = new ArrayList<>();
-        Set<ByteBuffer> matchedKeys = joined ? new HashSet<>() : null;
+        MatchedRows matchedRows = joined ? new MatchedRows() : null;
         @Nullable Object[] frame = rows.createFrame();
         rows.source().produceRows(frame, context, () -> {
             for (Target target : targets) {
                 byte[] key = target.source().getKey(frame);
-                if (key != null && (matchedKeys == null || matchedKeys.add(ByteBuffer.wrap(key)))) {
+                if (key != null && (matchedRows == null || matchedRows.addRow(target.source(), key))) {
                     deletions.add(
                             new Deletion(target.writer(), TargetTables.bufferRow(target.source(), frame, context)));
                 }

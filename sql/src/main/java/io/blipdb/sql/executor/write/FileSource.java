@@ -65,13 +65,12 @@ record FileSource(
         String content = readFile(context.getStatement());
         List<@Nullable String> fields = new ArrayList<>();
         long recordCount = 0;
-        for (DelimitedReader counter = openReader(content); counter.readRecord(fields); recordCount++) {
+        for (DelimitedReader counter = openReader(content); counter.readRecord(fields, targets.size()); recordCount++) {
             context.getStatement().countExaminedRow();
         }
         DelimitedReader reader = openReader(content);
         return new Rows(recordCount, RowOrigin.FILE, row -> {
-            reader.readRecord(fields);
-            storeFields(fields, row, context);
+            reader.readRecord(fields, targets.size()); storeFields(fields, row, context); if (reader.isTruncated()) { context.getStatement().reportInvalidData(ErrorCode.WARN_TOO_MANY_RECORDS, context.getRowNumber()); }
             System.arraycopy(row, 0, frame, assignments.frameOffset(), row.length);
             assignments.assignValues(frame, row, context);
         });
@@ -114,13 +113,7 @@ record FileSource(
                                             field == null ? null : characterSet.decode(field.getBytes(ISO_8859_1))));
             }
         }
-        if (fields.size() > targets.size() && !hasOnlyTrailingTerminator(fields)) {
-            context.getStatement().reportInvalidData(ErrorCode.WARN_TOO_MANY_RECORDS, context.getRowNumber());
-        }
-    }
-
-    private boolean hasOnlyTrailingTerminator(List<@Nullable String> fields) {
-        return fields.size() == targets.size() + 1 && "".equals(fields.getLast());
+        
     }
 
     /** UTF-8 is passed on as bytes, so that the column reports a malformed sequence instead of storing a substitute. */

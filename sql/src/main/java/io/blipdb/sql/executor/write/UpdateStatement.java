@@ -29,7 +29,7 @@ record UpdateStatement(PlannedRows rows, List<Target> targets, boolean joined, b
     private record RowChange(
             Target target, StoredRow oldRow, @Nullable Object[] newRow) {}
 
-    private record RowIdentity(SourceTable source, ByteBuffer key) {}
+    
 
     @Override
     public Kind getKind() {
@@ -59,14 +59,14 @@ record UpdateStatement(PlannedRows rows, List<Target> targets, boolean joined, b
 
     private List<RowChange> collectChanges(WriteContext context) {
         List<RowChange> changes = new ArrayList<>();
-        Set<RowIdentity> matchedRows = joined ? new HashSet<>() : null;
+        MatchedRows matchedRows = joined ? new MatchedRows() : null;
         @Nullable Object[] frame = rows.createFrame();
         rows.source().produceRows(frame, context.getStatement(), () -> {
             for (Target target : targets) {
                 byte[] key = target.source().getKey(frame);
                 if (key != null
                         && (matchedRows == null
-                                || matchedRows.add(new RowIdentity(target.source(), ByteBuffer.wrap(key))))) {
+                                || matchedRows.addRow(target.source(), key))) {
                     context.startRow(RowOrigin.UPDATE, changes.size() + 1L);
                     StoredRow oldRow = TargetTables.bufferRow(target.source(), frame, context.getStatement());
                     changes.add(new RowChange(target, oldRow, target.update().evaluateRow(oldRow, frame, context)));

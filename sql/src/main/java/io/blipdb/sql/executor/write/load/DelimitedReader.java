@@ -20,7 +20,7 @@ public final class DelimitedReader {
     private final int escape;
     private final StringBuilder field = new StringBuilder();
     private int position;
-    private boolean atEndOfRecord;
+    private boolean atEndOfRecord; private boolean truncated;
 
     public DelimitedReader(String text, FileFormat format) {
         this.text = text;
@@ -45,24 +45,31 @@ public final class DelimitedReader {
     public void skipLines(long lineCount) {
         for (long skippedCount = 0; skippedCount < lineCount && position < text.length(); skippedCount++) {
             while (position < text.length() && !acceptText(format.lineTerminator())) {
-                position += text.charAt(position) == escape && escape != enclosure ? 2 : 1;
+                position += text.charAt(position) == escape ? 2 : 1;
             }
         }
     }
 
-    /** Replaces the contents of {@code fields} with the next record. Returns false at the end of the file. */
-    public boolean readRecord(List<@Nullable String> fields) {
+    /**
+     * Replaces the contents of {@code fields} with at most {@code fieldCount} fields of the next record, and skips the
+     * rest of its line. Returns false at the end of the file.
+     */
+    public boolean readRecord(List<@Nullable String> fields, int fieldCount) {
         int prefixStart = text.indexOf(format.linePrefix(), position);
         position = prefixStart < 0
                 ? text.length()
                 : prefixStart + format.linePrefix().length();
         fields.clear();
         atEndOfRecord = false;
-        while (!atEndOfRecord && position < text.length()) {
+        while (!atEndOfRecord && fields.size() < fieldCount && position < text.length()) {
             fields.add(readField());
         }
-        return !fields.isEmpty();
-    }
+        truncated = !atEndOfRecord && position < text.length() && !acceptText(format.lineTerminator());
+if (truncated) { skipLines(1); }
+return !fields.isEmpty(); }
+
+/** Returns whether the last record had text beyond the fields that were read. */
+public boolean isTruncated() { return truncated; }
 
     private @Nullable String readField() {
         boolean enclosed = text.charAt(position) == enclosure;

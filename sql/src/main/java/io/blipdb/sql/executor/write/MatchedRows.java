@@ -1,0 +1,20 @@
+package io.blipdb.sql.executor.write;
+
+import io.blipdb.replication.Keys;
+import io.blipdb.sql.planner.SourceTable;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Set;
+
+/** The target rows that a join has produced so far; it can produce one many times, but changes it only once. */
+final class MatchedRows {
+    private final Set<MatchedRow> rows = new HashSet<>();
+
+    /** {@code keyHash} spreads the keys, for which {@link ByteBuffer#hashCode()} collides often. */
+    private record MatchedRow(SourceTable source, int keyHash, ByteBuffer key) {}
+
+    /** Returns false if {@code source} has already matched the row with {@code key}. */
+    boolean addRow(SourceTable source, byte[] key) {
+        return rows.add(new MatchedRow(source, Keys.hashKey(key), ByteBuffer.wrap(key)));
+    }
+}
