@@ -8,11 +8,8 @@ import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.executor.write.table.WriteContext;
 import io.blipdb.sql.planner.PlannedRows;
 import io.blipdb.sql.planner.SourceTable;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A planned DELETE. It finds all rows before it deletes one, so that joins and subqueries see none of its changes. */

@@ -70,7 +70,11 @@ record FileSource(
         }
         DelimitedReader reader = openReader(content);
         return new Rows(recordCount, RowOrigin.FILE, row -> {
-            reader.readRecord(fields, targets.size()); storeFields(fields, row, context); if (reader.isTruncated()) { context.getStatement().reportInvalidData(ErrorCode.WARN_TOO_MANY_RECORDS, context.getRowNumber()); }
+            reader.readRecord(fields, targets.size());
+            storeFields(fields, row, context);
+            if (reader.isTruncated()) {
+                context.getStatement().reportInvalidData(ErrorCode.WARN_TOO_MANY_RECORDS, context.getRowNumber());
+            }
             System.arraycopy(row, 0, frame, assignments.frameOffset(), row.length);
             assignments.assignValues(frame, row, context);
         });
@@ -113,7 +117,6 @@ record FileSource(
                                             field == null ? null : characterSet.decode(field.getBytes(ISO_8859_1))));
             }
         }
-        
     }
 
     /** UTF-8 is passed on as bytes, so that the column reports a malformed sequence instead of storing a substitute. */

@@ -9,11 +9,8 @@ import io.blipdb.sql.executor.write.table.WriteContext;
 import io.blipdb.sql.executor.write.table.WriteContext.RowOrigin;
 import io.blipdb.sql.planner.PlannedRows;
 import io.blipdb.sql.planner.SourceTable;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +25,6 @@ record UpdateStatement(PlannedRows rows, List<Target> targets, boolean joined, b
 
     private record RowChange(
             Target target, StoredRow oldRow, @Nullable Object[] newRow) {}
-
-    
 
     @Override
     public Kind getKind() {
@@ -64,9 +59,7 @@ record UpdateStatement(PlannedRows rows, List<Target> targets, boolean joined, b
         rows.source().produceRows(frame, context.getStatement(), () -> {
             for (Target target : targets) {
                 byte[] key = target.source().getKey(frame);
-                if (key != null
-                        && (matchedRows == null
-                                || matchedRows.addRow(target.source(), key))) {
+                if (key != null && (matchedRows == null || matchedRows.addRow(target.source(), key))) {
                     context.startRow(RowOrigin.UPDATE, changes.size() + 1L);
                     StoredRow oldRow = TargetTables.bufferRow(target.source(), frame, context.getStatement());
                     changes.add(new RowChange(target, oldRow, target.update().evaluateRow(oldRow, frame, context)));

@@ -20,7 +20,8 @@ public final class DelimitedReader {
     private final int escape;
     private final StringBuilder field = new StringBuilder();
     private int position;
-    private boolean atEndOfRecord; private boolean truncated;
+    private boolean atEndOfRecord;
+    private boolean truncated;
 
     public DelimitedReader(String text, FileFormat format) {
         this.text = text;
@@ -65,11 +66,16 @@ public final class DelimitedReader {
             fields.add(readField());
         }
         truncated = !atEndOfRecord && position < text.length() && !acceptText(format.lineTerminator());
-if (truncated) { skipLines(1); }
-return !fields.isEmpty(); }
+        if (truncated) {
+            skipLines(1);
+        }
+        return !fields.isEmpty();
+    }
 
-/** Returns whether the last record had text beyond the fields that were read. */
-public boolean isTruncated() { return truncated; }
+    /** Returns whether the last record had text beyond the fields that were read. */
+    public boolean isTruncated() {
+        return truncated;
+    }
 
     private @Nullable String readField() {
         boolean enclosed = text.charAt(position) == enclosure;

@@ -154,13 +154,15 @@ public final class TableWriter {
 
     void deleteRow(StoredRow row, WriteContext context, CascadePath path) {
         Transaction transaction = context.getTransaction();
-        transaction.delete(row.key()); notifyListener(row.values(), null, context);
-// As in InnoDB, the secondary entries still exist, so a row that refers to itself restricts its deletion.
-for (ChildAction action : childActions) { action.applyAction(row.values(), null, context, path); }
+        transaction.delete(row.key());
+        notifyListener(row.values(), null, context);
+        // As in InnoDB, the secondary entries still exist, so a row that refers to itself restricts its deletion.
+        for (ChildAction action : childActions) {
+            action.applyAction(row.values(), null, context, path);
+        }
         for (SecondaryIndex index : secondaryIndexes) {
             deleteEntry(index.layout().encodeEntry(row.values(), row.key()), transaction);
         }
-        
     }
 
     private @Nullable KeyConflict rewriteEntries(
