@@ -4,23 +4,42 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 
 /** An ext4 file system of its own for one node, so that freezing it blocks that node's writes alone. Needs root. */
 public final class LoopVolume implements Closeable {
+    private final Path imageFile;
     private final Path mountPoint;
+    private String device;
     private boolean frozen;
 
     /** Creates a sparse image at {@code imageFile} and mounts it. */
     public LoopVolume(Path imageFile, Path mountPoint) throws IOException {
         this.mountPoint = Files.createDirectories(mountPoint);
         SystemCommands.runCommand("mkfs.ext4", "-q", "-T", "largefile", "-E", "lazy_itable_init=0", imageFile, "64G");
-        String device = SystemCommands.runCommand("losetup", "--find", "--show", "--direct-io=on", imageFile);
-        try {
-            SystemCommands.runCommand("mount", "-o", "noatime", device, mountPoint);
-        } finally {
-            // A mounted device is detached when it is unmounted.
-            SystemCommands.runCommand("losetup", "--detach", device);
-        }
+        this.imageFile = imageFile;
+        device = mountImage(imageFile, mountPoint);
+    }
+
+    /** Remounts what has reached the device, as after a power loss. No process may have files open on the volume. */
+    public void dropUnsyncedWrites() throws IOException {
+        Path copy = imageFile.resolveSibling(imageFile.getFileName() + ".copy");
+        // A copy that overlaps the kernel's background write-back is not a state that the device was ever in.
+        FileTime modifiedTime;
+        do {
+            modifiedTime = Files.getLastModifiedTime(imageFile);
+            SystemCommands.runCommand("cp", "--sparse=always", imageFile, copy);
+        } while (!modifiedTime.equals(Files.getLastModifiedTime(imageFile)));
+        close();
+        Files.move(copy, imageFile, StandardCopyOption.REPLACE_EXISTING);
+        device = mountImage(imageFile, mountPoint);
+    }
+
+    /** Shrinks the device to nothing, so that writes still enter the page cache but every fsync fails. */
+    public void failDevice() throws IOException {
+        SystemCommands.runCommand("truncate", "--size", 0, imageFile);
+        SystemCommands.runCommand("losetup", "--set-capacity", device);
     }
 
     public synchronized void setFrozen(boolean newFrozen) throws IOException {
@@ -34,5 +53,16 @@ public final class LoopVolume implements Closeable {
     public void close() throws IOException {
         setFrozen(false);
         SystemCommands.runCommand("umount", "--lazy", mountPoint);
+    }
+
+    private static String mountImage(Path imageFile, Path mountPoint) throws IOException {
+        String device = SystemCommands.runCommand("losetup", "--find", "--show", "--direct-io=on", imageFile);
+        try {
+            SystemCommands.runCommand("mount", "-o", "noatime", device, mountPoint);
+        } finally {
+            // A mounted device is detached when it is unmounted.
+            SystemCommands.runCommand("losetup", "--detach", device);
+        }
+        return device;
     }
 }
