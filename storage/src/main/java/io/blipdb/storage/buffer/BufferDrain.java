@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * range deletion, and holds the last mutation of each key in key order. Usually the first holds almost everything.
  */
 final class BufferDrain {
-    private static final int BATCH_MUTATION_COUNT = 1024;
+    private static final int BATCH_BYTES = 64 << 10;
 
     private final WriteBuffer buffer;
     private final Store backingStore;
@@ -92,12 +92,18 @@ final class BufferDrain {
     }
 
     private void writeEntries(ImmutableLongArray addresses) {
-        for (int startIndex = 0; startIndex < addresses.length(); startIndex += BATCH_MUTATION_COUNT) {
-            List<Mutation> batch = new ArrayList<>(BATCH_MUTATION_COUNT);
-            addresses
-                    .subArray(startIndex, Math.min(startIndex + BATCH_MUTATION_COUNT, addresses.length()))
-                    .forEach(address ->
-                            batch.add(buffer.getArena().getEntry(address).toMutation()));
+        EntryArena arena = buffer.getArena();
+        int endIndex = 0;
+        while (endIndex < addresses.length()) {
+            int startIndex = endIndex;
+            // Entries are scattered. This short loop loads many of them into the CPU cache at once.
+            for (long sizeBytes = 0; endIndex < addresses.length() && sizeBytes < BATCH_BYTES; endIndex++) {
+                sizeBytes += arena.getEntry(addresses.get(endIndex)).getSizeBytes();
+            }
+            List<Mutation> batch = new ArrayList<>(endIndex - startIndex);
+            for (int index = startIndex; index < endIndex; index++) {
+                batch.add(arena.getEntry(addresses.get(index)).toMutation());
+            }
             backingStore.write(batch);
         }
     }

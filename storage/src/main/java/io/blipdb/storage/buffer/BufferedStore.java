@@ -34,8 +34,8 @@ public final class BufferedStore implements Store {
     private final Store backingStore;
     private final long bufferCapacityBytes;
     private final long cacheCapacityBytes;
-    private final ExecutorService drainExecutor = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().daemon().name("store-drain").factory());
+    private final ExecutorService drainExecutor = createExecutor("store-drain");
+    private final ExecutorService cacheExecutor = createExecutor("store-cache");
     private WriteBuffer buffer = new WriteBuffer();
     private SnapshotRegistry registry;
     private CompletableFuture<?> previousDrain = CompletableFuture.allOf();
@@ -146,6 +146,7 @@ public final class BufferedStore implements Store {
         latestDrain.handle((_, _) -> true).join();
         registry.close();
         drainExecutor.close();
+        cacheExecutor.close();
         backingStore.close();
     }
 
@@ -155,7 +156,7 @@ public final class BufferedStore implements Store {
 
     private SnapshotRegistry createRegistry() {
         var base = new CachedSnapshot(backingStore.createSnapshot());
-        base.enableCache(cacheCapacityBytes, drainExecutor);
+        base.enableCache(cacheCapacityBytes, cacheExecutor);
         return new SnapshotRegistry(buffer, base);
     }
 
@@ -163,6 +164,10 @@ public final class BufferedStore implements Store {
         var drain = new BufferDrain(sealed, backingStore, registry.listOldestBufferVersions());
         registry.removeOldestBuffer(drain.writeStages(registry.getBase()));
         backingStore.flush(recoveryPoint);
+    }
+
+    private static ExecutorService createExecutor(String threadName) {
+        return Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name(threadName).factory());
     }
 
     private static void awaitDrain(CompletableFuture<?> drain) {

@@ -38,6 +38,10 @@ record Entry(byte[] chunk, int offset) {
         return (long) LONG_VIEW.get(chunk, offset);
     }
 
+    int getSizeBytes() {
+        return getValueOffset() - offset + Math.max(0, getValueLength());
+    }
+
     boolean isTombstone() {
         return getValueLength() == TOMBSTONE_LENGTH;
     }

@@ -52,26 +52,23 @@ final class Leaf {
         return (long) WORD.getAcquire(words, getWordIndex(permutation, rank) + ADDRESS_WORD);
     }
 
-    /** Returns the rank of {@code key}, or the bitwise complement of the rank at which it would be inserted. */
+    /**
+     * Returns the rank of {@code key}, or the bitwise complement of the rank at which it would be inserted. The prefixes
+     * are counted linearly, which overlaps the CPU cache misses that a binary search would take one after another.
+     */
     int findRank(long permutation, SearchKey key, EntryArena arena) {
-        int lowRank = 0;
-        int highRank = getKeyCount(permutation) - 1;
-        while (lowRank <= highRank) {
-            int rank = (lowRank + highRank) >>> 1;
-            int wordIndex = getWordIndex(permutation, rank);
+        int lowerCount = 0;
+        int equalCount = 0;
+        int endIndex = 1 + WORDS_PER_SLOT * getKeyCount(permutation);
+        for (int wordIndex = 1; wordIndex < endIndex; wordIndex += WORDS_PER_SLOT) {
             int order = key.comparePrefix(words[wordIndex], words[wordIndex + 1]);
-            if (order == 0 && key.isTruncated()) {
-                order = -arena.getEntry(getAddress(permutation, rank)).compareKey(key.bytes());
-            }
-            if (order == 0) {
-                return rank;
-            } else if (order > 0) {
-                lowRank = rank + 1;
-            } else {
-                highRank = rank - 1;
-            }
+            lowerCount += order > 0 ? 1 : 0;
+            equalCount += order == 0 ? 1 : 0;
         }
-        return ~lowRank;
+        if (equalCount > 0 && !key.isTruncated()) {
+            return lowerCount;
+        }
+        return searchFullKeys(permutation, key.bytes(), lowerCount, lowerCount + equalCount, arena);
     }
 
     void setAddress(int rank, long address) {
@@ -104,6 +101,23 @@ final class Leaf {
             copy.insertKey(rank - fromRank, words[wordIndex], words[wordIndex + 1], words[wordIndex + ADDRESS_WORD]);
         }
         return copy;
+    }
+
+    private int searchFullKeys(long permutation, byte[] key, int fromRank, int toRank, EntryArena arena) {
+        int lowRank = fromRank;
+        int highRank = toRank;
+        while (lowRank < highRank) {
+            int rank = (lowRank + highRank) >>> 1;
+            int order = arena.getEntry(getAddress(permutation, rank)).compareKey(key);
+            if (order == 0) {
+                return rank;
+            } else if (order < 0) {
+                lowRank = rank + 1;
+            } else {
+                highRank = rank;
+            }
+        }
+        return ~lowRank;
     }
 
     private static int getSlot(long permutation, int rank) {

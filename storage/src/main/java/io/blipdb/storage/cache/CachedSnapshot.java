@@ -3,13 +3,15 @@ package io.blipdb.storage.cache;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.StoreCursor;
 import io.blipdb.storage.StoreSnapshot;
 import io.blipdb.storage.index.SearchKey;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +29,9 @@ public final class CachedSnapshot {
         this.source = source;
     }
 
-    public void enableCache(long capacityBytes, Executor evictionExecutor) {
-        cache = new PageCache(capacityBytes, evictionExecutor, new AdmissionPolicy(), 0);
+    /** {@code executor} runs evictions, and loads that need the disk. */
+    public void enableCache(long capacityBytes, Executor executor) {
+        cache = new PageCache(capacityBytes, executor, new AdmissionPolicy(), 0);
     }
 
     /** Enables the cache with the pages of {@code previous}, from which this snapshot differs by {@code changes}. */
@@ -56,8 +59,9 @@ public final class CachedSnapshot {
     /** See {@link StoreSnapshot#get}. */
     public byte @Nullable [] findValue(SearchKey key, boolean cacheOnly) {
         Page page = findPage(key);
-        if (page == null) {
-            page = loadPage(key, false);
+        PageCache pages = cache;
+        if (page == null && pages != null && pages.admitPointMiss(key)) {
+            page = loadPage(pages, key);
         }
         if (page == null) {
             return source.get(key.bytes(), cacheOnly);
@@ -79,37 +83,57 @@ public final class CachedSnapshot {
         return pages == null ? null : pages.findPage(key);
     }
 
-    /** Returns a new page that starts at {@code key}, if the cache admits it and it needs no disk read. */
     @Nullable
-    Page loadPage(SearchKey key, boolean scan) {
+    Page loadPageForScan(SearchKey key) {
         PageCache pages = cache;
-        if (pages == null || !pages.admitMiss(scan)) {
-            return null;
-        }
-        // The caller may reuse its array.
-        SearchKey start = SearchKey.of(key.bytes().clone());
-        Page page = readPage(start, requireNonNullElse(pages.findNextPageStart(start), FIRST_RESERVED_KEY));
-        if (!start.isBefore(page.getEnd())) {
-            return null;
-        }
-        pages.addLoadedPage(page);
-        return page;
+        return pages != null && pages.admitScanMiss(key) ? loadPage(pages, key) : null;
     }
 
-    private Page readPage(SearchKey start, SearchKey maxEnd) {
-        var builder = new PageBuilder(PageCache.PAGE_ROW_COUNT, PageCache.PAGE_BYTES);
-        byte[] lastKey = null;
-        try (StoreCursor cursor = source.scan(start.bytes(), maxEnd.bytes(), false, true)) {
-            while (cursor.next()) {
-                lastKey = cursor.getKey();
-                if (!builder.tryAddRow(new Mutation.Put(lastKey, cursor.getValue()))) {
-                    return builder.buildPage(start, SearchKey.of(lastKey));
+    /** Returns a new page that starts at {@code key}. One that needs the disk is loaded in the background. */
+    private @Nullable Page loadPage(PageCache pages, SearchKey key) {
+        // The caller may reuse its array.
+        SearchKey start = SearchKey.of(key.bytes().clone());
+        Page page = readPage(pages, start, true);
+        if (page.endsAfter(start)) {
+            pages.addLoadedPage(page);
+            return page;
+        }
+        pages.startLoad(() -> loadPageFromDisk(pages, start));
+        return null;
+    }
+
+    private void loadPageFromDisk(PageCache pages, SearchKey start) {
+        if (referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0) {
+            try {
+                Page page = readPage(pages, start, false);
+                if (page.endsAfter(start)) {
+                    pages.addLoadedPage(page);
                 }
+            } finally {
+                release();
             }
-            return builder.buildPage(start, maxEnd);
+        }
+    }
+
+    /** The page ends at the next cached page, at the first row that does not fit, or before a cache miss. */
+    private Page readPage(PageCache pages, SearchKey start, boolean cacheOnly) {
+        SearchKey maxEnd = requireNonNullElse(pages.findNextPageStart(start), FIRST_RESERVED_KEY);
+        List<Mutation.Put> rows = new ArrayList<>(PageCache.PAGE_ROW_COUNT);
+        int sizeBytes = 0;
+        try (StoreCursor cursor = source.scan(start.bytes(), maxEnd.bytes(), false, cacheOnly)) {
+            while (cursor.next()) {
+                var row = new Mutation.Put(cursor.getKey(), cursor.getValue());
+                int rowBytes = row.key().length + row.length();
+                if (rows.size() == PageCache.PAGE_ROW_COUNT || rowBytes > PageCache.PAGE_BYTES - sizeBytes) {
+                    return Page.of(start, SearchKey.of(row.key()), rows, sizeBytes);
+                }
+                rows.add(row);
+                sizeBytes += rowBytes;
+            }
+            return Page.of(start, maxEnd, rows, sizeBytes);
         } catch (CacheMissException miss) {
-            return builder.buildPage(
-                    start, lastKey == null ? start : SearchKey.of(Arrays.copyOf(lastKey, lastKey.length + 1)));
+            SearchKey end = rows.isEmpty() ? start : SearchKey.of(Bytes.concat(rows.getLast().key(), new byte[1]));
+            return Page.of(start, end, rows, sizeBytes);
         }
     }
 }

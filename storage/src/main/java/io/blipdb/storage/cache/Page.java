@@ -8,23 +8,42 @@ import java.util.List;
 /** An immutable copy of all rows in a key range. It therefore also proves that other keys in the range are absent. */
 final class Page {
     /** The page's objects, its two keys' objects, and its share of the index. */
-    private static final int OVERHEAD_BYTES = 256;
+    private static final int OVERHEAD_BYTES = 280;
 
     private final SearchKey start;
     private final SearchKey end;
-    private final byte[] data;
 
-    /** The offsets in {@code data} of each row's key and value, followed by the length of {@code data}. */
-    private final char[] offsets;
+    // The prefix of the end, repeated here to save a CPU cache miss.
+    private final long endHigh;
+    private final long endLow;
+
+    /** The number of leading bytes that all keys in the range share. */
+    private final int commonLength;
+
+    /** One {@link RowSlot} per row, and a last one whose key offset is the length of {@code data}. */
+    private final long[] slots;
+
+    private final byte[] data;
 
     /** Updated without synchronization, because a lost update affects only the order of eviction. */
     private int lastUsedEpoch;
 
-    Page(SearchKey start, SearchKey end, byte[] data, char[] offsets) {
+    Page(SearchKey start, SearchKey end, long[] slots, byte[] data) {
         this.start = start;
         this.end = end;
+        this.endHigh = end.high();
+        this.endLow = end.low();
+        this.commonLength = computeCommonLength(start, end);
+        this.slots = slots;
         this.data = data;
-        this.offsets = offsets;
+    }
+
+    /** {@code rows} are sorted, and their keys and values total {@code sizeBytes}. */
+    static Page of(SearchKey start, SearchKey end, List<Mutation.Put> rows, int sizeBytes) {
+        var builder = new PageBuilder(rows.size(), sizeBytes);
+        int commonLength = computeCommonLength(start, end);
+        rows.forEach(row -> builder.addRow(row, commonLength));
+        return builder.buildPage(start, end);
     }
 
     SearchKey getStart() {
@@ -35,16 +54,17 @@ final class Page {
         return end;
     }
 
+    boolean endsAfter(SearchKey key) {
+        int order = key.comparePrefix(endHigh, endLow);
+        return order == 0 ? key.isBefore(end) : order < 0;
+    }
+
     int getRowCount() {
-        return offsets.length / 2;
+        return slots.length - 1;
     }
 
     int getSizeBytes() {
-        return OVERHEAD_BYTES
-                + start.bytes().length
-                + end.bytes().length
-                + data.length
-                + Character.BYTES * offsets.length;
+        return OVERHEAD_BYTES + start.bytes().length + end.bytes().length + data.length + Long.BYTES * slots.length;
     }
 
     int getLastUsedEpoch() {
@@ -55,10 +75,17 @@ final class Page {
         lastUsedEpoch = epoch;
     }
 
-    /** Returns the index of the first row at or after {@code key}. */
+    /** Returns the index of the first row at or after {@code key}, which must lie in the page's range. */
     int findCeilingIndex(byte[] key) {
+        long fragment = SearchKey.readFragment(key, commonLength);
         int lowIndex = 0;
         int highIndex = getRowCount();
+        // Linear, so that the CPU cache misses overlap. The sign bit of a difference counts without a branch.
+        for (int index = 0; index < slots.length - 1; index++) {
+            long difference = RowSlot.getFragment(slots[index]) - fragment;
+            lowIndex += (int) (difference >>> (Long.SIZE - 1));
+            highIndex -= (int) (-difference >>> (Long.SIZE - 1));
+        }
         while (lowIndex < highIndex) {
             int index = (lowIndex + highIndex) >>> 1;
             if (compareKey(index, key) < 0) {
@@ -75,28 +102,33 @@ final class Page {
     }
 
     byte[] copyKey(int index) {
-        return Arrays.copyOfRange(data, offsets[2 * index], offsets[2 * index + 1]);
+        return Arrays.copyOfRange(data, RowSlot.getKeyOffset(slots[index]), RowSlot.getValueOffset(slots[index]));
     }
 
     byte[] copyValue(int index) {
-        return Arrays.copyOfRange(data, offsets[2 * index + 1], offsets[2 * index + 2]);
+        return Arrays.copyOfRange(data, RowSlot.getValueOffset(slots[index]), RowSlot.getKeyOffset(slots[index + 1]));
     }
 
-    /** Adds the rows that result from the sorted point {@code mutations}, and returns false if they do not fit. */
-    boolean mergeInto(PageBuilder builder, List<Mutation> mutations) {
+    /** Adds the rows that result from {@code mutations}, which are sorted point mutations in the page's range. */
+    void mergeInto(PageBuilder builder, List<Mutation> mutations) {
         int nextIndex = 0;
         for (Mutation mutation : mutations) {
             int index = findCeilingIndex(mutation.key());
-            if (!builder.tryAddRows(data, offsets, nextIndex, index)
-                    || (mutation instanceof Mutation.Put put && !builder.tryAddRow(put))) {
-                return false;
+            builder.addRows(slots, data, nextIndex, index);
+            if (mutation instanceof Mutation.Put put) {
+                builder.addRow(put, commonLength);
             }
             nextIndex = hasKeyAt(index, mutation.key()) ? index + 1 : index;
         }
-        return builder.tryAddRows(data, offsets, nextIndex, getRowCount());
+        builder.addRows(slots, data, nextIndex, getRowCount());
+    }
+
+    private static int computeCommonLength(SearchKey start, SearchKey end) {
+        return Math.max(0, Arrays.mismatch(start.bytes(), end.bytes()));
     }
 
     private int compareKey(int index, byte[] key) {
-        return Arrays.compareUnsigned(data, offsets[2 * index], offsets[2 * index + 1], key, 0, key.length);
+        long slot = slots[index];
+        return Arrays.compareUnsigned(data, RowSlot.getKeyOffset(slot), RowSlot.getValueOffset(slot), key, 0, key.length);
     }
 }

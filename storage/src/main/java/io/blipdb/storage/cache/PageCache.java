@@ -9,6 +9,7 @@ import io.blipdb.storage.index.RangeIndex;
 import io.blipdb.storage.index.SearchKey;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ final class PageCache {
     private static final int MAX_IDLE_EPOCH_COUNT = 8;
 
     private final long capacityBytes;
-    private final Executor evictionExecutor;
+    private final Executor executor;
     private final AdmissionPolicy admissionPolicy;
     private volatile RangeIndex<Page> pages = createIndex();
     private volatile int epoch;
@@ -34,12 +35,15 @@ final class PageCache {
     /** False during an eviction, and once the cache is closed. */
     private volatile boolean acceptingPages = true;
 
+    /** Its failure is ignored, because a read of the same keys reports it. */
+    private CompletableFuture<?> pendingLoad = CompletableFuture.allOf();
+
     private long sizeBytes;
     private boolean closed;
 
-    PageCache(long capacityBytes, Executor evictionExecutor, AdmissionPolicy admissionPolicy, int epoch) {
+    PageCache(long capacityBytes, Executor executor, AdmissionPolicy admissionPolicy, int epoch) {
         this.capacityBytes = capacityBytes;
-        this.evictionExecutor = evictionExecutor;
+        this.executor = executor;
         this.admissionPolicy = admissionPolicy;
         this.epoch = epoch;
     }
@@ -48,12 +52,12 @@ final class PageCache {
     @Nullable
     Page findPage(SearchKey key) {
         Page page = pages.findFloor(key);
-        if (!key.isBefore(page.getEnd())) {
+        if (!page.endsAfter(key)) {
             return null;
         }
         if (page.getLastUsedEpoch() != epoch) {
             page.setLastUsedEpoch(epoch);
-            admissionPolicy.recordReuse();
+            admissionPolicy.recordReuse(key);
         }
         return page;
     }
@@ -63,8 +67,19 @@ final class PageCache {
         return pages.findHigherStart(key);
     }
 
-    boolean admitMiss(boolean scan) {
-        return acceptingPages && (scan ? admissionPolicy.admitScanMiss() : admissionPolicy.admitPointMiss());
+    boolean admitScanMiss(SearchKey key) {
+        return acceptingPages && admissionPolicy.admitScanMiss(key);
+    }
+
+    boolean admitPointMiss(SearchKey key) {
+        return acceptingPages && admissionPolicy.admitPointMiss(key);
+    }
+
+    /** Runs {@code load} on the executor, unless another load is pending. */
+    synchronized void startLoad(Runnable load) {
+        if (acceptingPages && pendingLoad.isDone()) {
+            pendingLoad = CompletableFuture.runAsync(load, executor);
+        }
     }
 
     void addLoadedPage(Page page) {
@@ -74,7 +89,7 @@ final class PageCache {
 
     /** Returns the cache of the snapshot that results from {@code changes}. Unchanged pages are shared. */
     PageCache createSuccessor(ChangeSource changes) {
-        var successor = new PageCache(capacityBytes, evictionExecutor, admissionPolicy, epoch + 1);
+        var successor = new PageCache(capacityBytes, executor, admissionPolicy, epoch + 1);
         var builder = new PageBuilder(2 * PAGE_ROW_COUNT, 2 * PAGE_BYTES);
         for (Page page : pages.listValues()) {
             Page updated = updatePage(page, changes, builder);
@@ -95,11 +110,14 @@ final class PageCache {
     private @Nullable Page updatePage(Page page, ChangeSource changes, PageBuilder builder) {
         boolean idle = epoch - page.getLastUsedEpoch() > MAX_IDLE_EPOCH_COUNT;
         List<Mutation> mutations = changes.listMutations(page.getStart(), page.getEnd(), idle ? 0 : 2 * PAGE_ROW_COUNT);
-        if (mutations != null && mutations.isEmpty()) {
+        if (mutations == null) {
+            return null;
+        } else if (mutations.isEmpty()) {
             return page;
         }
         builder.clearRows();
-        if (mutations == null || !page.mergeInto(builder, mutations)) {
+        page.mergeInto(builder, mutations);
+        if (builder.hasOverflowed()) {
             return null;
         }
         Page updated = builder.buildPage(page.getStart(), page.getEnd());
@@ -122,7 +140,7 @@ final class PageCache {
     private void startEvictionIfFull() {
         if (sizeBytes > capacityBytes) {
             acceptingPages = false;
-            evictionExecutor.execute(this::evictPages);
+            executor.execute(this::evictPages);
         }
     }
 
@@ -147,6 +165,6 @@ final class PageCache {
     }
 
     private static RangeIndex<Page> createIndex() {
-        return new RangeIndex<>(Page.class, new PageBuilder(0, 0).buildPage(SearchKey.EMPTY, SearchKey.EMPTY));
+        return new RangeIndex<>(Page.class, Page.of(SearchKey.EMPTY, SearchKey.EMPTY, List.of(), 0));
     }
 }

@@ -67,7 +67,7 @@ final class PageCursor implements StoreCursor {
         while (from.isBefore(to)) {
             Page next = snapshot.findPage(from);
             if (next == null && loadCount++ < MAX_LOAD_COUNT) {
-                next = snapshot.loadPage(from, true);
+                next = snapshot.loadPageForScan(from);
             }
             if (next == null) {
                 sourceCursor = source.scan(from.bytes(), to.bytes(), false, cacheOnly);
@@ -75,8 +75,9 @@ final class PageCursor implements StoreCursor {
             }
             page = next;
             rowIndex = next.findCeilingIndex(from.bytes());
-            endIndex = to.isBefore(next.getEnd()) ? next.findCeilingIndex(to.bytes()) : next.getRowCount();
-            from = next.getEnd();
+            boolean lastPage = next.endsAfter(to);
+            endIndex = lastPage ? next.findCeilingIndex(to.bytes()) : next.getRowCount();
+            from = lastPage ? to : next.getEnd();
             if (rowIndex < endIndex) {
                 return true;
             }

@@ -35,6 +35,11 @@ public record SearchKey(byte[] bytes, long high, long low) {
         return (order == 0 && isTruncated() ? Arrays.compareUnsigned(bytes, other.bytes) : order) < 0;
     }
 
+    /** Returns the 4 bytes at {@code offset}, padded with zeros, as an unsigned number that preserves their order. */
+    public static long readFragment(byte[] bytes, int offset) {
+        return readPaddedLong(bytes, offset) >>> Integer.SIZE;
+    }
+
     private static long readPaddedLong(byte[] bytes, int offset) {
         if (offset + Long.BYTES <= bytes.length) {
             return (long) LONG_VIEW.get(bytes, offset);

@@ -1,0 +1,28 @@
+package io.blipdb.storage.cache;
+
+/** Packs a row of a {@link Page} into a long: the 4 key bytes after the common prefix, and two 16-bit offsets. */
+final class RowSlot {
+    static final int MAX_OFFSET = 0xFFFF;
+
+    private RowSlot() {}
+
+    static long createSlot(long fragment, int keyOffset, int valueOffset) {
+        return (fragment << Integer.SIZE) | ((long) keyOffset << Short.SIZE) | valueOffset;
+    }
+
+    static long addToOffsets(long slot, int distance) {
+        return createSlot(getFragment(slot), getKeyOffset(slot) + distance, getValueOffset(slot) + distance);
+    }
+
+    static long getFragment(long slot) {
+        return slot >>> Integer.SIZE;
+    }
+
+    static int getKeyOffset(long slot) {
+        return (int) (slot >>> Short.SIZE) & MAX_OFFSET;
+    }
+
+    static int getValueOffset(long slot) {
+        return (int) slot & MAX_OFFSET;
+    }
+}
