@@ -6,7 +6,6 @@ import io.blipdb.replication.codec.BinaryWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -79,17 +78,9 @@ public final class ConflictWindow {
     /** Returns an access committed after {@code sinceSeqno} that matches {@code predicate}, by linear search. */
     public @Nullable Access findCommittedAccess(long sinceSeqno, Predicate<Access> predicate) {
         for (WindowSegment segment : segments) {
-            if (segment.getLastSeqno() <= sinceSeqno) {
-                continue;
-            }
-            for (WindowSegment.Entry entry : segment.getEntries()) {
-                if (entry.seqno() > sinceSeqno) {
-                    Optional<Access> match =
-                            entry.accesses().stream().filter(predicate).findFirst();
-                    if (match.isPresent()) {
-                        return match.get();
-                    }
-                }
+            Access match = segment.getLastSeqno() > sinceSeqno ? segment.findAccess(sinceSeqno, predicate) : null;
+            if (match != null) {
+                return match;
             }
         }
         return null;
@@ -110,7 +101,7 @@ public final class ConflictWindow {
             retained.forEach(access -> keyspaceIds.add(Keys.getKeyspaceId(access.key())));
             horizon = horizon.advanceTo(seqno, keyspaceIds);
         } else if (!retained.isEmpty()) {
-            addEntry(new WindowSegment.Entry(seqno, retained), weightBytes);
+            addEntry(seqno, retained, weightBytes);
         }
     }
 
@@ -121,7 +112,7 @@ public final class ConflictWindow {
     void writeTo(BinaryWriter writer) {
         writer.writeVarint(capacityBytes).writeVarint(certifiedSeqno);
         horizon.writeTo(writer);
-        writer.writeList(segments.reversed(), segment -> writer.writeArray(segment.encodeEntries()));
+        writer.writeList(segments.reversed(), segment -> segment.writeTo(writer));
     }
 
     static ConflictWindow readFrom(BinaryReader reader) {
@@ -139,11 +130,10 @@ public final class ConflictWindow {
         return (int) (sumWeights(segments) / 4);
     }
 
-    private void addEntry(WindowSegment.Entry entry, long weightBytes) {
+    private void addEntry(long seqno, List<Access> accesses, long weightBytes) {
         WindowSegment latest = segments.getFirst();
-        latest.addEntry(entry, weightBytes);
+        latest.addEntry(seqno, accesses, weightBytes);
         if (latest.getWeightBytes() >= capacityBytes / SEGMENT_COUNT) {
-            latest.seal();
             startSegment();
         }
     }
@@ -155,7 +145,7 @@ public final class ConflictWindow {
             WindowSegment purged = retained.removeLast();
             advanced = advanced.advanceTo(purged.getLastSeqno(), purged.getKeyspaceIds());
         }
-        retained.addFirst(createSegment(segments.getFirst().getIndex()));
+        retained.addFirst(createSegment(segments.getFirst()));
         // A reader that misses a purged segment must see the horizon that says so.
         horizon = advanced;
         segments = retained;
@@ -165,8 +155,8 @@ public final class ConflictWindow {
         return segments.stream().mapToLong(WindowSegment::getWeightBytes).sum();
     }
 
-    private WindowSegment createSegment(@Nullable PrefixIndex predecessor) {
+    private WindowSegment createSegment(@Nullable WindowSegment predecessor) {
         int chainCount = Integer.highestOneBit((int) (capacityBytes / SEGMENT_COUNT / WEIGHT_BYTES_PER_CHAIN) | 1);
-        return new WindowSegment(new PrefixIndex(chainCount, predecessor));
+        return new WindowSegment(chainCount, predecessor);
     }
 }

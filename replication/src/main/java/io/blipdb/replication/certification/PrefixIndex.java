@@ -1,9 +1,10 @@
 package io.blipdb.replication.certification;
 
 import io.blipdb.replication.Keys;
+import io.blipdb.storage.index.SearchKey;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,6 @@ final class PrefixIndex {
     private static final int KEYSPACE_SLOT_COUNT = 128;
 
     private static final int MAX_INDEXED_LENGTH_COUNT = 3;
-    private static final int MAX_SUBSUMPTION_DEPTH = 3;
 
     /** The chain of the accesses to exactly one key. */
     private static final int KEY_CHAIN = 0;
@@ -29,11 +29,10 @@ final class PrefixIndex {
     /** The chain of all keys and ranges within one prefix. */
     private static final int CONTENTS_CHAIN = 2;
 
-    /** Chains are immutable and ordered latest first. */
-    private record Node(
-            int hash, long seqno, Access access, @Nullable Node next) {}
+    private final ChainTable chains;
 
-    private final AtomicReferenceArray<@Nullable Node> chains;
+    /** By keyspace slot. It ends most searches of tables that are only read, such as the catalog. */
+    private final AtomicLongArray lastSeqnos = new AtomicLongArray(KEYSPACE_SLOT_COUNT);
 
     // Sets of prefix lengths, as bits, by keyspace slot.
     private final long[] contentsLengths = new long[KEYSPACE_SLOT_COUNT];
@@ -41,8 +40,8 @@ final class PrefixIndex {
     private final AtomicLongArray searchedLengths = new AtomicLongArray(KEYSPACE_SLOT_COUNT);
 
     /** Indexes the lengths that were searched in {@code predecessor}. {@code chainCount} is a power of two. */
-    PrefixIndex(int chainCount, @Nullable PrefixIndex predecessor) {
-        chains = new AtomicReferenceArray<>(chainCount);
+    PrefixIndex(int chainCount, @Nullable PrefixIndex predecessor, IntFunction<Access> accessDecoder) {
+        chains = new ChainTable(chainCount, predecessor == null ? null : predecessor.chains, accessDecoder);
         for (int slot = 0; slot < KEYSPACE_SLOT_COUNT; slot++) {
             long lengths = predecessor == null ? 0 : predecessor.searchedLengths.get(slot);
             while (Long.bitCount(lengths) > MAX_INDEXED_LENGTH_COUNT) {
@@ -52,18 +51,21 @@ final class PrefixIndex {
         }
     }
 
-    void addAccess(Access access, long seqno) {
+    void addAccess(Access access, long seqno, int accessOffset) {
         int slot = getKeyspaceSlot(access);
         int prefixLength = getPrefixLength(access);
+        lastSeqnos.setRelease(slot, seqno);
         if (access.end() == null) {
-            prependNode(hashChain(KEY_CHAIN, access, access.key().length), access, seqno);
+            int hash = hashChain(KEY_CHAIN, access, access.key().length);
+            chains.addSubsumingNode(hash, seqno, ChainTable.FULL_INTERVAL, accessOffset, access);
         } else {
-            prependNode(hashChain(RANGE_CHAIN, access, prefixLength), access, seqno);
+            int hash = hashChain(RANGE_CHAIN, access, prefixLength);
+            chains.addSubsumingNode(hash, seqno, computeInterval(access, prefixLength), accessOffset, access);
             addLength(rangeLengths, slot, prefixLength);
         }
         for (long lengths = limitLengths(contentsLengths[slot], prefixLength); lengths != 0; lengths &= lengths - 1) {
-            int hash = hashChain(CONTENTS_CHAIN, access, Long.numberOfTrailingZeros(lengths));
-            chains.setRelease(getChainIndex(hash), new Node(hash, seqno, access, chains.getPlain(getChainIndex(hash))));
+            int length = Long.numberOfTrailingZeros(lengths);
+            chains.addNode(hashChain(CONTENTS_CHAIN, access, length), seqno, computeInterval(access, length), accessOffset);
         }
     }
 
@@ -71,52 +73,42 @@ final class PrefixIndex {
     long findConflict(Access probe, long sinceSeqno) {
         int slot = getKeyspaceSlot(probe);
         int length = getPrefixLength(probe);
+        if (probe.end() != null) {
+            addLength(searchedLengths, slot, length);
+        }
+        if (lastSeqnos.getAcquire(slot) <= sinceSeqno) {
+            return ConflictWindow.NO_CONFLICT;
+        }
         long seqno;
         if (probe.end() == null) {
-            seqno = searchChain(hashChain(KEY_CHAIN, probe, probe.key().length), probe, sinceSeqno);
+            int hash = hashChain(KEY_CHAIN, probe, probe.key().length);
+            seqno = chains.findConflict(hash, ChainTable.FULL_INTERVAL, probe, sinceSeqno);
         } else {
-            addLength(searchedLengths, slot, length);
             length = Long.SIZE - 1 - Long.numberOfLeadingZeros(limitLengths(contentsLengths[slot], length));
-            seqno = searchChain(hashChain(CONTENTS_CHAIN, probe, length), probe, sinceSeqno);
+            seqno = searchChain(CONTENTS_CHAIN, length, probe, sinceSeqno);
         }
         long lengths = limitLengths(rangeLengths.getAcquire(slot), length);
         for (; lengths != 0 && seqno == ConflictWindow.NO_CONFLICT; lengths &= lengths - 1) {
-            seqno = searchChain(hashChain(RANGE_CHAIN, probe, Long.numberOfTrailingZeros(lengths)), probe, sinceSeqno);
+            seqno = searchChain(RANGE_CHAIN, Long.numberOfTrailingZeros(lengths), probe, sinceSeqno);
         }
         return seqno;
     }
 
-    private long searchChain(int hash, Access probe, long sinceSeqno) {
-        Node node = chains.getAcquire(getChainIndex(hash));
-        for (; node != null && node.seqno() > sinceSeqno; node = node.next()) {
-            if (node.hash() == hash && probe.conflictsAfter(node.access())) {
-                return node.seqno();
-            }
+    private long searchChain(int chainKind, int prefixLength, Access probe, long sinceSeqno) {
+        return chains.findConflict(
+                hashChain(chainKind, probe, prefixLength), computeInterval(probe, prefixLength), probe, sinceSeqno);
+    }
+
+    /** Returns inclusive bounds on the 4 bytes that follow the prefix in each key of {@code access}. */
+    private static long computeInterval(Access access, int prefixLength) {
+        long lowerBound = SearchKey.readFragment(access.key(), prefixLength);
+        byte[] end = access.end();
+        if (end == null) {
+            return ChainTable.createInterval(lowerBound, lowerBound);
         }
-        return ConflictWindow.NO_CONFLICT;
-    }
-
-    private void prependNode(int hash, Access access, long seqno) {
-        Node next = removeEqualNode(chains.getPlain(getChainIndex(hash)), hash, access, MAX_SUBSUMPTION_DEPTH);
-        chains.setRelease(getChainIndex(hash), new Node(hash, seqno, access, next));
-    }
-
-    /** Keeps the chain of a hot key short: an access adds nothing once an equal one has committed later. */
-    private static @Nullable Node removeEqualNode(@Nullable Node node, int hash, Access access, int remainingDepth) {
-        if (node == null || node.hash() != hash || remainingDepth == 0) {
-            return node;
-        }
-        return node.access().equals(access)
-                ? node.next()
-                : new Node(
-                        hash,
-                        node.seqno(),
-                        node.access(),
-                        removeEqualNode(node.next(), hash, access, remainingDepth - 1));
-    }
-
-    private int getChainIndex(int hash) {
-        return hash & (chains.length() - 1);
+        boolean endHasPrefix = Arrays.mismatch(access.key(), end) >= prefixLength;
+        return ChainTable.createInterval(
+                lowerBound, endHasPrefix ? SearchKey.readFragment(end, prefixLength) : Integer.toUnsignedLong(-1));
     }
 
     /** Returns the length of a prefix, of at most 63 bytes, that every key of {@code access} starts with. */

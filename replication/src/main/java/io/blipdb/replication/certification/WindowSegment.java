@@ -1,61 +1,78 @@
 package io.blipdb.replication.certification;
 
+import com.google.common.primitives.Ints;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Consecutive committed writesets. The window drops a whole segment at a time, so purging removes no single keys. */
+/**
+ * Consecutive committed writesets. The window drops a whole segment at a time, so purging removes no single keys. The
+ * accesses are kept encoded, so that a flush only copies them and the garbage collector has nothing to trace.
+ */
 final class WindowSegment {
     /** The accesses that one committed writeset adds to the window. */
     record Entry(long seqno, List<Access> accesses) {
         static Entry readFrom(BinaryReader reader) {
             return new Entry(reader.readVarint(), reader.readList(() -> Access.readFrom(reader)));
         }
-
-        void writeTo(BinaryWriter writer) {
-            writer.writeVarint(seqno).writeList(accesses, access -> access.writeTo(writer));
-        }
     }
 
     private final PrefixIndex index;
     private final Set<Integer> keyspaceIds = new HashSet<>();
-    private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
+    private final BinaryWriter writer;
+
+    // Each array is published before the count or index node that refers to its contents.
+    private volatile byte[] encodedEntries = new byte[0];
+    private volatile int[] entryOffsets = new int[0];
+    private volatile int entryCount;
     private volatile long lastSeqno;
     private long weightBytes;
-    private byte @Nullable [] sealedEncoding;
 
-    WindowSegment(PrefixIndex index) {
-        this.index = index;
+    WindowSegment(int chainCount, @Nullable WindowSegment predecessor) {
+        this.index = new PrefixIndex(chainCount, predecessor == null ? null : predecessor.index, this::decodeAccess);
+        this.writer = new BinaryWriter(predecessor == null ? 0 : predecessor.writer.getSizeBytes() / 8 * 9);
     }
 
-    void addEntry(Entry entry, long entryWeightBytes) {
-        for (Access access : entry.accesses()) {
-            index.addAccess(access, entry.seqno());
+    void addEntry(long seqno, List<Access> accesses, long entryWeightBytes) {
+        int[] accessOffsets = appendEntry(seqno, accesses);
+        for (int accessIndex = 0; accessIndex < accessOffsets.length; accessIndex++) {
+            Access access = accesses.get(accessIndex);
+            index.addAccess(access, seqno, accessOffsets[accessIndex]);
             keyspaceIds.add(Keys.getKeyspaceId(access.key()));
         }
-        entries.add(entry);
         weightBytes += entryWeightBytes;
-        lastSeqno = entry.seqno();
+        lastSeqno = seqno;
     }
 
-    /** Encodes the full segment now, while it is in the CPU cache, so that a flush only concatenates arrays. */
-    void seal() {
-        sealedEncoding = encodeEntries();
-    }
-
-    byte[] encodeEntries() {
-        if (sealedEncoding != null) {
-            return sealedEncoding;
+    /** Returns an access after {@code sinceSeqno} that matches {@code predicate}, by linear search. */
+    @Nullable
+    Access findAccess(long sinceSeqno, Predicate<Access> predicate) {
+        for (int entryIndex = entryCount - 1; entryIndex >= 0; entryIndex--) {
+            var reader = new BinaryReader(encodedEntries, entryOffsets[entryIndex]);
+            if (reader.readVarint() <= sinceSeqno) {
+                break;
+            }
+            for (int remainingCount = reader.readLength(); remainingCount > 0; remainingCount--) {
+                Access access = Access.readFrom(reader);
+                if (predicate.test(access)) {
+                    return access;
+                }
+            }
         }
-        var writer = new BinaryWriter((int) (weightBytes / 4));
-        writer.writeList(entries, entry -> entry.writeTo(writer));
-        return writer.toByteArray();
+        return null;
+    }
+
+    /** Writes an array that {@link #decodeEntries} reads. */
+    void writeTo(BinaryWriter output) {
+        byte[] header = new BinaryWriter(0).writeVarint(entryCount).toByteArray();
+        output.writeVarint((long) header.length + writer.getSizeBytes())
+                .writeBytes(header, header.length)
+                .writeBytes(encodedEntries, writer.getSizeBytes());
     }
 
     static List<Entry> decodeEntries(byte[] encoding) {
@@ -71,15 +88,32 @@ final class WindowSegment {
         return index;
     }
 
-    Iterable<Entry> getEntries() {
-        return entries;
-    }
-
     long getLastSeqno() {
         return lastSeqno;
     }
 
     long getWeightBytes() {
         return weightBytes;
+    }
+
+    /** Returns the offset of each access. */
+    private int[] appendEntry(long seqno, List<Access> accesses) {
+        int entryIndex = entryCount;
+        int[] offsets = Ints.ensureCapacity(entryOffsets, entryIndex + 1, entryIndex);
+        offsets[entryIndex] = writer.getSizeBytes();
+        writer.writeVarint(seqno).writeVarint(accesses.size());
+        int[] accessOffsets = new int[accesses.size()];
+        for (int accessIndex = 0; accessIndex < accessOffsets.length; accessIndex++) {
+            accessOffsets[accessIndex] = writer.getSizeBytes();
+            accesses.get(accessIndex).writeTo(writer);
+        }
+        encodedEntries = writer.getBackingArray();
+        entryOffsets = offsets;
+        entryCount = entryIndex + 1;
+        return accessOffsets;
+    }
+
+    private Access decodeAccess(int offset) {
+        return Access.readFrom(new BinaryReader(encodedEntries, offset));
     }
 }

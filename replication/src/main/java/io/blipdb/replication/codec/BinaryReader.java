@@ -17,7 +17,11 @@ public final class BinaryReader {
     private final ByteBuffer buffer;
 
     public BinaryReader(byte[] bytes) {
-        buffer = ByteBuffer.wrap(bytes);
+        this(bytes, 0);
+    }
+
+    public BinaryReader(byte[] bytes, int offset) {
+        buffer = ByteBuffer.wrap(bytes, offset, bytes.length - offset);
     }
 
     /** Reads the version byte that starts the format named {@code formatName}, and rejects any other version. */

@@ -37,14 +37,28 @@ public final class BinaryWriter {
 
     @CanIgnoreReturnValue
     public BinaryWriter writeArray(byte[] array) {
-        writeVarint(array.length);
-        reserveBytes(array.length).put(array);
+        return writeVarint(array.length).writeBytes(array, array.length);
+    }
+
+    /** Writes the first {@code length} bytes of {@code source}, without a length prefix. */
+    @CanIgnoreReturnValue
+    public BinaryWriter writeBytes(byte[] source, int length) {
+        reserveBytes(length).put(source, 0, length);
         return this;
     }
 
     public <T> void writeList(Collection<T> elements, Consumer<T> elementWriter) {
         writeVarint(elements.size());
         elements.forEach(elementWriter);
+    }
+
+    public int getSizeBytes() {
+        return buffer.position();
+    }
+
+    /** Returns the current backing array, whose first {@link #getSizeBytes()} bytes never change. */
+    public byte[] getBackingArray() {
+        return bytes;
     }
 
     public byte[] toByteArray() {

@@ -1,0 +1,121 @@
+package io.blipdb.replication.certification;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hash chains of accesses, latest first, in primitive arrays. Nodes are immutable, so readers need no lock. Each node
+ * has an interval, two unsigned 32-bit bounds in a long, and an access is decoded only if that overlaps the probe's.
+ */
+final class ChainTable {
+    static final long FULL_INTERVAL = 0xFFFF_FFFFL;
+
+    private static final int MAX_SUBSUMPTION_DEPTH = 3;
+
+    /** The end of a chain. The first node is unused. */
+    private static final int NO_NODE = 0;
+
+    // A node is the index of its first word. The link word holds the hash and the next node.
+    private static final int SEQNO_WORD = 0;
+    private static final int LINK_WORD = 1;
+    private static final int INTERVAL_WORD = 2;
+    private static final int OFFSET_WORD = 3;
+    private static final int WORDS_PER_NODE = 4;
+
+    private final AtomicIntegerArray heads;
+    private final IntFunction<Access> accessDecoder;
+
+    /** Read after a head, so that it holds that head's chain. */
+    private volatile long[] nodes;
+
+    private int wordCount = WORDS_PER_NODE;
+
+    /** {@code chainCount} is a power of two. {@code accessDecoder} resolves the offsets of added accesses. */
+    ChainTable(int chainCount, @Nullable ChainTable predecessor, IntFunction<Access> accessDecoder) {
+        this.heads = new AtomicIntegerArray(chainCount);
+        this.accessDecoder = accessDecoder;
+        this.nodes = new long[WORDS_PER_NODE + (predecessor == null ? 0 : predecessor.wordCount / 8 * 9)];
+    }
+
+    static long createInterval(long lowerBound, long upperBound) {
+        return (lowerBound << Integer.SIZE) | upperBound;
+    }
+
+    void addNode(int hash, long seqno, long interval, int accessOffset) {
+        int next = heads.getPlain(getChainIndex(hash));
+        heads.setRelease(getChainIndex(hash), createNode(hash, seqno, interval, accessOffset, next));
+    }
+
+    /** Keeps the chain of a hot key short: an access adds nothing once an equal one has committed later. */
+    void addSubsumingNode(int hash, long seqno, long interval, int accessOffset, Access access) {
+        int next = removeEqualNode(heads.getPlain(getChainIndex(hash)), hash, interval, access, MAX_SUBSUMPTION_DEPTH);
+        heads.setRelease(getChainIndex(hash), createNode(hash, seqno, interval, accessOffset, next));
+    }
+
+    /** Returns the seqno of an access in the chain after {@code sinceSeqno} that fails {@code probe}, or NO_CONFLICT. */
+    long findConflict(int hash, long interval, Access probe, long sinceSeqno) {
+        int node = heads.getAcquire(getChainIndex(hash));
+        long[] words = nodes;
+        for (; node != NO_NODE && words[node + SEQNO_WORD] > sinceSeqno; node = getNext(words, node)) {
+            if (getHash(words, node) == hash
+                    && isOverlap(interval, words[node + INTERVAL_WORD])
+                    && probe.conflictsAfter(decodeAccess(words, node))) {
+                return words[node + SEQNO_WORD];
+            }
+        }
+        return ConflictWindow.NO_CONFLICT;
+    }
+
+    /** Returns the chain without the node, copying the nodes before it. */
+    private int removeEqualNode(int node, int hash, long interval, Access access, int remainingDepth) {
+        long[] words = nodes;
+        if (node == NO_NODE || getHash(words, node) != hash || remainingDepth == 0) {
+            return node;
+        }
+        if (words[node + INTERVAL_WORD] == interval && decodeAccess(words, node).equals(access)) {
+            return getNext(words, node);
+        }
+        int next = removeEqualNode(getNext(words, node), hash, interval, access, remainingDepth - 1);
+        if (next == getNext(words, node)) {
+            return node;
+        }
+        return createNode(hash, words[node + SEQNO_WORD], words[node + INTERVAL_WORD], words[node + OFFSET_WORD], next);
+    }
+
+    private int createNode(int hash, long seqno, long interval, long accessOffset, int next) {
+        int node = wordCount;
+        wordCount += WORDS_PER_NODE;
+        long[] words = nodes;
+        if (wordCount > words.length) {
+            words = Arrays.copyOf(words, 2 * wordCount);
+            nodes = words;
+        }
+        words[node + SEQNO_WORD] = seqno;
+        words[node + LINK_WORD] = ((long) hash << Integer.SIZE) | next;
+        words[node + INTERVAL_WORD] = interval;
+        words[node + OFFSET_WORD] = accessOffset;
+        return node;
+    }
+
+    private Access decodeAccess(long[] words, int node) {
+        return accessDecoder.apply((int) words[node + OFFSET_WORD]);
+    }
+
+    private int getChainIndex(int hash) {
+        return hash & (heads.length() - 1);
+    }
+
+    private static int getHash(long[] words, int node) {
+        return (int) (words[node + LINK_WORD] >>> Integer.SIZE);
+    }
+
+    private static int getNext(long[] words, int node) {
+        return (int) words[node + LINK_WORD];
+    }
+
+    private static boolean isOverlap(long first, long second) {
+        return first >>> Integer.SIZE <= (second & FULL_INTERVAL) && second >>> Integer.SIZE <= (first & FULL_INTERVAL);
+    }
+}
