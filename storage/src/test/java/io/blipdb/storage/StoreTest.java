@@ -105,7 +105,8 @@ class StoreTest {
 
     @Test
     void cacheOnlyReadReportsAMissInsteadOfAnAbsentKey() {
-        try (Store store = openFilledStore("store");
+        openFilledStore("store").close();
+        try (Store store = RocksStore.open(directory.resolve("store"), SETTINGS);
                 StoreSnapshot snapshot = store.createSnapshot()) {
             byte[] key = Ints.toByteArray(5);
             assertThatThrownBy(() -> snapshot.get(key, true)).isInstanceOf(CacheMissException.class);

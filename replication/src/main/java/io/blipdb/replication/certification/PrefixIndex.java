@@ -65,7 +65,8 @@ final class PrefixIndex {
         }
         for (long lengths = limitLengths(contentsLengths[slot], prefixLength); lengths != 0; lengths &= lengths - 1) {
             int length = Long.numberOfTrailingZeros(lengths);
-            chains.addNode(hashChain(CONTENTS_CHAIN, access, length), seqno, computeInterval(access, length), accessOffset);
+            chains.addNode(
+                    hashChain(CONTENTS_CHAIN, access, length), seqno, computeInterval(access, length), accessOffset);
         }
     }
 

@@ -72,18 +72,24 @@ final class ApplyBenchmark {
     }
 
     private static Store openStore(Path directory, long memoryBytes) {
-        var settings = new RocksSettings(memoryBytes * 2 / 5, Runtime.getRuntime().availableProcessors());
+        var settings =
+                new RocksSettings(memoryBytes * 2 / 5, Runtime.getRuntime().availableProcessors());
         return new BufferedStore(RocksStore.open(directory, settings), memoryBytes / 9);
     }
 
     private static ExecutorService createExecutor(String name, int threadCount) {
-        return Executors.newFixedThreadPool(threadCount, Thread.ofPlatform().daemon().name(name).factory());
+        return Executors.newFixedThreadPool(
+                threadCount, Thread.ofPlatform().daemon().name(name).factory());
     }
 
     private void runPhases(long historyBytes, int loadSeconds) {
-        long writesetCount = (long) loadSeconds * BATCHES_PER_SECOND * BATCH_WRITESET_COUNT + CATCH_UP_COUNT * BACKLOG_WRITESET_COUNT;
+        long writesetCount = (long) loadSeconds * BATCHES_PER_SECOND * BATCH_WRITESET_COUNT
+                + CATCH_UP_COUNT * BACKLOG_WRITESET_COUNT;
         loadRows("history", historyBytes / OnSaleModel.PAST_BOOKING_BYTES, model::createHistoryLoad);
-        loadRows("seats", OnSaleModel.computeEventCount(writesetCount) * OnSaleModel.SEATS_PER_EVENT, model::createSeatLoad);
+        loadRows(
+                "seats",
+                OnSaleModel.computeEventCount(writesetCount) * OnSaleModel.SEATS_PER_EVENT,
+                model::createSeatLoad);
         for (int seconds = 0; seconds < loadSeconds; seconds += REPORT_INTERVAL_SECONDS) {
             measurePeakLoad();
         }
@@ -130,7 +136,8 @@ final class ApplyBenchmark {
     }
 
     private void measureCatchUp() {
-        List<DeliveryBatch> backlog = Stream.generate(() -> generateBatch(model::createSale, BACKLOG_BATCH_SIZE).join())
+        List<DeliveryBatch> backlog = Stream.generate(() ->
+                        generateBatch(model::createSale, BACKLOG_BATCH_SIZE).join())
                 .limit(BACKLOG_WRITESET_COUNT / BACKLOG_BATCH_SIZE)
                 .toList();
         var meter = new ResourceMeter();
@@ -155,8 +162,11 @@ final class ApplyBenchmark {
     private CompletableFuture<DeliveryBatch> generateBatch(Supplier<Delivery> source, int deliveryCount) {
         return CompletableFuture.supplyAsync(
                 () -> {
-                    List<Delivery> deliveries = Stream.generate(source).limit(deliveryCount).toList();
-                    return new DeliveryBatch(deliveries, new DeliveryPosition(deliveries.getLast().seqno(), new byte[0]));
+                    List<Delivery> deliveries =
+                            Stream.generate(source).limit(deliveryCount).toList();
+                    return new DeliveryBatch(
+                            deliveries,
+                            new DeliveryPosition(deliveries.getLast().seqno(), new byte[0]));
                 },
                 generator);
     }

@@ -80,7 +80,10 @@ final class OnSaleModel {
         }
         boolean hold = saleIndex % 2 == 0;
         boolean refund = !hold && random.nextInt(5) == 0;
-        long bookingId = toClientId(refund ? random.nextLong(saleIndex) / 2 : hold ? saleIndex / 2 : Math.max(0, saleIndex / 2 - IN_FLIGHT_COUNT));
+        long bookingId = toClientId(
+                refund
+                        ? random.nextLong(saleIndex) / 2
+                        : hold ? saleIndex / 2 : Math.max(0, saleIndex / 2 - IN_FLIGHT_COUNT));
         if (hold) {
             addBooking(encoder, bookingId, 370);
         } else {
@@ -154,6 +157,9 @@ final class OnSaleModel {
     }
 
     private static byte[] createKey(int keyspaceId, long id) {
-        return ByteBuffer.allocate(Integer.BYTES + Long.BYTES).putInt(keyspaceId).putLong(id).array();
+        return ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
+                .putInt(keyspaceId)
+                .putLong(id)
+                .array();
     }
 }

@@ -167,7 +167,8 @@ public final class BufferedStore implements Store {
     }
 
     private static ExecutorService createExecutor(String threadName) {
-        return Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name(threadName).factory());
+        return Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().daemon().name(threadName).factory());
     }
 
     private static void awaitDrain(CompletableFuture<?> drain) {

@@ -132,7 +132,9 @@ public final class CachedSnapshot {
             }
             return Page.of(start, maxEnd, rows, sizeBytes);
         } catch (CacheMissException miss) {
-            SearchKey end = rows.isEmpty() ? start : SearchKey.of(Bytes.concat(rows.getLast().key(), new byte[1]));
+            SearchKey end = rows.isEmpty()
+                    ? start
+                    : SearchKey.of(Bytes.concat(rows.getLast().key(), new byte[1]));
             return Page.of(start, end, rows, sizeBytes);
         }
     }

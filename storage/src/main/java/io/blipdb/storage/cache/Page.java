@@ -129,6 +129,7 @@ final class Page {
 
     private int compareKey(int index, byte[] key) {
         long slot = slots[index];
-        return Arrays.compareUnsigned(data, RowSlot.getKeyOffset(slot), RowSlot.getValueOffset(slot), key, 0, key.length);
+        return Arrays.compareUnsigned(
+                data, RowSlot.getKeyOffset(slot), RowSlot.getValueOffset(slot), key, 0, key.length);
     }
 }

@@ -30,7 +30,8 @@ final class CacheOnlyReader {
         if (key.length > BUFFER_BYTES) {
             return rocks.get(cacheOnlyOptions, key);
         }
-        KeyMayExist result = rocks.keyMayExist(cacheOnlyOptions, keyBuffer.clear().put(key).flip(), valueBuffer.clear());
+        KeyMayExist result =
+                rocks.keyMayExist(cacheOnlyOptions, keyBuffer.clear().put(key).flip(), valueBuffer.clear());
         return switch (result.exists) {
             case kNotExist -> null;
             case kExistsWithoutValue -> throw new CacheMissException();

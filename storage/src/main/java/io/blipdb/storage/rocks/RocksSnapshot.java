@@ -41,7 +41,9 @@ final class RocksSnapshot implements StoreSnapshot {
     @Override
     public byte @Nullable [] get(byte[] key, boolean cacheOnly) {
         try {
-            return cacheOnly ? CacheOnlyReader.getThreadReader().readValue(rocks, cacheOnlyOptions, key) : rocks.get(blockingOptions, key);
+            return cacheOnly
+                    ? CacheOnlyReader.getThreadReader().readValue(rocks, cacheOnlyOptions, key)
+                    : rocks.get(blockingOptions, key);
         } catch (RocksDBException failure) {
             throw database.translateFailure(failure);
         }

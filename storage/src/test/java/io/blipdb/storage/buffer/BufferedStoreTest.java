@@ -1,0 +1,174 @@
+package io.blipdb.storage.buffer;
+
+import static com.google.common.primitives.Ints.toByteArray;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.storage.Mutation;
+import io.blipdb.storage.RecoveryPoint;
+import io.blipdb.storage.StorageException;
+import io.blipdb.storage.Store;
+import io.blipdb.storage.StoreCursor;
+import io.blipdb.storage.StoreSnapshot;
+import java.lang.ref.WeakReference;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BufferedStoreTest {
+    private final InstrumentedStore backingStore = new InstrumentedStore();
+    private final Store store = new BufferedStore(backingStore, 1 << 20);
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+        assertThat(backingStore.openSnapshotCount).hasValue(0);
+    }
+
+    @Test
+    void backingStoreReceivesOnlyTheLastVersionOfEachKeyInKeyOrder() {
+        List<Mutation> received = new CopyOnWriteArrayList<>();
+        backingStore.writeListener = received::addAll;
+        writeRows(2, 4, 10);
+        writeRows(0, 3, 20);
+        flushAndWait(1);
+
+        assertThat(received).extracting(mutation -> (int) mutation.key()[3]).containsExactly(0, 1, 2, 3);
+        assertThat(received).extracting(put -> ((Mutation.Put) put).length()).containsExactly(20, 20, 20, 10);
+    }
+
+    @Test
+    void cachedRangeServesRowsAndAbsentKeysAcrossFlushes() {
+        writeRows(0, 20, 10);
+        flushAndWait(1);
+        assertThat(listValueLengths(0, 30)).hasSize(20);
+        backingStore.readCount.set(0);
+
+        writeRows(19, 21, 7);
+        store.write(List.of(new Mutation.Delete(toByteArray(18))));
+        flushAndWait(2);
+
+        assertThat(listValueLengths(17, 30)).containsExactly(10, 7, 7);
+        try (StoreSnapshot snapshot = store.createSnapshot()) {
+            assertThat(snapshot.get(toByteArray(1000), false)).isNull();
+        }
+        assertThat(backingStore.readCount).hasValue(0);
+    }
+
+    @Test
+    void cacheHoldsNoMoreThanItsShareOfTheHeap() {
+        writeRows(0, 1000, 5000);
+        flushAndWait(1);
+        for (int pass = 0; pass < 2; pass++) {
+            backingStore.readCount.set(0);
+            IntStream.range(0, 1000)
+                    .forEach(id -> assertThat(listValueLengths(id, id + 1)).containsExactly(5000));
+        }
+
+        assertThat(backingStore.readCount).hasValueGreaterThan(1000 - (1 << 18) / 5000);
+    }
+
+    @Test
+    void idleCursorRetainsNoDrainedBufferAndThenContinuesInItsSnapshot() {
+        List<WeakReference<byte[]>> chunks = new CopyOnWriteArrayList<>();
+        backingStore.writeListener =
+                batch -> chunks.add(new WeakReference<>(((Mutation.Put) batch.getLast()).buffer()));
+        writeRows(0, 100, 50_000);
+        try (StoreSnapshot snapshot = store.createSnapshot();
+                StoreCursor cursor = snapshot.scan(toByteArray(0), toByteArray(200), false, false)) {
+            assertThat(cursor.next()).isTrue();
+            writeRows(0, 200, 1);
+            flushAndWait(1);
+            while (!chunks.stream().allMatch(chunk -> chunk.refersTo(null))) {
+                System.gc();
+            }
+
+            assertThat(listValueLengths(cursor)).hasSize(99).containsOnly(50_000);
+        }
+    }
+
+    @Test
+    void stalledBackingStoreBlocksNeitherWritesNorReads() {
+        var stall = new CompletableFuture<Boolean>();
+        backingStore.writeListener = _ -> stall.join();
+        for (int seqno = 1; seqno <= 2; seqno++) {
+            writeRows(seqno, 4, seqno);
+            store.flush(new RecoveryPoint(seqno, new byte[0]));
+        }
+        writeRows(3, 4, 3);
+
+        assertThat(listValueLengths(0, 9)).containsExactly(1, 2, 3);
+        assertThat(store.getDurableSeqno()).isZero();
+        stall.complete(true);
+    }
+
+    @Test
+    void noFlushBecomesDurableAfterAFailedDrain() {
+        var stall = new CompletableFuture<Boolean>();
+        backingStore.writeListener = _ -> {
+            stall.join();
+            backingStore.writeListener = _ -> {};
+            throw new StorageException("The disk is full", false, null);
+        };
+        for (int seqno = 1; seqno <= 2; seqno++) {
+            writeRows(seqno, seqno + 1, 1);
+            store.flush(new RecoveryPoint(seqno, new byte[0]));
+        }
+        stall.complete(true);
+
+        assertThatThrownBy(() -> awaitDurableSeqno(1)).hasMessage("The disk is full");
+        assertThat(backingStore.getDurableSeqno()).isZero();
+    }
+
+    @Test
+    void sizeEstimateIncludesBufferedAndFlushedRows() {
+        writeRows(0, 3000, 10);
+        flushAndWait(1);
+        writeRows(2990, 5000, 10);
+
+        assertThat(store.estimateSize(toByteArray(2900), toByteArray(3100)).keyCount())
+                .isEqualTo(200);
+        assertThat(store.estimateSize(toByteArray(0), toByteArray(9000)).keyCount())
+                .isBetween(5000L, 5010L);
+    }
+
+    private void writeRows(int fromId, int toId, int valueBytes) {
+        store.write(IntStream.range(fromId, toId)
+                .<Mutation>mapToObj(id -> new Mutation.Put(toByteArray(id), new byte[valueBytes]))
+                .toList());
+    }
+
+    private void flushAndWait(long seqno) {
+        store.flush(new RecoveryPoint(seqno, new byte[0]));
+        awaitDurableSeqno(seqno);
+    }
+
+    private void awaitDurableSeqno(long seqno) {
+        while (store.getDurableSeqno() < seqno) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+        }
+    }
+
+    private List<Integer> listValueLengths(int fromId, int toId) {
+        try (StoreSnapshot snapshot = store.createSnapshot();
+                StoreCursor cursor = snapshot.scan(toByteArray(fromId), toByteArray(toId), false, false)) {
+            return listValueLengths(cursor);
+        }
+    }
+
+    private static List<Integer> listValueLengths(StoreCursor cursor) {
+        List<Integer> lengths = new ArrayList<>();
+        while (cursor.next()) {
+            lengths.add(cursor.getValue().length);
+        }
+        return lengths;
+    }
+}
