@@ -14,11 +14,15 @@ public interface StatementContext extends EvaluationContext {
     Transaction getTransaction();
 
     /**
-     * Accounts for one examined row, so that a long statement leaves the event loop and can be killed.
+     * Accounts for the work on one row, so that a long statement leaves the event loop and can be killed.
      *
      * @throws WouldBlockException if the statement runs on an event loop and has used up its row budget
      */
-    void countExaminedRow();
+    void countWork(RowWork work);
+
+    default void countExaminedRow() {
+        countWork(RowWork.KEYED);
+    }
 
     /** Throws {@link WouldBlockException} unless the current thread may block. */
     void requireWorkerThread();

@@ -12,6 +12,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.executor.ResultSink;
+import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.write.AutoIncrementAllocator;
 import io.blipdb.sql.expression.SessionAccess;
 import io.blipdb.sql.metadata.SessionMetadata;
@@ -127,8 +128,8 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
-    public void countExaminedRow() {
-        control.countExaminedRow();
+    public void countWork(RowWork work) {
+        control.countWork(work);
     }
 
     @Override

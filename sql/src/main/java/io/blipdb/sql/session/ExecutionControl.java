@@ -4,6 +4,7 @@ import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.RowWork;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -15,11 +16,11 @@ final class ExecutionControl {
 
     private final CompletableFuture<ErrorCode> interruption = new CompletableFuture<>();
     private boolean canBlock;
-    private int remainingRowCount;
+    private int remainingWeight;
 
     void startPhase(boolean isOnWorker) {
         canBlock = isOnWorker;
-        remainingRowCount = EVENT_LOOP_ROW_BUDGET;
+        remainingWeight = EVENT_LOOP_ROW_BUDGET * RowWork.KEYED.getWeight();
     }
 
     boolean canBlock() {
@@ -32,10 +33,13 @@ final class ExecutionControl {
         }
     }
 
-    void countExaminedRow() {
+    void countWork(RowWork work) {
         if (canBlock) {
             checkInterruption();
-        } else if (--remainingRowCount < 0) {
+            return;
+        }
+        remainingWeight -= work.getWeight();
+        if (remainingWeight < 0) {
             throw new WouldBlockException();
         }
     }

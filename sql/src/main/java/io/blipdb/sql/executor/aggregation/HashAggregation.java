@@ -2,6 +2,7 @@ package io.blipdb.sql.executor.aggregation;
 
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.operator.HashKey;
 import io.blipdb.sql.executor.operator.MemoryReservation;
@@ -27,7 +28,7 @@ public record HashAggregation(RowSource input, HashKey key, GroupLayout layout) 
                 return true;
             });
             for (GroupState group : groups.values()) {
-                context.countExaminedRow();
+                context.countWork(RowWork.BUFFERED);
                 group.writeResults(frame, context);
                 if (!consumer.acceptRow()) {
                     return false;

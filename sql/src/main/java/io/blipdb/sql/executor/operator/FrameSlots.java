@@ -1,6 +1,7 @@
 package io.blipdb.sql.executor.operator;
 
 import io.blipdb.sql.executor.RowConsumer;
+import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.expression.RowValue;
 import java.util.BitSet;
@@ -52,7 +53,7 @@ public record FrameSlots(int[] indexes) {
     public boolean replayRows(
             List<@Nullable Object[]> rows, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         for (@Nullable Object[] row : rows) {
-            context.countExaminedRow();
+            context.countWork(RowWork.BUFFERED);
             restoreValues(row, frame);
             if (!consumer.acceptRow()) {
                 return false;

@@ -1,6 +1,7 @@
 package io.blipdb.sql.executor.operator;
 
 import com.google.common.math.LongMath;
+import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,7 +67,7 @@ public final class RowOrder implements Comparator<@Nullable Object[]> {
         long rowIndexMask = LongMath.ceilingPowerOfTwo(rows.size()) - 1;
         long[] entries = new long[rows.size()];
         for (int index = 0; index < entries.length; index++) {
-            context.countExaminedRow();
+            context.countWork(RowWork.BUFFERED);
             long prefix = SortPrefix.computePrefix(key.expression().type(), rows.get(index)[offset + keyIndex]);
             entries[index] = ((key.descending() ? ~prefix : prefix) & ~rowIndexMask) | index;
         }
@@ -86,7 +87,7 @@ public final class RowOrder implements Comparator<@Nullable Object[]> {
             return;
         }
         rows.sort((left, right) -> {
-            context.countExaminedRow();
+            context.countWork(RowWork.BUFFERED);
             return compare(left, right);
         });
     }

@@ -8,6 +8,7 @@ import io.blipdb.sql.catalog.IndexLayout;
 import io.blipdb.sql.catalog.RowDecoder;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +65,7 @@ public record IndexScan(
         try (Cursor cursor = transaction.scan(
                 range.from(), range.to(), reverse, getEntryMask(), access.lockMode(), access.waitPolicy())) {
             while (cursor.next()) {
-                context.countExaminedRow();
+                context.countWork(fetchesRow ? RowWork.KEYED : RowWork.SCANNED);
                 byte[] value = hasValue ? cursor.getValue() : EMPTY_VALUE;
                 if (loadRow(cursor.getKey(), value, false, transaction, frame) && !consumer.acceptRow()) {
                     return false;

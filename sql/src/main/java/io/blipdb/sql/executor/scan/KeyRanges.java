@@ -2,6 +2,7 @@ package io.blipdb.sql.executor.scan;
 
 import com.google.common.primitives.Ints;
 import io.blipdb.replication.Keys;
+import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.type.codec.KeyPart;
 import java.util.ArrayList;
@@ -62,7 +63,7 @@ public record KeyRanges(int keyspaceId, List<KeyPart> parts, boolean unique, Lis
         for (Prefix prefix : prefixes) {
             for (Object value : values) {
                 if (count > 0) {
-                    context.countExaminedRow();
+                    context.countWork(RowWork.BUFFERED);
                 }
                 byte[] key =
                         KeyRange.continueKey(prefix.key).writeValue(part, value).toByteArray();

@@ -6,6 +6,7 @@ import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public record RangeSizeChoice(KeyRanges ranges, long maximumEntryCount, RowSourc
     private boolean isSmall(@Nullable Object[] frame, StatementContext context) {
         long entryCount = 0;
         for (KeyRange range : ranges.computeRanges(frame, context)) {
+            context.countExaminedRow();
             // The count does not affect the result, and a scan with this policy is not certified.
             try (Cursor cursor = context.getTransaction()
                     .scan(
@@ -35,7 +37,7 @@ public record RangeSizeChoice(KeyRanges ranges, long maximumEntryCount, RowSourc
                             LockMode.PLAIN,
                             LockWaitPolicy.SKIP_LOCKED)) {
                 while (cursor.next()) {
-                    context.countExaminedRow();
+                    context.countWork(RowWork.SCANNED);
                     if (++entryCount > maximumEntryCount) {
                         return false;
                     }

@@ -2,6 +2,7 @@ package io.blipdb.sql.executor.window;
 
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.operator.FrameSlots;
 import io.blipdb.sql.executor.operator.MemoryReservation;
@@ -99,7 +100,7 @@ public final class Partition implements AutoCloseable {
     }
 
     void loadRow(int rowIndex) {
-        context.countExaminedRow();
+        context.countWork(RowWork.BUFFERED);
         slots.restoreValues(rows.get(rowIndex), frame);
     }
 }

@@ -17,6 +17,9 @@ final class Costs {
      */
     static final double ROW_FETCH = 0.9;
 
+    /** Added to the cost of reading a whole table, however small: the scan conflicts with every write to it. */
+    static final double FULL_SCAN_PENALTY = 1000;
+
     static final double HASH_INSERTION = 1.5;
     static final double BUFFERED_ROW = 0.2;
     static final double SORTED_ROW = 2;

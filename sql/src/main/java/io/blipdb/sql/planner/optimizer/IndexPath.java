@@ -86,6 +86,12 @@ final class IndexPath {
                 && pattern.points().stream().noneMatch(PointCondition.NullSafe.class::isInstance);
     }
 
+    private boolean isFullScan() {
+        return patterns.stream()
+                .anyMatch(pattern ->
+                        pattern.points().isEmpty() && pattern.intervals().isEmpty());
+    }
+
     private boolean isSingleRange() {
         return patterns.size() == 1 && patterns.getFirst().points().stream().allMatch(PointCondition::isSingleValue);
     }
@@ -118,7 +124,8 @@ final class IndexPath {
     }
 
     double getCost() {
-        double cost = rowCount * (fetchesRow() ? 1 + Costs.ROW_FETCH : 1);
+        double cost =
+                (isFullScan() ? Costs.FULL_SCAN_PENALTY : 0) + rowCount * (fetchesRow() ? 1 + Costs.ROW_FETCH : 1);
         for (KeyRanges.Pattern pattern : patterns) {
             cost += estimateRangeCount(pattern) * (isUniqueLookup(pattern) ? Costs.POINT_READ : Costs.SEEK);
         }
@@ -180,9 +187,7 @@ final class IndexPath {
 
     /** Returns whether the parameters can make the number of entries very different from its estimate. */
     boolean hasUnpredictableSize() {
-        return patterns.stream()
-                        .noneMatch(pattern -> pattern.points().isEmpty()
-                                && pattern.intervals().isEmpty())
+        return !isFullScan()
                 && patterns.stream()
                         .anyMatch(pattern -> !isUniqueLookup(pattern)
                                 && statistics.estimateRowsPerPrefix(

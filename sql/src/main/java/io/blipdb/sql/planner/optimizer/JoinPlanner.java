@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Orders the inputs of one {@link JoinGroup}: it tries several as the first, and adds the others greedily. */
 final class JoinPlanner {
     private static final int MAXIMUM_FIRST_INPUT_COUNT = 8;
-    private static final int MINIMUM_WIDE_RANGE_SIZE = 2000;
+    private static final int MINIMUM_WIDE_RANGE_SIZE = 256;
 
     private record Step(JoinInput input, Plan plan) {
         /** Each row that a step produces costs about one lookup in the next step. */

@@ -18,8 +18,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Size estimates for one table, sampled from the local store when a plan first needs them. Thread-safe. */
 final class TableStatistics {
-    /** A table that is small now may have grown by the time a cached plan runs, and a full scan certifies all of it. */
-    private static final double MINIMUM_ROW_COUNT = 1000;
+    /** A table that is small now may have grown by the time a cached plan runs. */
+    private static final double MINIMUM_ROW_COUNT = 100;
 
     private static final double UNSAMPLED_ROWS_PER_PREFIX = 10;
     private static final int SAMPLED_PREFIX_COUNT = 8;
