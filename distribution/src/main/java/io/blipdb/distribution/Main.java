@@ -11,6 +11,7 @@ import io.blipdb.server.command.VerifyCommand;
 import io.blipdb.testkit.comparison.CompareCommand;
 import io.blipdb.testkit.demo.DemoCommand;
 import io.blipdb.testkit.fault.FaultsCommand;
+import io.blipdb.testkit.history.CheckCommand;
 import io.blipdb.testkit.simulation.SimulateCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Command;
             DemoCommand.class,
             BenchCommand.class,
             FaultsCommand.class,
+            CheckCommand.class,
             CompareCommand.class,
             SimulateCommand.class,
         })

@@ -25,17 +25,25 @@ import java.util.stream.IntStream;
  */
 public record BlipDbLauncher(Path logDirectory) implements ClusterUnderTest.Launcher {
     /** The default is a tenth of a volume, which all nodes share here. This covers a minute at peak load. */
-    private static final String LOG_RETENTION = "\"2GiB\"";
+    private static final String LOG_RETENTION = "2GiB";
 
     @Override
     public ClusterUnderTest startCluster(TestHosts hosts, boolean separateVolumes) throws IOException {
+        return describeCluster(startNodes(hosts, separateVolumes, LOG_RETENTION));
+    }
+
+    /** Like {@link #startCluster}, but returns nodes that can be killed and started again. */
+    public LocalCluster startNodes(TestHosts hosts, boolean separateVolumes, String logRetention) throws IOException {
         int nodeCount = hosts.getNodeCount();
         List<MemberConfig> members = IntStream.range(0, nodeCount)
                 .mapToObj(index -> LocalCluster.createMember(
                         index, nodeCount, hosts.getNetwork().getAddress(index), MemberConfig.Ports.DEFAULT))
                 .toList();
-        Map<String, String> settings =
-                Map.of("log_retention", LOG_RETENTION, "memory", "\"" + computeMemoryGibibytes(nodeCount) + "GiB\"");
+        Map<String, String> settings = Map.of(
+                "log_retention",
+                "\"" + logRetention + "\"",
+                "memory",
+                "\"" + computeMemoryGibibytes(nodeCount) + "GiB\"");
         LocalCluster cluster = LocalCluster.create(
                 hosts.getDirectory().resolve("cluster"), members, SecretFiles.generateSecret(), settings);
         for (int index = 0; index < nodeCount; index++) {
@@ -55,7 +63,7 @@ public record BlipDbLauncher(Path logDirectory) implements ClusterUnderTest.Laun
             }
         });
         cluster.start();
-        return describeCluster(cluster);
+        return cluster;
     }
 
     /** Returns the endpoints, root account and processes of a running local cluster. */

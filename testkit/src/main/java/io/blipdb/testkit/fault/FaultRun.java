@@ -75,7 +75,8 @@ public record FaultRun(
         }
     }
 
-    private static Closeable startFault(TestHosts hosts, ClusterUnderTest cluster, FaultType fault, int victim)
+    /** Starts {@code fault}; closing the result heals it. */
+    public static Closeable startFault(TestHosts hosts, ClusterUnderTest cluster, FaultType fault, int victim)
             throws IOException {
         return switch (fault) {
             case PAUSE -> TestHosts.pauseProcess(cluster.processIds().get(victim));

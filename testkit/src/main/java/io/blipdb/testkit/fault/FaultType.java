@@ -34,7 +34,7 @@ public enum FaultType {
     ALL_LINKS_CUT;
 
     /** Returns whether a node stops running, or loses its disk or every clean route to a quorum. */
-    boolean isNodeAffected(int nodeIndex, int victim, int nodeCount) {
+    public boolean isNodeAffected(int nodeIndex, int victim, int nodeCount) {
         return switch (this) {
             case PAUSE,
                     CPU_STARVATION,
@@ -78,7 +78,7 @@ public enum FaultType {
         return this == LOSSY_LINKS || this == LOSSY_NODE ? 30 : 100;
     }
 
-    boolean isFlapping() {
+    public boolean isFlapping() {
         return this == FLAPPING_LINKS || this == FLAPPING_NODE;
     }
 }

@@ -31,6 +31,18 @@ public final class LoopVolume implements Closeable {
             modifiedTime = Files.getLastModifiedTime(imageFile);
             SystemCommands.runCommand("cp", "--sparse=always", imageFile, copy);
         } while (!modifiedTime.equals(Files.getLastModifiedTime(imageFile)));
+        restoreImage(copy);
+    }
+
+    /** Writes a consistent image of the mounted volume to {@code copy}. */
+    public void saveImage(Path copy) throws IOException {
+        setFrozen(true);
+        SystemCommands.runCommand("cp", "--sparse=always", imageFile, copy);
+        setFrozen(false);
+    }
+
+    /** Replaces the volume with the image {@code copy}. No process may have files open on the volume. */
+    public void restoreImage(Path copy) throws IOException {
         close();
         Files.move(copy, imageFile, StandardCopyOption.REPLACE_EXISTING);
         device = mountImage(imageFile, mountPoint);

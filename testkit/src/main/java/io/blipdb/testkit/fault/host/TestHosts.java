@@ -82,9 +82,13 @@ public final class TestHosts implements Closeable {
         volumes.put(nodeIndex, teardown.register(new LoopVolume(directory.resolve("volume" + nodeIndex), mountPoint)));
     }
 
+    public synchronized LoopVolume getVolume(int nodeIndex) {
+        return requireNonNull(volumes.get(nodeIndex), "mountVolume was not called for the node");
+    }
+
     /** Blocks every write to a node's volume until the result is closed. */
     public Closeable stallDisk(int nodeIndex) throws IOException {
-        LoopVolume volume = requireNonNull(volumes.get(nodeIndex), "mountVolume was not called for the node");
+        LoopVolume volume = getVolume(nodeIndex);
         volume.setFrozen(true);
         return () -> volume.setFrozen(false);
     }

@@ -1,0 +1,22 @@
+package io.blipdb.testkit.history.client;
+
+import java.util.List;
+
+/** What the statements of an operation mean to the checkers. */
+public sealed interface Event {
+    /** The workload's final query must return {@code values} if and only if the operation committed. */
+    record ExpectedRow(List<String> values) implements Event {}
+
+    /** An answer that is wrong if the operation succeeds. */
+    record WrongAnswer(String description) implements Event {}
+
+    record Read(int key, List<Integer> elements) implements Event {}
+
+    /** Adds {@code element}, which is unique in the history, to the list at {@code key}. */
+    record Append(int key, int element) implements Event {}
+
+    record Savepoint() implements Event {}
+
+    /** Undoes the appends since the last {@link Savepoint}. The reads still count. */
+    record RollbackToSavepoint() implements Event {}
+}

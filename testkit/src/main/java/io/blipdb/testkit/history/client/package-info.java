@@ -1,0 +1,2 @@
+/** Clients that record their operations. */
+package io.blipdb.testkit.history.client;

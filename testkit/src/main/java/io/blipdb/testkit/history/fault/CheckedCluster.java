@@ -1,0 +1,144 @@
+package io.blipdb.testkit.history.fault;
+
+import com.google.common.base.Stopwatch;
+import io.blipdb.bench.client.Target;
+import io.blipdb.server.local.LocalCluster;
+import io.blipdb.server.local.LocalNode;
+import io.blipdb.testkit.fault.BlipDbLauncher;
+import io.blipdb.testkit.fault.ClusterStatus;
+import io.blipdb.testkit.fault.FaultRun;
+import io.blipdb.testkit.fault.FaultType;
+import io.blipdb.testkit.fault.host.SystemCommands;
+import io.blipdb.testkit.fault.host.TestHosts;
+import io.blipdb.testkit.history.checker.Violations;
+import io.blipdb.testkit.history.checker.Violations.Kind;
+import io.blipdb.testkit.history.client.JdbcConnection;
+import io.blipdb.testkit.history.client.SqlConnection;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The nodes of a history check, each on a host and a volume of its own. */
+public final class CheckedCluster {
+    private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
+
+    private final TestHosts hosts;
+    private final LocalCluster cluster;
+    private final Target target;
+    private final Set<Integer> stoppedNodes = new LinkedHashSet<>();
+
+    /** Starts the nodes, with a log so small that a wiped node soon needs a full copy. */
+    public CheckedCluster(TestHosts hosts, Path logDirectory) throws IOException, SQLException {
+        this.hosts = hosts;
+        cluster = new BlipDbLauncher(logDirectory).startNodes(hosts, true, "256MiB");
+        Target root = BlipDbLauncher.describeCluster(cluster).target();
+        target = new Target(root.endpoints(), root.user(), root.password(), "probe", null);
+        target.createDatabase();
+        executeSql(0, "CREATE TABLE probe (id INT PRIMARY KEY)");
+    }
+
+    public int getNodeCount() {
+        return hosts.getNodeCount();
+    }
+
+    public SqlConnection.Factory getConnections(String database) {
+        return nodeIndex -> new JdbcConnection(target, nodeIndex, database);
+    }
+
+    public void executeSql(int nodeIndex, String sql) throws SQLException {
+        try (SqlConnection connection = getConnections(target.database()).openConnection(nodeIndex)) {
+            connection.executeSql(sql);
+        }
+    }
+
+    public ClusterStatus queryStatus() throws SQLException {
+        return ClusterStatus.query(target);
+    }
+
+    /** Runs {@code blipdb verify}, which also covers index entries and the catalog. */
+    public void compareStores(Violations violations) {
+        try {
+            SystemCommands.runCommand(
+                    System.getProperty("blipdb.home") + "/blipdb",
+                    "verify",
+                    "--config",
+                    getNode(0).getConfig().file());
+        } catch (IOException failure) {
+            violations.add(Kind.REPLICA_DIVERGENCE, failure.toString());
+        }
+    }
+
+    /** Returns the space of deleted files to this machine. */
+    public void trimVolumes() throws IOException {
+        for (LocalNode node : cluster.getNodes()) {
+            SystemCommands.runCommand(
+                    "fstrim", "--quiet-unsupported", node.getConfig().dataDirectory());
+        }
+    }
+
+    TestHosts getHosts() {
+        return hosts;
+    }
+
+    LocalNode getNode(int nodeIndex) {
+        return cluster.getNodes().get(nodeIndex);
+    }
+
+    Closeable startFault(FaultType type, int victim) throws IOException {
+        return FaultRun.startFault(hosts, BlipDbLauncher.describeCluster(cluster), type, victim);
+    }
+
+    /** Signals all the nodes before it waits for any. Fails if one has exited by itself. */
+    void killNodes(List<Integer> nodeIndexes) throws IOException {
+        for (int nodeIndex : nodeIndexes) {
+            ProcessHandle.of(getNode(nodeIndex).getPid()).ifPresent(ProcessHandle::destroyForcibly);
+        }
+        for (int nodeIndex : nodeIndexes) {
+            getNode(nodeIndex).kill();
+        }
+        stoppedNodes.addAll(nodeIndexes);
+    }
+
+    void stopNodes(List<Integer> nodeIndexes) throws IOException {
+        for (int nodeIndex : nodeIndexes) {
+            getNode(nodeIndex).stop();
+        }
+        stoppedNodes.addAll(nodeIndexes);
+    }
+
+    /** Does not start a node that exited by itself, so that {@link #waitForRecovery} reports it. */
+    void startStoppedNodes() throws IOException {
+        startNodes(List.copyOf(stoppedNodes));
+    }
+
+    void startNodes(List<Integer> nodeIndexes) throws IOException {
+        for (int nodeIndex : nodeIndexes) {
+            getNode(nodeIndex).start();
+            stoppedNodes.remove(nodeIndex);
+        }
+    }
+
+    /** Waits until each of the nodes commits a write. Readiness alone does not show that, since it outlasts a blip. */
+    void waitForRecovery(List<Integer> nodeIndexes) throws IOException, InterruptedException {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        for (int nodeIndex : nodeIndexes) {
+            while (true) {
+                getNode(nodeIndex).awaitReady(LocalCluster.READY_TIMEOUT);
+                try {
+                    executeSql(nodeIndex, "INSERT INTO probe SELECT COUNT(*) FROM probe");
+                    break;
+                } catch (SQLException failure) {
+                    if (stopwatch.elapsed().compareTo(LocalCluster.READY_TIMEOUT) > 0) {
+                        throw new IOException(getNode(nodeIndex).getName() + " is ready but does not commit", failure);
+                    }
+                    Thread.sleep(PROBE_INTERVAL);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.blipdb.testkit.history.fault;
+
+/** The faults of a history check. None exceeds what the guarantees assume: a majority always keeps its disks. */
+public enum Scenario {
+    /** Any fault of the matrix, for up to 8 s. */
+    BLIP,
+    /** Each new sequencer is paused or cut off for a fraction of a second. */
+    REPEATED_HANDOVERS,
+    /** A different random set of one-way links is cut every fraction of a second. */
+    RANDOM_CUTS,
+    /** Any fault of the matrix, for about the eviction timeout or longer. */
+    LONG_FAULT,
+    /** A minority is isolated beyond the eviction timeout. */
+    LONG_PARTITION,
+    /** Any number of nodes get SIGKILL. */
+    KILL,
+    KILL_ALL,
+    /** A minority gets SIGTERM. */
+    GRACEFUL_RESTART,
+    /** Any number of nodes are killed during random cuts, when their logs differ. */
+    KILL_DURING_CUTS,
+    /** All nodes lose their unsynced writes, and a bare quorum has to resume before the others start. */
+    POWER_LOSS,
+    /** A minority restarts with empty data directories. */
+    WIPED_DISK,
+    /** A minority restarts from earlier copies of its files. */
+    RESTORED_DISK,
+    /** A minority restarts from earlier images of its volumes, so the files keep their identity. */
+    ROLLED_BACK_DISK,
+    /** A bare quorum commits, all nodes are killed, one of that quorum is wiped, and the rest of it starts last. */
+    WIPED_QUORUM_MEMBER;
+
+    /** Returns whether clients may notice nothing but latency. */
+    public boolean isBlip() {
+        return this == BLIP || this == REPEATED_HANDOVERS || this == RANDOM_CUTS;
+    }
+}

@@ -1,0 +1,206 @@
+package io.blipdb.testkit.history.fault;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import io.blipdb.testkit.fault.FaultType;
+import io.blipdb.testkit.fault.host.Link;
+import io.blipdb.testkit.fault.host.TestNetwork;
+import io.blipdb.testkit.history.checker.FaultInterval;
+import java.io.Closeable;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Runs one {@link Scenario} at a time, with random victims and durations. Half of them hit the sequencer first. */
+public final class ScenarioRunner {
+    private static final ImmutableSet<FaultType> ISOLATING_FAULTS = Sets.immutableEnumSet(
+            FaultType.NODE_ISOLATION,
+            FaultType.ZONE_ISOLATION,
+            FaultType.OUTBOUND_CUT,
+            FaultType.INBOUND_CUT,
+            FaultType.ALL_LINKS_CUT);
+    private static final ImmutableList<FaultType> HANDOVER_FAULTS = ImmutableList.of(
+            FaultType.PAUSE,
+            FaultType.DISK_STALL,
+            FaultType.NODE_ISOLATION,
+            FaultType.OUTBOUND_CUT,
+            FaultType.INBOUND_CUT);
+    private static final ImmutableList<FaultType> STEADY_FAULTS = Arrays.stream(FaultType.values())
+            .filter(type -> !type.isFlapping())
+            .collect(ImmutableList.toImmutableList());
+    private static final int REPETITION_COUNT = 8;
+
+    private interface DiskChange {
+        Closeable prepareChange(int nodeIndex) throws IOException;
+    }
+
+    private final CheckedCluster cluster;
+    private final DiskFaults disks;
+    private final TestNetwork network;
+    private final RandomGenerator random;
+    private final Consumer<String> log;
+    private final int nodeCount;
+    private final int quorumSize;
+    private final List<FaultInterval> intervals = new ArrayList<>();
+
+    public ScenarioRunner(CheckedCluster cluster, RandomGenerator random, Consumer<String> log) {
+        this.cluster = cluster;
+        this.random = random;
+        this.log = log;
+        disks = new DiskFaults(cluster);
+        network = cluster.getHosts().getNetwork();
+        nodeCount = cluster.getNodeCount();
+        quorumSize = nodeCount / 2 + 1;
+    }
+
+    /** Injects and heals the fault, and waits until all nodes commit again. Returns the intervals to check. */
+    public List<FaultInterval> runScenario(Scenario scenario) throws IOException, SQLException, InterruptedException {
+        intervals.clear();
+        List<Integer> nodes = shuffleNodes();
+        List<Integer> minority = nodes.subList(0, 1 + random.nextInt(nodeCount - quorumSize));
+        List<Integer> subset = nodes.subList(0, random.nextInt(1, nodeCount));
+        log.accept(scenario.toString());
+        switch (scenario) {
+            case BLIP ->
+                holdFault(STEADY_FAULTS, nodes.getFirst(), random.nextInt(200, random.nextBoolean() ? 2000 : 8000));
+            case LONG_FAULT ->
+                holdFault(
+                        random.nextBoolean() ? STEADY_FAULTS : HANDOVER_FAULTS,
+                        nodes.getFirst(),
+                        random.nextInt(9500, 14_000));
+            case REPEATED_HANDOVERS -> {
+                for (int index = 0; index < REPETITION_COUNT; index++) {
+                    holdFault(HANDOVER_FAULTS, cluster.queryStatus().sequencerIndex(), random.nextInt(80, 500));
+                }
+            }
+            case RANDOM_CUTS -> cutRandomLinks();
+            case LONG_PARTITION -> isolateNodes(minority, random.nextInt(11_000, 14_000));
+            case KILL -> killNodes(subset);
+            case KILL_ALL -> killNodes(nodes);
+            case GRACEFUL_RESTART -> {
+                log.accept("  stop " + formatNodes(minority));
+                cluster.stopNodes(minority);
+            }
+            case KILL_DURING_CUTS -> {
+                cutRandomLinks();
+                killNodes(subset);
+            }
+            case POWER_LOSS -> cutPower(nodes);
+            case WIPED_DISK -> replaceDisks(minority, nodeIndex -> () -> disks.wipeDisk(nodeIndex));
+            case RESTORED_DISK -> replaceDisks(minority, disks::saveFiles);
+            case ROLLED_BACK_DISK -> replaceDisks(minority, disks::saveVolume);
+            case WIPED_QUORUM_MEMBER -> wipeQuorumMember(nodes);
+        }
+        network.healLinks();
+        cluster.startStoppedNodes();
+        cluster.waitForRecovery(nodes);
+        log.accept("  recovered");
+        return List.copyOf(intervals);
+    }
+
+    private List<Integer> shuffleNodes() throws SQLException {
+        List<Integer> nodes =
+                new ArrayList<>(IntStream.range(0, nodeCount).boxed().toList());
+        Collections.shuffle(nodes, random);
+        if (random.nextBoolean()) {
+            Collections.swap(nodes, 0, nodes.indexOf(cluster.queryStatus().sequencerIndex()));
+        }
+        return nodes;
+    }
+
+    private void holdFault(List<FaultType> types, int victim, int durationMillis)
+            throws IOException, InterruptedException {
+        FaultType type = types.get(random.nextInt(types.size()));
+        List<Integer> affected = IntStream.range(0, nodeCount)
+                .filter(index -> type.isNodeAffected(index, victim, nodeCount))
+                .boxed()
+                .toList();
+        try (Closeable _ = cluster.startFault(type, victim)) {
+            recordInterval(
+                    type + " at " + formatNodes(List.of(victim)),
+                    durationMillis,
+                    affected,
+                    ISOLATING_FAULTS.contains(type));
+        }
+    }
+
+    private void isolateNodes(List<Integer> nodes, int durationMillis) throws IOException, InterruptedException {
+        network.dropPackets(
+                Link.selectLinks(
+                        nodeCount, link -> nodes.contains(link.source()) != nodes.contains(link.destination())),
+                100);
+        recordInterval("isolation of " + formatNodes(nodes), durationMillis, nodes, true);
+    }
+
+    private void cutRandomLinks() throws IOException, InterruptedException {
+        List<Link> links = new ArrayList<>(Link.selectLinks(nodeCount, _ -> true));
+        for (int index = 0; index < REPETITION_COUNT; index++) {
+            Collections.shuffle(links, random);
+            network.dropPackets(links.subList(0, random.nextInt(1, links.size() * 2 / 3)), 100);
+            Thread.sleep(random.nextInt(80, 600));
+        }
+    }
+
+    private void killNodes(List<Integer> nodes) throws IOException, InterruptedException {
+        cluster.killNodes(nodes);
+        boolean evicted = nodes.size() < nodeCount && random.nextInt(4) == 0;
+        recordInterval("kill of " + formatNodes(nodes), evicted ? 11_000 : random.nextInt(1000), nodes, false);
+    }
+
+    private void cutPower(List<Integer> nodes) throws IOException, InterruptedException {
+        disks.cutPower(nodes);
+        List<Integer> quorum = nodes.reversed().subList(0, quorumSize);
+        log.accept("  start " + formatNodes(quorum));
+        cluster.startNodes(quorum);
+        cluster.waitForRecovery(quorum);
+    }
+
+    private void replaceDisks(List<Integer> nodes, DiskChange change) throws IOException, InterruptedException {
+        List<Closeable> completions = new ArrayList<>();
+        for (int nodeIndex : nodes) {
+            completions.add(change.prepareChange(nodeIndex));
+        }
+        Thread.sleep(random.nextInt(500, 2000));
+        killNodes(nodes);
+        for (Closeable completion : completions) {
+            completion.close();
+        }
+    }
+
+    /** The nodes that start first are a majority, and would lose the last commits if the wiped one voted. */
+    private void wipeQuorumMember(List<Integer> nodes) throws IOException, InterruptedException {
+        isolateNodes(nodes.subList(quorumSize, nodeCount), 2000);
+        killNodes(nodes);
+        network.healLinks();
+        List<Integer> outdated = nodes.subList(quorumSize - 1, nodeCount);
+        disks.wipeDisk(outdated.getFirst());
+        cluster.startNodes(outdated);
+        recordInterval("start of only " + formatNodes(outdated) + ", the first wiped", 10_000, nodes, true);
+    }
+
+    private void recordInterval(String description, int durationMillis, List<Integer> affectedNodes, boolean isolated)
+            throws InterruptedException {
+        log.accept("  " + description + " for " + durationMillis + " ms");
+        long startNanos = System.nanoTime();
+        Thread.sleep(durationMillis);
+        intervals.add(new FaultInterval(
+                description,
+                startNanos,
+                System.nanoTime(),
+                isolated ? Set.copyOf(affectedNodes) : Set.of(),
+                nodeCount - affectedNodes.size() >= quorumSize));
+    }
+
+    private String formatNodes(List<Integer> nodes) {
+        return nodes.stream().map(index -> cluster.getNode(index).getName()).collect(Collectors.joining(", "));
+    }
+}

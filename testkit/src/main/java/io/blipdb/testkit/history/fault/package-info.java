@@ -1,0 +1,2 @@
+/** Random faults on real processes. */
+package io.blipdb.testkit.history.fault;

@@ -1,0 +1,85 @@
+package io.blipdb.testkit.history.workload;
+
+import io.blipdb.testkit.history.checker.OutcomeChecker;
+import io.blipdb.testkit.history.checker.Violations;
+import io.blipdb.testkit.history.client.Isolation;
+import io.blipdb.testkit.history.client.Operation;
+import io.blipdb.testkit.history.client.Session;
+import io.blipdb.testkit.history.client.SqlConnection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+
+/**
+ * General admission: all buyers decrement one event's stock under a guard and insert a ticket that references it, until
+ * it is sold out. Some also read the counter after their decrement, and no two of those may see the same value.
+ */
+final class GuardedCounterWorkload implements Workload {
+    private static final int EVENT_COUNT = 1000;
+    private static final int STOCK = 40;
+    private static final String DECREMENT =
+            "UPDATE events SET remaining = remaining - ? WHERE id = ? AND remaining >= ?";
+    private static final String READ_REMAINING = "SELECT remaining FROM events WHERE id = ?";
+
+    private final AtomicInteger currentEvent = new AtomicInteger();
+
+    @Override
+    public List<String> getSchema() {
+        return List.of(
+                "CREATE TABLE events (id INT PRIMARY KEY, stock INT NOT NULL, remaining BIGINT NOT NULL DEFAULT 0)",
+                "CREATE TABLE tickets (id BIGINT PRIMARY KEY, event_id INT NOT NULL, quantity INT NOT NULL, observed INT NOT NULL,"
+                        + " FOREIGN KEY (event_id) REFERENCES events (id))",
+                Workload.formatInsert("events", EVENT_COUNT, id -> id + ", " + STOCK + ", " + STOCK));
+    }
+
+    @Override
+    public List<String> getInvariantQueries() {
+        return List.of(
+                "SELECT id, remaining FROM events WHERE remaining < 0 OR stock - remaining <>"
+                        + " (SELECT COALESCE(SUM(quantity), 0) FROM tickets WHERE event_id = events.id)",
+                "SELECT event_id, observed, MIN(id), MAX(id) FROM tickets WHERE observed >= 0 GROUP BY event_id, observed HAVING COUNT(*) > 1");
+    }
+
+    @Override
+    public List<Column> getAlterableColumns() {
+        return List.of(new Column("events", "remaining"));
+    }
+
+    @Override
+    public void runOperation(Session session, RandomGenerator random) throws SQLException {
+        int event = currentEvent.get();
+        int quantity = random.nextInt(1, 4);
+        session.beginTransaction(Isolation.chooseLevel(random));
+        if (random.nextInt(4) == 0) {
+            session.executeSql("SELECT stock FROM events WHERE id = ?", event);
+        }
+        if (random.nextInt(8) == 0) {
+            session.executeSql("SAVEPOINT attempt");
+            session.executeSql(DECREMENT, 1, event, 1);
+            session.executeSql("ROLLBACK TO SAVEPOINT attempt");
+        }
+        if (session.executeSql(DECREMENT, quantity, event, quantity).rowCount() == 1) {
+            long observed = random.nextInt(4) == 0
+                    ? session.executeSql(READ_REMAINING, event).getNumber()
+                    : -1;
+            session.executeSql(
+                    "INSERT INTO tickets VALUES (?, ?, ?, ?)", session.getOperationId(), event, quantity, observed);
+            session.expectRow(session.getOperationId());
+        } else {
+            long remaining = session.executeSql(READ_REMAINING, event).getNumber();
+            session.checkAnswer(remaining < quantity, "the guard failed although stock remains");
+            if (remaining <= 0) {
+                currentEvent.compareAndSet(event, (event + 1) % EVENT_COUNT);
+            }
+        }
+        session.commitTransaction();
+    }
+
+    @Override
+    public void checkHistory(List<Operation> history, SqlConnection connection, Violations violations)
+            throws SQLException {
+        OutcomeChecker.checkRows(
+                history, connection.executeSql("SELECT id FROM tickets").rows(), violations);
+    }
+}

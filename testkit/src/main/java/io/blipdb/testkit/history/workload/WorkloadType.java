@@ -1,0 +1,46 @@
+package io.blipdb.testkit.history.workload;
+
+import io.blipdb.testkit.history.client.Isolation;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Map;
+
+/** The workloads by name. */
+public enum WorkloadType {
+    LIST_APPEND,
+    SNAPSHOT_LIST_APPEND,
+    FRESH_READ,
+    BANK,
+    SEAT_SALE,
+    GUARDED_COUNTER,
+    COUNT_THEN_INSERT,
+    UNIQUE_KEY,
+    FOREIGN_KEY,
+    AUTO_INCREMENT,
+    /** Last, because it alters the tables of the others. */
+    SCHEMA_CHANGE;
+
+    public static Map<WorkloadType, Workload> createWorkloads(Collection<WorkloadType> types) {
+        Map<WorkloadType, Workload> workloads = new EnumMap<>(WorkloadType.class);
+        for (WorkloadType type : EnumSet.copyOf(types)) {
+            workloads.put(
+                    type,
+                    switch (type) {
+                        case LIST_APPEND -> new ListAppendWorkload("lists", Isolation.SERIALIZABLE);
+                        case SNAPSHOT_LIST_APPEND ->
+                            new ListAppendWorkload("snapshot_lists", Isolation.REPEATABLE_READ);
+                        case FRESH_READ -> new FreshReadWorkload();
+                        case BANK -> new BankWorkload();
+                        case SEAT_SALE -> new SeatSaleWorkload();
+                        case GUARDED_COUNTER -> new GuardedCounterWorkload();
+                        case COUNT_THEN_INSERT -> new CountThenInsertWorkload();
+                        case UNIQUE_KEY -> new UniqueKeyWorkload();
+                        case FOREIGN_KEY -> new ForeignKeyWorkload();
+                        case AUTO_INCREMENT -> new AutoIncrementWorkload();
+                        case SCHEMA_CHANGE -> new SchemaChangeWorkload(workloads.values());
+                    });
+        }
+        return workloads;
+    }
+}

@@ -1,0 +1,2 @@
+/** The transactions that clients run, and the invariants that they maintain. */
+package io.blipdb.testkit.history.workload;
