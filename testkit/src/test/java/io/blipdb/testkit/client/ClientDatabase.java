@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.StringJoiner;
 
 /** A new database on a running cluster, and the ways in which tests reach it as root. */
-final class ClientDatabase {
+public final class ClientDatabase {
     private final LocalCluster cluster;
     private final String name;
     private final String password;
@@ -62,7 +62,7 @@ final class ClientDatabase {
         return cluster.getNodes().get(nodeIndex).getMember().ports().sql();
     }
 
-    String getName() {
+    public String getName() {
         return name;
     }
 
@@ -70,7 +70,7 @@ final class ClientDatabase {
         return password;
     }
 
-    LocalCluster getCluster() {
+    public LocalCluster getCluster() {
         return cluster;
     }
 }

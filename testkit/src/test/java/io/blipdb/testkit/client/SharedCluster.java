@@ -13,7 +13,7 @@ import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.support.TypeBasedParameterResolver;
 
 /** Gives each test a {@link ClientDatabase} of its own on one three-node cluster, which runs until all tests end. */
-final class SharedCluster extends TypeBasedParameterResolver<ClientDatabase> {
+public final class SharedCluster extends TypeBasedParameterResolver<ClientDatabase> {
     private static final AtomicInteger DATABASE_COUNT = new AtomicInteger();
 
     private record RunningCluster(Path directory, LocalCluster cluster) implements AutoCloseable {

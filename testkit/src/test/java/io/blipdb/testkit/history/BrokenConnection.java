@@ -1,0 +1,91 @@
+package io.blipdb.testkit.history;
+
+import io.blipdb.testkit.history.client.Operation;
+import io.blipdb.testkit.history.client.SqlConnection;
+import java.sql.SQLException;
+
+/** Makes a real cluster behave like a defective one. */
+final class BrokenConnection implements SqlConnection {
+    enum Defect {
+        /** SERIALIZABLE is only snapshot isolation. */
+        UNCERTIFIED_READS,
+        /** Every level is READ COMMITTED. */
+        SNAPSHOT_PER_STATEMENT,
+        /** Autocommit queries use an old snapshot, which is still serializable. */
+        NO_READ_BARRIER,
+        LOCKING_READS_IGNORED,
+        GUARD_IGNORED,
+        SEAT_CONDITION_IGNORED,
+        UNIQUE_KEY_IGNORES_COLLATION,
+        FOREIGN_KEYS_IGNORED,
+        GENERATED_KEY_REUSED,
+        INCOMPLETE_INDEX,
+        ACKNOWLEDGED_COMMIT_DROPPED,
+        CONFLICT_AFTER_COMMIT,
+        NOT_PRIMARY_AFTER_COMMIT,
+        AUTOCOMMIT_APPLIED_TWICE,
+        SAVEPOINT_ROLLBACK_IGNORED
+    }
+
+    private final Defect defect;
+    private final SqlConnection server;
+    private final SqlConnection oldSnapshot;
+    private boolean inTransaction;
+
+    BrokenConnection(Defect defect, SqlConnection.Factory factory, int nodeIndex) throws SQLException {
+        this.defect = defect;
+        server = factory.openConnection(nodeIndex);
+        oldSnapshot = factory.openConnection(nodeIndex);
+        oldSnapshot.executeSql("BEGIN");
+        switch (defect) {
+            case UNCERTIFIED_READS -> server.executeSql("SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+            case SNAPSHOT_PER_STATEMENT -> server.executeSql("SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED");
+            case FOREIGN_KEYS_IGNORED -> server.executeSql("SET foreign_key_checks = 0");
+            default -> {}
+        }
+    }
+
+    @Override
+    public Reply executeSql(String sql, Object... parameters) throws SQLException {
+        if (defect == Defect.NO_READ_BARRIER && !inTransaction && sql.startsWith("SELECT") && !sql.contains(" FOR ")) {
+            return oldSnapshot.executeSql(sql, parameters);
+        }
+        if (defect == Defect.AUTOCOMMIT_APPLIED_TWICE && !inTransaction && sql.startsWith("INSERT")) {
+            server.executeSql(sql, parameters);
+        }
+        inTransaction = sql.equals("BEGIN") || (inTransaction && !sql.matches("COMMIT|ROLLBACK"));
+        Reply reply = server.executeSql(rewriteSql(sql), parameters);
+        if (sql.equals("COMMIT") && defect == Defect.CONFLICT_AFTER_COMMIT) {
+            throw new SQLException("false conflict", "40001", Operation.CONFLICT);
+        }
+        if (sql.equals("COMMIT") && defect == Defect.NOT_PRIMARY_AFTER_COMMIT) {
+            throw new SQLException("false refusal", "08S01", Operation.NOT_PRIMARY);
+        }
+        return reply;
+    }
+
+    @Override
+    public void close() throws SQLException {
+        server.close();
+        oldSnapshot.close();
+    }
+
+    private String rewriteSql(String sql) {
+        return switch (defect) {
+            case SNAPSHOT_PER_STATEMENT -> sql.replace("REPEATABLE READ", "READ COMMITTED");
+            case LOCKING_READS_IGNORED -> sql.replaceAll(" FOR UPDATE.*", "");
+            case GUARD_IGNORED -> sql.replace("remaining >= ?", "remaining + 2 >= ?");
+            case SEAT_CONDITION_IGNORED -> sql.replace(" AND buyer = 0", "");
+            case UNIQUE_KEY_IGNORES_COLLATION -> sql.replace("VARCHAR(40)", "VARCHAR(40) COLLATE utf8mb4_bin");
+            case GENERATED_KEY_REUSED ->
+                sql.startsWith("INSERT")
+                        ? sql.replaceAll("\\((?=\\d)", "(1, ")
+                                .replace("INSERT INTO orders (", "REPLACE INTO orders (id, ")
+                        : sql;
+            case INCOMPLETE_INDEX -> sql.contains("FORCE INDEX (added") ? sql + " AND id > 0" : sql;
+            case ACKNOWLEDGED_COMMIT_DROPPED -> sql.equals("COMMIT") ? "ROLLBACK" : sql;
+            case SAVEPOINT_ROLLBACK_IGNORED -> sql.replace("ROLLBACK TO", "RELEASE");
+            default -> sql;
+        };
+    }
+}
