@@ -95,8 +95,10 @@ public final class TestNetwork implements Closeable {
 
     private static void configureDevice(String namespaceOption, String device, String address, String peerAddress)
             throws IOException {
-        runIp(namespaceOption + " address add " + address + " peer " + peerAddress + " dev " + device);
+        runIp(namespaceOption + " address add " + address + " dev " + device);
         runIp(namespaceOption + " link set " + device + " up");
+        // Not "address add ... peer": with arp_ignore=1 the kernel answers no ARP request for such an address.
+        runIp(namespaceOption + " route add " + peerAddress + " dev " + device);
     }
 
     private static void runIp(String arguments) throws IOException {
