@@ -76,20 +76,20 @@ final class FreshReadWorkload implements Workload {
     /** Returns which versions of the row agree with the answer to a random probe. Version 0 is an absent row. */
     private static IntPredicate probeItem(Session session, long id, int probedVersion, RandomGenerator random)
             throws SQLException {
-        switch (random.nextInt(6)) {
+        return switch (random.nextInt(6)) {
             case 0 -> {
                 boolean present = isDuplicateKey(session, id);
-                return version -> (version != 0) == present;
+                yield version -> (version != 0) == present;
             }
             case 1 -> {
                 Reply reply = session.executeSql(
                         "UPDATE items SET version = version WHERE id = ? AND version = ?", id, probedVersion);
-                return version -> reply.rowCount() == (version == probedVersion ? 1 : 0);
+                yield version -> reply.rowCount() == (version == probedVersion ? 1 : 0);
             }
             case 2 -> {
                 Reply reply = session.executeSql(
                         "SELECT id FROM items WHERE version = ? AND id >= ? ORDER BY id LIMIT 1", probedVersion, id);
-                return version -> (reply.getNumber() == id) == (version == probedVersion);
+                yield version -> (reply.getNumber() == id) == (version == probedVersion);
             }
             default -> {
                 String sql = Workload.chooseOption(
@@ -98,9 +98,9 @@ final class FreshReadWorkload implements Workload {
                         "SELECT version FROM items WHERE code = ?",
                         "SELECT b.version FROM items a JOIN items b ON b.id = a.version + ? WHERE a.id = 0");
                 Reply reply = session.executeSql(sql, id);
-                return version -> version == reply.getNumber();
+                yield version -> version == reply.getNumber();
             }
-        }
+        };
     }
 
     /** Row 0 always exists, so the INSERT always fails, and its message names the first row that was a duplicate. */
