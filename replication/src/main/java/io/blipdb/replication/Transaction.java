@@ -33,6 +33,12 @@ public interface Transaction extends AutoCloseable {
      */
     void disableStatementRestart();
 
+    /**
+     * Declares, before the first statement, that it is the only one and writes nothing. Plain reads are then not
+     * recorded, and a write throws {@link IllegalStateException} at commit.
+     */
+    void declareSingleQuery();
+
     /** With false, a read that needs the disk throws {@link WouldBlockException}. The default is true. */
     void setBlockingAllowed(boolean blockingAllowed);
 

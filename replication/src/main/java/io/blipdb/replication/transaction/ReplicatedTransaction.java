@@ -36,7 +36,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     private final Executor executor;
     private final TransactionSnapshot snapshot;
     private final TransactionData data;
-    private boolean localRead;
+    private boolean localRead; private boolean singleQuery;
     private boolean ended;
 
     public ReplicatedTransaction(TransactionServices services, IsolationLevel isolationLevel, Executor executor) {
@@ -86,8 +86,9 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         data.getLocks().disableRestart();
     }
 
-    @Override
-    public void setBlockingAllowed(boolean blockingAllowed) {
+    @Override public void declareSingleQuery() { singleQuery = true; }
+
+@Override public void setBlockingAllowed(boolean blockingAllowed) {
         snapshot.setBlockingAllowed(blockingAllowed);
     }
 
@@ -217,7 +218,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
             close();
             return hasWrites ? createNotPrimaryFuture() : CompletableFuture.<@Nullable Void>completedFuture(null);
         }
-        checkState(!localRead && snapshot.isPresent(), "Writes need a transaction on which a statement has begun");
+        checkState(!localRead && !singleQuery, "A read-only transaction has writes");
         ended = true;
         snapshot.cancelAdvance();
         data.endStatement();
@@ -264,7 +265,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
             case SHARED, EXCLUSIVE -> getLockingKind(mode);
             case REFERENCED -> AccessKind.REFERENCE;
             case PLAIN ->
-                switch (isolationLevel) {
+                switch (singleQuery ? IsolationLevel.READ_COMMITTED : isolationLevel) {
                     case SERIALIZABLE -> AccessKind.READ;
                     case REPEATABLE_READ -> AccessKind.SNAPSHOT_READ;
                     case READ_COMMITTED -> null;

@@ -174,7 +174,7 @@ final class StatementExecution {
         if (plan.usesTransaction()) {
             ownsTransaction = transaction.isAutocommitted();
             takesFirstSnapshot = !transaction.hasSnapshot();
-            awaitedFuture = transaction.beginStatement();
+            awaitedFuture = transaction.beginStatement(plan.syntax() instanceof Query);
         } else if (plan.isDefinition() && !isCatalogCurrent) {
             refreshCatalog();
         }
