@@ -196,6 +196,9 @@ public final class Applier {
     }
 
     private void writeMutations(Listener listener) {
+        try (var completions = new CompletionBatch()) {
+            appliedState.publishCertified(completions);
+        }
         store.write(mutations.getMutations());
         mutations = new MutationBatch(this::getCurrentSnapshot);
         try (var completions = new CompletionBatch()) {

@@ -18,6 +18,7 @@ public final class ReadBarrier {
     private final Group group;
     private final AppliedState appliedState;
     private List<Waiter> queuedWaiters = new ArrayList<>();
+    private List<Waiter> keyAwareWaiters = new ArrayList<>();
     private int roundsInFlight;
 
     public ReadBarrier(Group group, AppliedState appliedState) {
@@ -25,10 +26,10 @@ public final class ReadBarrier {
         this.appliedState = appliedState;
     }
 
-    public CompletableFuture<@Nullable Void> awaitBarrier(Executor executor) {
+    public CompletableFuture<@Nullable Void> awaitBarrier(Executor executor, boolean keyAware) {
         var waiter = new Waiter(executor);
         synchronized (this) {
-            queuedWaiters.add(waiter);
+            (keyAware ? keyAwareWaiters : queuedWaiters).add(waiter);
             if (roundsInFlight == MAX_ROUNDS_IN_FLIGHT) {
                 return waiter.future();
             }
@@ -40,28 +41,33 @@ public final class ReadBarrier {
 
     /** Uses the caller's slot in {@code roundsInFlight} for the queued waiters, or frees it. */
     private void startNextRound() {
-        List<Waiter> waiters;
+        Round round;
         synchronized (this) {
-            if (queuedWaiters.isEmpty()) {
+            if (queuedWaiters.isEmpty() && keyAwareWaiters.isEmpty()) {
                 roundsInFlight--;
                 return;
             }
-            waiters = queuedWaiters;
+            round = new Round(queuedWaiters, keyAwareWaiters);
+            keyAwareWaiters = new ArrayList<>();
             queuedWaiters = new ArrayList<>();
         }
-        group.requestBarrier(new Round(waiters));
+        group.requestBarrier(round);
     }
 
     private final class Round implements BarrierCallback {
         private final List<Waiter> waiters;
 
-        Round(List<Waiter> waiters) {
+        private final List<Waiter> earlyWaiters;
+
+        Round(List<Waiter> waiters, List<Waiter> earlyWaiters) {
+            this.earlyWaiters = earlyWaiters;
             this.waiters = waiters;
         }
 
         @Override
         public void onBarrier(long seqno) {
             try (var completions = new CompletionBatch()) {
+                appliedState.awaitCertified(seqno, earlyWaiters, completions);
                 appliedState.awaitSeqno(seqno, waiters, completions);
                 startNextRound();
             }
@@ -70,6 +76,7 @@ public final class ReadBarrier {
         @Override
         public void onNonPrimary() {
             try (var completions = new CompletionBatch()) {
+                waiters.addAll(earlyWaiters);
                 completions.addCompletions(waiters, AppliedState.createNotPrimaryException());
                 startNextRound();
             }

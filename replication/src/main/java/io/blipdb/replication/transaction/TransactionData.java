@@ -191,7 +191,7 @@ final class TransactionData {
         reservedBytes = services.memoryBudget().growReservation(reservedBytes, usedBytes);
     }
 
-    private RestartStatementException restartAtSeqno(long seqno) {
+    RestartStatementException restartAtSeqno(long seqno) {
         // The cursors must be closed before the snapshot under them is.
         discardStatement();
         CompletableFuture<@Nullable Void> applied = services.appliedState().awaitSeqno(seqno, executor);
