@@ -196,9 +196,6 @@ public final class Applier {
     }
 
     private void writeMutations(Listener listener) {
-        try (var completions = new CompletionBatch()) {
-            appliedState.publishCertified(completions);
-        }
         store.write(mutations.getMutations());
         mutations = new MutationBatch(this::getCurrentSnapshot);
         try (var completions = new CompletionBatch()) {

@@ -18,7 +18,6 @@ public final class AppliedState implements AutoCloseable {
     private record SeqnoWait(long seqno, List<Waiter> waiters) {}
 
     private final Queue<SeqnoWait> waits = new PriorityQueue<>(Comparator.comparingLong(SeqnoWait::seqno));
-    private final Queue<SeqnoWait> certificationWaits = new PriorityQueue<>(Comparator.comparingLong(SeqnoWait::seqno));
     private volatile SharedSnapshot latest;
     private volatile ConflictWindow window;
     private volatile boolean primary;
@@ -81,23 +80,6 @@ public final class AppliedState implements AutoCloseable {
         }
     }
 
-    /** Completes {@code waiters} once {@code seqno} is in the window, which precedes its snapshot. */
-    synchronized void awaitCertified(long seqno, List<Waiter> waiters, CompletionBatch completions) {
-        if (!primary) {
-            completions.addCompletions(waiters, createNotPrimaryException());
-        } else if (seqno <= window.getCertifiedSeqno()) {
-            completions.addCompletions(waiters, null);
-        } else {
-            certificationWaits.add(new SeqnoWait(seqno, waiters));
-        }
-    }
-
-    public synchronized void publishCertified(CompletionBatch completions) {
-        while (!certificationWaits.isEmpty() && certificationWaits.element().seqno() <= window.getCertifiedSeqno()) {
-            completions.addCompletions(certificationWaits.remove().waiters(), null);
-        }
-    }
-
     /** Takes over the caller's reference to {@code snapshot}. The window changes only with a state transfer. */
     public void publishSnapshot(SharedSnapshot snapshot, ConflictWindow currentWindow, CompletionBatch completions) {
         SharedSnapshot previous = latest;
@@ -113,8 +95,6 @@ public final class AppliedState implements AutoCloseable {
 
     public synchronized void setPrimary(boolean primary, CompletionBatch completions) {
         this.primary = primary;
-        waits.addAll(certificationWaits);
-        certificationWaits.clear();
         while (!primary && !waits.isEmpty()) {
             completions.addCompletions(waits.remove().waiters(), createNotPrimaryException());
         }

@@ -18,7 +18,6 @@ public final class ReadBarrier {
     private final Group group;
     private final AppliedState appliedState;
     private List<Waiter> queuedWaiters = new ArrayList<>();
-    private List<Waiter> keyAwareWaiters = new ArrayList<>();
     private int roundsInFlight;
 
     public ReadBarrier(Group group, AppliedState appliedState) {
@@ -26,10 +25,10 @@ public final class ReadBarrier {
         this.appliedState = appliedState;
     }
 
-    public CompletableFuture<@Nullable Void> awaitBarrier(Executor executor, boolean keyAware) {
+    public CompletableFuture<@Nullable Void> awaitBarrier(Executor executor) {
         var waiter = new Waiter(executor);
         synchronized (this) {
-            (keyAware ? keyAwareWaiters : queuedWaiters).add(waiter);
+            queuedWaiters.add(waiter);
             if (roundsInFlight == MAX_ROUNDS_IN_FLIGHT) {
                 return waiter.future();
             }
@@ -41,33 +40,28 @@ public final class ReadBarrier {
 
     /** Uses the caller's slot in {@code roundsInFlight} for the queued waiters, or frees it. */
     private void startNextRound() {
-        Round round;
+        List<Waiter> waiters;
         synchronized (this) {
-            if (queuedWaiters.isEmpty() && keyAwareWaiters.isEmpty()) {
+            if (queuedWaiters.isEmpty()) {
                 roundsInFlight--;
                 return;
             }
-            round = new Round(queuedWaiters, keyAwareWaiters);
-            keyAwareWaiters = new ArrayList<>();
+            waiters = queuedWaiters;
             queuedWaiters = new ArrayList<>();
         }
-        group.requestBarrier(round);
+        group.requestBarrier(new Round(waiters));
     }
 
     private final class Round implements BarrierCallback {
         private final List<Waiter> waiters;
 
-        private final List<Waiter> earlyWaiters;
-
-        Round(List<Waiter> waiters, List<Waiter> earlyWaiters) {
-            this.earlyWaiters = earlyWaiters;
+        Round(List<Waiter> waiters) {
             this.waiters = waiters;
         }
 
         @Override
         public void onBarrier(long seqno) {
             try (var completions = new CompletionBatch()) {
-                appliedState.awaitCertified(seqno, earlyWaiters, completions);
                 appliedState.awaitSeqno(seqno, waiters, completions);
                 startNextRound();
             }
@@ -76,7 +70,6 @@ public final class ReadBarrier {
         @Override
         public void onNonPrimary() {
             try (var completions = new CompletionBatch()) {
-                waiters.addAll(earlyWaiters);
                 completions.addCompletions(waiters, AppliedState.createNotPrimaryException());
                 startNextRound();
             }

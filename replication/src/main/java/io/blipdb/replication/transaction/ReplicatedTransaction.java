@@ -15,7 +15,6 @@ import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
-import io.blipdb.replication.certification.ConflictWindow;
 import io.blipdb.replication.commit.CommitRequest;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
@@ -37,9 +36,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     private final Executor executor;
     private final TransactionSnapshot snapshot;
     private final TransactionData data;
-    private boolean localRead;
-    private boolean singleQuery;
-    private boolean snapshotMayPrecedeBarrier;
+    private boolean localRead; private boolean singleQuery;
     private boolean ended;
 
     public ReplicatedTransaction(TransactionServices services, IsolationLevel isolationLevel, Executor executor) {
@@ -76,8 +73,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
             return CompletableFuture.<@Nullable Void>completedFuture(null);
         }
         return snapshot.advanceAfter(
-                services.barrier().awaitBarrier(executor, singleQuery),
-                data.getAccessLog().getAccessSet());
+                services.barrier().awaitBarrier(executor), data.getAccessLog().getAccessSet());
     }
 
     @Override
@@ -90,14 +86,9 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         data.getLocks().disableRestart();
     }
 
-    @Override
-    public void declareSingleQuery() {
-        singleQuery = true;
-        snapshotMayPrecedeBarrier = true;
-    }
+    @Override public void declareSingleQuery() { singleQuery = true; }
 
-    @Override
-    public void setBlockingAllowed(boolean blockingAllowed) {
+@Override public void setBlockingAllowed(boolean blockingAllowed) {
         snapshot.setBlockingAllowed(blockingAllowed);
     }
 
@@ -108,7 +99,6 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public long getCatalogVersion() {
-        checkPendingWrites(CATALOG_RANGE.from(), CATALOG_RANGE.to());
         return snapshot.getCurrent().getCatalogVersion();
     }
 
@@ -124,7 +114,6 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public byte @Nullable [] get(byte[] key, long columnMask, LockMode mode, LockWaitPolicy waitPolicy) {
-        checkPendingWrites(key, null);
         AccessKind kind = getAccessKind(mode);
         if (kind != null && kind.isColumnRead()) {
             data.recordAccess(Access.ofKey(kind, key, columnMask | ColumnMask.EXISTENCE));
@@ -136,14 +125,12 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public byte @Nullable [] getUncertified(byte[] key) {
-        checkPendingWrites(key, null);
         return data.readValue(key, ColumnMask.ALL);
     }
 
     @Override
     public Cursor scan(
             byte[] from, byte[] to, boolean reverse, long columnMask, LockMode mode, LockWaitPolicy waitPolicy) {
-        checkPendingWrites(from, to);
         AccessKind kind = waitPolicy == LockWaitPolicy.SKIP_LOCKED ? null : getAccessKind(mode);
         return data.openCursor(new MergingCursor.Range(from, to, reverse), data.getWrites(), columnMask, kind);
     }
@@ -264,25 +251,6 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     @Override
     public void releaseResources(long commitSeqno, CompletionBatch completions) {
         data.releaseResources(commitSeqno, completions);
-    }
-
-    /** Falls back to the plain barrier if a certified writeset touches the read, or if output may be streamed. */
-    private void checkPendingWrites(byte[] key, byte @Nullable [] end) {
-        if (!snapshotMayPrecedeBarrier) {
-            return;
-        }
-        ConflictWindow window = services.appliedState().getWindow();
-        long seqno = getSnapshotSeqno();
-        var read = new Access(AccessKind.READ, key, end, ColumnMask.ALL);
-        boolean empty = end != null && Arrays.compareUnsigned(key, end) >= 0;
-        if (window.getCertifiedSeqno() == seqno) {
-            snapshotMayPrecedeBarrier = false;
-        } else if (snapshot.isBlockingAllowed()
-                || (!empty && window.hasConflict(read, seqno))
-                || !window.coversAccess(read, seqno)) {
-            snapshotMayPrecedeBarrier = false;
-            throw data.restartAtSeqno(window.getCertifiedSeqno());
-        }
     }
 
     private Access lockForWrite(byte[] key, long changedColumnMask) {

@@ -191,7 +191,7 @@ final class TransactionData {
         reservedBytes = services.memoryBudget().growReservation(reservedBytes, usedBytes);
     }
 
-    RestartStatementException restartAtSeqno(long seqno) {
+    private RestartStatementException restartAtSeqno(long seqno) {
         // The cursors must be closed before the snapshot under them is.
         discardStatement();
         CompletableFuture<@Nullable Void> applied = services.appliedState().awaitSeqno(seqno, executor);
