@@ -61,7 +61,7 @@ class RandomFaultTest {
                     .forEach(_ -> cluster.getScheduler().runNextTask());
             cluster.tickNodes();
         }
-        IntStream.range(0, TestCluster.NODE_COUNT)
+        IntStream.range(0, TestCluster.REPLICA_COUNT)
                 .forEach(id -> cluster.getNode(id).getGroup().setConnected(true));
         endConditions.forEach(cluster::waitUntil);
 
@@ -77,7 +77,7 @@ class RandomFaultTest {
     }
 
     private void injectFault() {
-        int nodeId = random.nextInt(TestCluster.NODE_COUNT);
+        int nodeId = random.nextInt(TestCluster.REPLICA_COUNT);
         switch (random.nextInt(150)) {
             case 0 -> cluster.restartNode(nodeId);
             case 1 -> cluster.changeSequencer(nodeId);
@@ -89,7 +89,7 @@ class RandomFaultTest {
     }
 
     private void startTransfer(int receiptId) {
-        TestNode node = cluster.getNode(random.nextInt(TestCluster.NODE_COUNT));
+        TestNode node = cluster.getNode(random.nextInt(TestCluster.REPLICA_COUNT));
         Transaction transaction = node.createTransaction(IsolationLevel.values()[random.nextInt(3)]);
         CompletableFuture<Void> transfer = cluster.startStatement(
                 transaction, random.nextInt(8) == 0 ? RandomFaultTest::assertTotalIsConserved : _ -> {});

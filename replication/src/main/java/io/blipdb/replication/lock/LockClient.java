@@ -24,7 +24,8 @@ final class LockClient {
     private boolean serverSilent;
     private long lastContactNanos;
     private long lastRenewalNanos;
-    private long lastResendNanos; private long lastTickNanos;
+    private long lastResendNanos;
+    private long lastTickNanos;
 
     LockClient(LockOutbox outbox) {
         this.outbox = outbox;
@@ -75,10 +76,11 @@ final class LockClient {
 
     /** Renews leases and repeats requests. Returns the owners that must stop waiting for a silent server. */
     List<LockOwner> onTick(long nowNanos) {
-if (nowNanos - lastTickNanos > LockServer.LEASE_NANOS) {
-// This node was paused, which says nothing about the server.
-lastContactNanos = nowNanos; }
-lastTickNanos = nowNanos;
+        if (nowNanos - lastTickNanos > LockServer.LEASE_NANOS) {
+            // This node was paused, which says nothing about the server.
+            lastContactNanos = nowNanos;
+        }
+        lastTickNanos = nowNanos;
         if (nowNanos - lastContactNanos > SERVER_TIMEOUT_NANOS) {
             return abandonLeases(nowNanos);
         }

@@ -36,7 +36,8 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     private final Executor executor;
     private final TransactionSnapshot snapshot;
     private final TransactionData data;
-    private boolean localRead; private boolean singleQuery;
+    private boolean localRead;
+    private boolean singleQuery;
     private boolean ended;
 
     public ReplicatedTransaction(TransactionServices services, IsolationLevel isolationLevel, Executor executor) {
@@ -86,9 +87,13 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         data.getLocks().disableRestart();
     }
 
-    @Override public void declareSingleQuery() { singleQuery = true; }
+    @Override
+    public void declareSingleQuery() {
+        singleQuery = true;
+    }
 
-@Override public void setBlockingAllowed(boolean blockingAllowed) {
+    @Override
+    public void setBlockingAllowed(boolean blockingAllowed) {
         snapshot.setBlockingAllowed(blockingAllowed);
     }
 

@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 
 /** Three replicas on the test's thread, with a simulated clock and a window of about 100 keys. */
 public final class TestCluster {
-    public static final int NODE_COUNT = 3;
+    public static final int REPLICA_COUNT = 3;
 
     private static final long WINDOW_CAPACITY_BYTES = 16 << 10;
     private static final long TRANSFER_BYTES_PER_SECOND = 2 << 20;
@@ -45,7 +45,7 @@ public final class TestCluster {
     public TestCluster(Path directory, long seed) {
         this.directory = directory;
         this.scheduler = new Scheduler(seed);
-        IntStream.range(0, NODE_COUNT).forEach(nodeId -> startNode(nodeId, new MemoryStore(), new Rows()));
+        IntStream.range(0, REPLICA_COUNT).forEach(nodeId -> startNode(nodeId, new MemoryStore(), new Rows()));
         scheduler.runUntilIdle();
     }
 
@@ -170,7 +170,7 @@ public final class TestCluster {
         CompletableFuture<ChecksumReport> report = getNode(0).getCore().requestChecksums();
         awaitSuccess(report);
         Collection<String> checksums = report.join().checksumsByMemberId().values();
-        assertThat(checksums).hasSize(NODE_COUNT);
+        assertThat(checksums).hasSize(REPLICA_COUNT);
         assertThat(Set.copyOf(checksums)).hasSize(1);
         advanceTime(Duration.ofSeconds(2));
         assertThat(nodes.values()).extracting(TestNode::getFailure).containsOnlyNulls();

@@ -105,9 +105,13 @@ public final class SessionTransaction {
     }
 
     /** Starts a statement that touches data. Once the future completes, the caller calls {@link #confirmSnapshot}. */
-    public CompletableFuture<?> beginStatement(boolean isQuery) { if (transaction == null) {
+    public CompletableFuture<?> beginStatement(boolean isQuery) {
+        if (transaction == null) {
             characteristics = getCharacteristics();
-            transaction = transactionManager.begin(characteristics.isolationLevel(), eventLoop); if (isQuery && isAutocommitted()) { transaction.declareSingleQuery(); }
+            transaction = transactionManager.begin(characteristics.isolationLevel(), eventLoop);
+            if (isQuery && isAutocommitted()) {
+                transaction.declareSingleQuery();
+            }
         }
         transaction.setLockWaitTimeout(
                 Duration.ofSeconds(variables.getInteger(SystemVariable.INNODB_LOCK_WAIT_TIMEOUT)));
