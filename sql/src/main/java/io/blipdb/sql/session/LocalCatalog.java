@@ -28,8 +28,7 @@ final class LocalCatalog {
             if (!canBlock) {
                 throw new WouldBlockException();
             }
-            catalog = cache.getLocalCatalog();
-            latestCatalog = catalog;
+            catalog = loadLatest();
         }
         return catalog;
     }
@@ -42,5 +41,12 @@ final class LocalCatalog {
     CompletableFuture<?> refresh(Executor executor) {
         Transaction barrier = transactionManager.begin(IsolationLevel.READ_COMMITTED, executor);
         return barrier.beginStatement().whenComplete((_, _) -> barrier.close());
+    }
+
+    /** Every session needs a new version at the same time. The monitor makes one of them load it. */
+    private synchronized Catalog loadLatest() {
+        Catalog catalog = cache.getLocalCatalog();
+        latestCatalog = catalog;
+        return catalog;
     }
 }

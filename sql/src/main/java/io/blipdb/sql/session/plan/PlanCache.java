@@ -2,10 +2,15 @@ package io.blipdb.sql.session.plan;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.type.SqlType;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The plans of one node, shared by all its sessions. Thread-safe. */
@@ -20,12 +25,32 @@ public final class PlanCache {
      * @param text the text of a prepared statement, or a shape key
      * @param parameterTypes empty for a shape key, which implies them
      */
-    record Key(String text, PlanningSettings settings, List<SqlType> parameterTypes) {}
+    record Key(String text, PlanningSettings settings, List<SqlType> parameterTypes) {
+        /** Omits the settings that seldom differ, because every text statement computes this. */
+        @Override
+        public int hashCode() {
+            return 31 * (31 * text.hashCode() + Objects.hashCode(settings.database())) + parameterTypes.hashCode();
+        }
+    }
+
+    /** {@code previous} serves the transactions whose snapshot precedes a schema change. */
+    private record Versions(Plan newest, Plan previous) {
+        Versions addPlan(Plan plan) {
+            if (plan.catalogVersion() < newest.catalogVersion()) {
+                return new Versions(newest, plan);
+            }
+            return new Versions(plan, plan.catalogVersion() == newest.catalogVersion() ? plan : newest);
+        }
+    }
 
     private final StatementPlanner planner;
-    private final Cache<Key, Plan> plans = Caffeine.newBuilder()
+
+    /** One monitor for each key that a worker is planning. */
+    private final Map<Key, Object> planningLocks = new ConcurrentHashMap<>();
+
+    private final Cache<Key, Versions> plans = Caffeine.newBuilder()
             .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
-            .<Key, Plan>weigher((key, _) -> ESTIMATED_BASE_BYTES
+            .<Key, Versions>weigher((key, _) -> ESTIMATED_BASE_BYTES
                     + ESTIMATED_BYTES_PER_CHARACTER * key.text().length())
             // Maintenance is due every few reads, and waking another thread for it costs more than doing it.
             .executor(Runnable::run)
@@ -37,36 +62,61 @@ public final class PlanCache {
 
     /** Plans a statement that has no text and no parameters. */
     public Plan createUncachedPlan(Statement syntax, PlanRequest request) {
-        return createPlan(null, syntax, request.state().getPlanningSettings(), List.of(), request);
+        return createUncachedPlan(syntax, request.state().getPlanningSettings(), List.of(), request);
+    }
+
+    Plan createUncachedPlan(
+            Statement syntax, PlanningSettings settings, List<SqlType> parameterTypes, PlanRequest request) {
+        return planner.planStatement(syntax, settings, parameterTypes, request);
     }
 
     @Nullable
     Plan findPlan(Key key, PlanRequest request) {
-        Plan plan = plans.getIfPresent(key);
-        return plan != null && plan.isReusable(request.catalog(), request.nowNanos()) ? plan : null;
+        Versions versions = plans.getIfPresent(key);
+        if (versions == null) {
+            return null;
+        }
+        Plan plan =
+                versions.newest.catalogVersion() > request.catalog().getVersion() ? versions.previous : versions.newest;
+        // An expired plan is still correct, so it serves until its replacement is ready.
+        return plan.isReusable(request.catalog(), request.nowNanos())
+                        || (plan.catalogVersion() == request.catalog().getVersion()
+                                && !request.canBlock()
+                                && planningLocks.containsKey(key))
+                ? plan
+                : null;
     }
 
     Plan getPlan(Key key, Statement syntax, PlanRequest request) {
-        Plan plan = findPlan(key, request);
-        return plan != null ? plan : createPlan(key, syntax, key.settings(), key.parameterTypes(), request);
+        return getPlan(key, request, () -> createUncachedPlan(syntax, key.settings(), key.parameterTypes(), request));
     }
 
-    Plan createPlan(
-            @Nullable Key key,
-            Statement syntax,
-            PlanningSettings settings,
-            List<SqlType> parameterTypes,
-            PlanRequest request) {
-        Plan plan = planner.planStatement(syntax, settings, parameterTypes, request);
-        if (key != null
-                && key.text().length() <= MAX_CACHED_TEXT_LENGTH
-                && plan.isReusable(request.catalog(), request.nowNanos())) {
-            // A transaction with an old snapshot must not displace the plan that all others need.
-            plans.asMap()
-                    .merge(
-                            key,
-                            plan,
-                            (cached, created) -> cached.catalogVersion() > created.catalogVersion() ? cached : created);
+    /** After a schema change, hundreds of sessions miss the same plan at once. One plans, and the others wait for it. */
+    Plan getPlan(Key key, PlanRequest request, Supplier<Plan> planFactory) {
+        Plan plan = findPlan(key, request);
+        if (plan != null) {
+            return plan;
+        }
+        if (!request.canBlock()) {
+            if (planningLocks.containsKey(key)) {
+                throw new WouldBlockException();
+            }
+            return storePlan(key, planFactory.get(), request);
+        }
+        Object lock = planningLocks.computeIfAbsent(key, _ -> new Object());
+        try {
+            synchronized (lock) {
+                plan = findPlan(key, request);
+                return plan != null ? plan : storePlan(key, planFactory.get(), request);
+            }
+        } finally {
+            planningLocks.remove(key, lock);
+        }
+    }
+
+    private Plan storePlan(Key key, Plan plan, PlanRequest request) {
+        if (key.text().length() <= MAX_CACHED_TEXT_LENGTH && plan.isReusable(request.catalog(), request.nowNanos())) {
+            plans.asMap().merge(key, new Versions(plan, plan), (cached, _) -> cached.addPlan(plan));
         }
         return plan;
     }

@@ -44,19 +44,17 @@ public final class TextStatement implements StatementSource {
 
     @Override
     public Plan getPlan(PlanCache cache, PlanRequest request) {
-        Plan plan = findCachedPlan(cache, request);
-        if (plan != null) {
-            return plan;
-        }
         String shapeKey = shape.getKey();
+        return shapeKey == null
+                ? createPlan(cache, request)
+                : cache.getPlan(
+                        new PlanCache.Key(shapeKey, settings, List.of()), request, () -> createPlan(cache, request));
+    }
+
+    private Plan createPlan(PlanCache cache, PlanRequest request) {
         List<SqlType> types = shape.getLiterals().stream()
                 .map(literal -> Literals.getParameterType(literal, settings.collation()))
                 .toList();
-        return cache.createPlan(
-                shapeKey == null ? null : new PlanCache.Key(shapeKey, settings, List.of()),
-                getSyntax(),
-                settings,
-                types,
-                request);
+        return cache.createUncachedPlan(getSyntax(), settings, types, request);
     }
 }
