@@ -114,6 +114,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** Encrypts the connection from here on. Input that has already arrived is the start of the TLS handshake. */
     void startTls(SslContext context, Executor handshakeExecutor) {
+        output.disableDirectWrites();
         ByteBuf encryptedInput = input;
         input = Unpooled.EMPTY_BUFFER;
         SslHandler handler = context.newHandler(channel.alloc(), handshakeExecutor);
@@ -129,7 +130,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         isClosing = true;
         channel.config().setAutoRead(true);
         output.getResponses().writeError(error);
-        output.writeToChannel(channel.newPromise()).addListener(_ -> channel.shutdownOutput());
+        output.writeToChannel().addListener(_ -> channel.shutdownOutput());
         channel.eventLoop().schedule(output::disconnect, LINGER_SECONDS, TimeUnit.SECONDS);
         session.close();
     }

@@ -12,8 +12,8 @@ import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.UpdateResult;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.SocketChannel;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,11 +31,16 @@ final class ConnectionOutput implements Client {
     private final PacketWriter packets = new PacketWriter();
     private final Session session;
     private final ResponseWriter responses;
+    private @Nullable DirectSocketWriter directWriter;
+
+    /** The latest write through the pipeline, which a direct write must not overtake. */
+    private @Nullable ChannelFuture queuedWrite;
 
     ConnectionOutput(Connection connection, SocketChannel channel, SqlEngine engine) {
         this.connection = connection;
         this.channel = channel;
         address = channel.remoteAddress();
+        directWriter = DirectSocketWriter.forChannel(channel);
         session = engine.openSession(this);
         responses = new ResponseWriter(packets, session);
     }
@@ -90,7 +95,7 @@ final class ConnectionOutput implements Client {
     public CompletableFuture<?> flushOutput() {
         CompletableFuture<Boolean> written = new CompletableFuture<>();
         // A failed write closes the channel, which in turn interrupts the statement.
-        writeToChannel(channel.newPromise()).addListener(result -> written.complete(result.isSuccess()));
+        writeToChannel().addListener(result -> written.complete(result.isSuccess()));
         responses.markDiscardOffset();
         return written;
     }
@@ -149,15 +154,29 @@ final class ConnectionOutput implements Client {
         connection.expectCommand();
     }
 
+    /** Sends all further output through the pipeline, as TLS requires. */
+    void disableDirectWrites() {
+        directWriter = null;
+    }
+
     void sendPackets() {
+        if (directWriter != null && packets.getSizeBytes() > 0 && (queuedWrite == null || queuedWrite.isSuccess())) {
+            queuedWrite = null;
+            try {
+                directWriter.writeAvailable(packets);
+            } catch (IOException failure) {
+                channel.pipeline().fireExceptionCaught(failure);
+            }
+        }
         if (packets.getSizeBytes() > 0) {
-            writeToChannel(channel.voidPromise());
+            writeToChannel();
         }
     }
 
-    ChannelFuture writeToChannel(ChannelPromise promise) {
+    ChannelFuture writeToChannel() {
         ByteBuf bytes = channel.alloc().ioBuffer(packets.getSizeBytes());
         packets.drainTo(bytes);
-        return channel.writeAndFlush(bytes, promise);
+        queuedWrite = channel.writeAndFlush(bytes);
+        return queuedWrite;
     }
 }

@@ -1,5 +1,6 @@
 package io.blipdb.mysql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
@@ -110,6 +111,25 @@ class ConnectionLimitsTest {
                 .toArray(byte[][]::new)));
         for (int i = 0; i < 1000; i++) {
             assertThat(client.readErrorNumber()).isEqualTo(i % 2 == 0 ? 0 : 1062);
+        }
+    }
+
+    @Test
+    void shortResponsesBeyondTheSocketBufferArriveIntactAndInOrder() throws Exception {
+        int requestCount = 1500;
+        client.logIn();
+        client.sendBytes(Bytes.concat(IntStream.range(0, requestCount)
+                .mapToObj(i -> RawClient.encodePacket(
+                        RawClient.encodeCommand(COM_QUERY, "SELECT REPEAT('%04d', 3000)".formatted(i))))
+                .toArray(byte[][]::new)));
+        root.execute("DO SLEEP(0.5)");
+        for (int i = 0; i < requestCount; i++) {
+            for (int headerPacketIndex = 0; headerPacketIndex < 3; headerPacketIndex++) {
+                assertThat(client.readErrorNumber()).isZero();
+            }
+            assertThat(new String(client.readPayload(), UTF_8))
+                    .endsWith("%04d".formatted(i).repeat(3000));
+            assertThat(client.readErrorNumber()).isZero();
         }
     }
 

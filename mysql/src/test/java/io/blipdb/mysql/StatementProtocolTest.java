@@ -18,6 +18,7 @@ import java.sql.Time;
 import java.sql.Timestamp;
 import java.time.LocalDateTime;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -37,6 +38,27 @@ class StatementProtocolTest {
 
     StatementProtocolTest() throws Exception {
         server = new TestServer();
+    }
+
+    @Test
+    void decimalKeepsItsDigitsAndScale() throws Exception {
+        List<String> decimals = List.of(
+                "0.00",
+                "0.05",
+                "0.5",
+                "180.50",
+                "0.000000000000000000000000000001",
+                "99999999999999999.9",
+                "999999999999999999.9",
+                "-0.05");
+        try (JdbcClient client = server.connect(TEXT_PROTOCOL);
+                ResultSet row =
+                        client.prepare("SELECT " + String.join(", ", decimals)).executeQuery()) {
+            assertThat(row.next()).isTrue();
+            for (int index = 0; index < decimals.size(); index++) {
+                assertThat(row.getBytes(index + 1)).asString().isEqualTo(decimals.get(index));
+            }
+        }
     }
 
     @ParameterizedTest

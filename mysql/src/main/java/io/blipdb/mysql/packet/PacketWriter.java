@@ -6,6 +6,7 @@ import com.google.common.primitives.Ints;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -87,17 +88,23 @@ public final class PacketWriter {
         writeBytes(bytes);
     }
 
-    /** Writes the decimal digits of a non-negative {@code value} as a length-encoded string, without allocating. */
-    public void writeLengthEncodedDigits(long value) {
+    /** Writes the non-negative {@code unscaledValue}, with {@code scale} digits after a point, as a length-encoded string. */
+    public void writeLengthEncodedDigits(long unscaledValue, int scale) {
         int digitCount = 1;
-        for (long rest = value; rest >= 10; rest /= 10) {
+        for (long rest = unscaledValue; rest >= 10; rest /= 10) {
             digitCount++;
         }
-        int offset = reserveBytes(1 + digitCount);
-        buffer[offset] = (byte) digitCount;
-        long rest = value;
-        for (int i = digitCount; i > 0; i--, rest /= 10) {
-            buffer[offset + i] = (byte) ('0' + rest % 10);
+        int length = scale == 0 ? digitCount : Math.max(digitCount, scale + 1) + 1;
+        int offset = reserveBytes(1 + length);
+        buffer[offset] = (byte) length;
+        long rest = unscaledValue;
+        for (int i = length; i > 0; i--) {
+            if (scale > 0 && i == length - scale) {
+                buffer[offset + i] = '.';
+            } else {
+                buffer[offset + i] = (byte) ('0' + rest % 10);
+                rest /= 10;
+            }
         }
     }
 
@@ -129,6 +136,16 @@ public final class PacketWriter {
     public void drainTo(ByteBuf target) {
         target.writeBytes(buffer, 0, sizeBytes);
         sizeBytes = 0;
+    }
+
+    /** Copies the contents to the start of {@code target}. */
+    public void copyTo(ByteBuffer target) {
+        target.put(0, buffer, 0, sizeBytes);
+    }
+
+    public void discardPrefix(int byteCount) {
+        sizeBytes -= byteCount;
+        System.arraycopy(buffer, byteCount, buffer, 0, sizeBytes);
     }
 
     /** Releases the array of an empty writer if it is large, so that idle connections hold little memory. */

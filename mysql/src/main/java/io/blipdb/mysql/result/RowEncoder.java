@@ -5,6 +5,7 @@ import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.ZeroDates;
 import io.blipdb.sql.type.convert.TextFormat;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 record RowEncoder(PacketWriter writer, RowFormat format, ColumnDefinitions columns, ZoneId timeZone) {
     private static final int TEXT_NULL = 0xFB;
     private static final int NULL_BITMAP_OFFSET = 2;
+    private static final int MAX_LONG_DIGIT_COUNT = 18;
 
     void writeRow(@Nullable Object[] values) {
         writer.startPacket();
@@ -42,7 +44,13 @@ record RowEncoder(PacketWriter writer, RowFormat format, ColumnDefinitions colum
 
     private void writeText(SqlType type, Object value) {
         if (value instanceof Long number && number >= 0 && type.isInteger()) {
-            writer.writeLengthEncodedDigits(number);
+            writer.writeLengthEncodedDigits(number, 0);
+        } else if (value instanceof BigDecimal decimal
+                && decimal.scale() == type.scale()
+                && decimal.signum() >= 0
+                && decimal.precision() <= MAX_LONG_DIGIT_COUNT) {
+            writer.writeLengthEncodedDigits(
+                    decimal.scaleByPowerOfTen(type.scale()).longValue(), type.scale());
         } else {
             writer.writeLengthEncodedBytes(TextFormat.formatBytes(type, value, timeZone, columns.characterSet()));
         }
