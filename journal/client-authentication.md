@@ -18,6 +18,22 @@ exactly when it fails over.
 The chosen option has no full-login path and no RSA key, and the password never crosses the network. The stored digest
 alone does not permit a login. Only this option was built.
 
+## Review: can the digest be salted?
+
+No, while default drivers must work without TLS. The client masks `SHA256(password)` with a hash of the unsalted digest and
+the nonce, so the server needs exactly that digest, and MariaDB Connector/J by default has neither TLS nor RSA.
+
+| Considered, not built | Why not |
+|---|---|
+| Encrypt the digests under a cluster key | The key would lie beside the data directory, so it protects only backups. A backup restored without the key would lose every password. |
+| A salted hash for `REQUIRE SSL` accounts only | The password would be sent to a server whose certificate drivers do not verify by default, which is a larger exposure. |
+
+A digest together with one recorded unencrypted login does permit a login; `require_tls` prevents the recording.
+
+The review did find that the first `CREATE USER` also stored the digest of the configured root password. A backup restored
+under a new configuration therefore refused the new password, contrary to the manual. The catalog now stores a marker
+instead, so the configured password's digest is in no log, store or backup.
+
 ## Stale accounts
 
 Verifying against the local catalog alone could refuse an account that was just created on another node, or accept a

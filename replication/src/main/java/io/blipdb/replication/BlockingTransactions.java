@@ -36,9 +36,11 @@ public final class BlockingTransactions {
         }
     }
 
-    static <T extends @Nullable Object> T execute(TransactionManager manager, Function<Transaction, T> body) {
+    /** Executes {@code body} as a transaction of one statement, and repeats it after a conflict. */
+    public static <T extends @Nullable Object> T executeTransaction(
+            TransactionManager manager, IsolationLevel isolationLevel, Function<Transaction, T> body) {
         for (int attemptCount = 1; ; attemptCount++) {
-            try (Transaction transaction = manager.begin(IsolationLevel.SERIALIZABLE, Runnable::run)) {
+            try (Transaction transaction = manager.begin(isolationLevel, Runnable::run)) {
                 T result = executeStatement(transaction, body);
                 awaitCompletion(transaction.commit());
                 return result;

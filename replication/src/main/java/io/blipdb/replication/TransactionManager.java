@@ -43,6 +43,6 @@ public interface TransactionManager {
      * The body is executed again after a restart, a conflict or a deadlock.
      */
     default <T extends @Nullable Object> T executeBlocking(Function<Transaction, T> body) {
-        return BlockingTransactions.execute(this, body);
+        return BlockingTransactions.executeTransaction(this, IsolationLevel.SERIALIZABLE, body);
     }
 }

@@ -58,6 +58,11 @@ public record Account(
                 .orElse(Set.of());
     }
 
+    /** Returns this account, with {@code replacement} if its credential is a configured one. */
+    public Account withConfiguredCredential(Credential replacement) {
+        return credential.configured() ? new Account(name, replacement, locked, tlsRequired, grants) : this;
+    }
+
     public Account withPrivileges(PrivilegeScope scope, Set<Privilege> privileges) {
         List<Grant> newGrants = new ArrayList<>(grants);
         newGrants.removeIf(grant -> grant.scope().equals(scope));

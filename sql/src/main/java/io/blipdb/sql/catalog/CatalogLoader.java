@@ -40,10 +40,11 @@ final class CatalogLoader {
                 new Accounts(accounts.isEmpty() ? List.of(initialRoot) : accounts));
     }
 
-    private static Object decodeObject(byte[] key, byte[] value) {
+    private Object decodeObject(byte[] key, byte[] value) {
         byte kind = key[Keys.KEYSPACE_ID_BYTES];
         return switch (kind) {
-            case CatalogKeys.ACCOUNT_KIND -> CatalogCodec.decodeRecord(value, Account.class);
+            case CatalogKeys.ACCOUNT_KIND ->
+                CatalogCodec.decodeRecord(value, Account.class).withConfiguredCredential(initialRoot.credential());
             case CatalogKeys.DATABASE_KIND -> CatalogCodec.decodeRecord(value, Database.class);
             case CatalogKeys.NEXT_ID_KIND -> Ints.fromByteArray(value);
             case CatalogKeys.TABLE_KIND -> new Table(CatalogCodec.decodeRecord(value, TableDefinition.class));

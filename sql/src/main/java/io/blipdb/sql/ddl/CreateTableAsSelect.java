@@ -3,6 +3,11 @@ package io.blipdb.sql.ddl;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.Cursor;
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.catalog.Catalog;
@@ -55,8 +60,37 @@ final class CreateTableAsSelect {
         try {
             context.setAffectedRowCount(context.session().executeNested(insert));
         } catch (SqlException | TransactionException failure) {
-            context.executeEdit(editor -> new TableEdits(editor).dropTables(List.of(name), false));
+            dropIfEmpty(name, context);
             throw failure;
+        }
+    }
+
+    /** The table is already visible, so rows that another session has committed to it must survive. */
+    private static void dropIfEmpty(QualifiedName name, DefinitionContext context) {
+        try {
+            context.executeEdit(editor -> {
+                Table table = editor.findTable(name);
+                if (table != null && isEmpty(table, editor.getTransaction())) {
+                    new TableEdits(editor).dropTables(List.of(name), false);
+                }
+            });
+        } catch (TransactionException failure) {
+            // Errors 1047 and 1213 would claim that the statement had no effect.
+            throw new TransactionException(
+                    TransactionException.Reason.OUTCOME_UNKNOWN,
+                    "Table " + name + " may remain: " + failure.getMessage());
+        }
+    }
+
+    private static boolean isEmpty(Table table, Transaction transaction) {
+        int keyspaceId = table.getPrimaryIndex().keyspaceId();
+        try (Cursor rows = transaction.scan(
+                Keys.getKeyspaceStart(keyspaceId),
+                Keys.getKeyspaceEnd(keyspaceId),
+                false,
+                ColumnMask.EXISTENCE,
+                LockMode.PLAIN)) {
+            return !rows.next();
         }
     }
 

@@ -172,6 +172,10 @@ final class UserStatements {
     private static Credential createCredential(UserSpecification user, Credential current) {
         AuthenticationPlugin plugin = user.plugin() == null ? current.plugin() : getPlugin(user.plugin());
         String hash = user.passwordHash();
+        if (user.plugin() != null && user.password() == null && hash == null && current.digest().length > 0) {
+            // MySQL empties and expires the password. Without expiry, that would open the account to everyone.
+            throw SqlException.unsupported("changing the plugin of an account without BY 'password'");
+        }
         if (hash == null || hash.isEmpty()) {
             return user.plugin() == null && user.password() == null
                     ? current

@@ -26,4 +26,7 @@ public interface PlanningContext extends BindingContext {
 
     /** Records a privilege that the session checks before each execution of the plan. */
     void requirePrivilege(RequiredPrivilege privilege);
+
+    /** Records that the statement reads the table or view whose definition is stored under {@code descriptorKey}. */
+    default void recordDescriptorRead(byte[] descriptorKey) {}
 }

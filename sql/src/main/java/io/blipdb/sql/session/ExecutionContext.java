@@ -3,6 +3,7 @@ package io.blipdb.sql.session;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.BlockingTransactions;
+import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
@@ -74,6 +75,9 @@ final class ExecutionContext implements CommandContext {
         AccessControl.checkPrivileges(account, plan.requiredPrivileges());
         if (plan.changesData()) {
             checkWritable();
+        }
+        if (planTransaction != null) {
+            certifyDescriptors(plan, planTransaction);
         }
         parameters = planParameters;
         transaction = planTransaction;
@@ -304,6 +308,16 @@ final class ExecutionContext implements CommandContext {
     @Override
     public void closeNamedStatement(String name) {
         session.getPreparedStatements().closeNamedStatement(name);
+    }
+
+    /** RENAME TABLE and ALTER VIEW change what a name denotes without writing any row that was read through it. */
+    private void certifyDescriptors(Plan plan, Transaction planTransaction) {
+        boolean mayWrite = plan.changesData() || !state.getTransaction().isAutocommitted();
+        if (mayWrite && planTransaction.getIsolationLevel() == IsolationLevel.SERIALIZABLE) {
+            for (byte[] key : plan.descriptorKeys()) {
+                planTransaction.requireUnchanged(key);
+            }
+        }
     }
 
     private void checkWritable() {

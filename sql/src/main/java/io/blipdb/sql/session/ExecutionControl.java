@@ -14,13 +14,36 @@ final class ExecutionControl {
     /** About a millisecond of work, which bounds the delay for the other connections of an event loop. */
     private static final int EVENT_LOOP_ROW_BUDGET = 1000;
 
+    /** A statement that exceeds this on a worker is long-running. */
+    private static final int SHORT_STATEMENT_ROW_BUDGET = 20 * EVENT_LOOP_ROW_BUDGET;
+
+    private final WorkerPool workers;
     private final CompletableFuture<ErrorCode> interruption = new CompletableFuture<>();
     private boolean canBlock;
-    private int remainingWeight;
+    private long remainingWeight;
+    private boolean isLongRunning;
+    private boolean isInLongTask;
+
+    ExecutionControl(WorkerPool workers) {
+        this.workers = workers;
+    }
 
     void startPhase(boolean isOnWorker) {
         canBlock = isOnWorker;
-        remainingWeight = EVENT_LOOP_ROW_BUDGET * RowWork.KEYED.getWeight();
+        remainingWeight =
+                (long) (isOnWorker ? SHORT_STATEMENT_ROW_BUDGET : EVENT_LOOP_ROW_BUDGET) * RowWork.KEYED.getWeight();
+    }
+
+    void endPhase() {
+        if (isInLongTask) {
+            isInLongTask = false;
+            workers.endLongTask();
+        }
+    }
+
+    /** Returns whether any execution of the statement has been long-running. */
+    boolean isLongRunning() {
+        return isLongRunning;
     }
 
     boolean canBlock() {
@@ -36,11 +59,13 @@ final class ExecutionControl {
     void countWork(RowWork work) {
         if (canBlock) {
             checkInterruption();
-            return;
         }
         remainingWeight -= work.getWeight();
-        if (remainingWeight < 0) {
-            throw new WouldBlockException();
+        if (remainingWeight < 0 && !isInLongTask) {
+            requireWorkerThread();
+            isLongRunning = true;
+            isInLongTask = true;
+            workers.beginLongTask();
         }
     }
 

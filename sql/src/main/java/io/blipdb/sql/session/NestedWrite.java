@@ -1,5 +1,8 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.replication.BlockingTransactions;
+import io.blipdb.replication.IsolationLevel;
+import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.plan.Plan;
@@ -17,17 +20,19 @@ final class NestedWrite implements ResultSink {
         this.control = control;
     }
 
-    /** Returns the number of affected rows. */
+    /** Returns the number of affected rows. Reads are not certified, or a copy of a busy table could never commit. */
     long executeAndCommit(WriteStatement statement) {
         SqlEngine engine = session.getEngine();
-        return engine.getTransactionManager().executeBlocking(transaction -> {
-            PlanRequest request = new PlanRequest(
-                    engine.getLocalCatalog().getAtSnapshot(transaction), session.getState(), true, System.nanoTime());
-            Plan plan = engine.getPlanCache().createUncachedPlan(statement, request);
-            session.getState().getUserVariables().undoAssignments();
-            new ExecutionContext(session, control).executePlan(plan, new Object[0], transaction, this);
-            return rowCount;
-        });
+        return BlockingTransactions.executeTransaction(
+                engine.getTransactionManager(), IsolationLevel.REPEATABLE_READ, transaction -> {
+                    Catalog catalog = engine.getLocalCatalog().getAtSnapshot(transaction);
+                    PlanRequest request = new PlanRequest(
+                            catalog, session.getState(), session.getAccount(catalog), true, System.nanoTime());
+                    Plan plan = engine.getPlanCache().createUncachedPlan(statement, request);
+                    session.getState().getUserVariables().undoAssignments();
+                    new ExecutionContext(session, control).executePlan(plan, new Object[0], transaction, this);
+                    return rowCount;
+                });
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.blipdb.sql.session;
 
 import io.blipdb.replication.WouldBlockException;
+import io.blipdb.sql.account.Account;
+import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.plan.PlanRequest;
@@ -13,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 
 /** Prepares the statements of one session, and keeps those that SQL's PREPARE names. */
 final class PreparedStatements {
@@ -23,18 +26,19 @@ final class PreparedStatements {
 
     private final SqlEngine engine;
     private final Executor eventLoop;
+    private final Function<Catalog, Account> accountLookup;
     private final Map<String, PreparedStatement> namedStatements = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
     private final AtomicInteger openCount = new AtomicInteger();
     private final AtomicLong openTextLength = new AtomicLong();
 
-    PreparedStatements(SqlEngine engine, Executor eventLoop) {
+    PreparedStatements(SqlEngine engine, Executor eventLoop, Function<Catalog, Account> accountLookup) {
         this.engine = engine;
         this.eventLoop = eventLoop;
+        this.accountLookup = accountLookup;
     }
 
     CompletableFuture<PreparedStatement> prepareStatement(String sql, SessionState state) {
-
         long maxCount = state.getVariables().getInteger(SystemVariable.MAX_PREPARED_STMT_COUNT);
         if (openCount.get() >= MAX_SESSION_STATEMENT_COUNT
                 || openTextLength.get() + sql.length() > MAX_SESSION_TEXT_LENGTH) {
@@ -51,7 +55,8 @@ final class PreparedStatements {
                     if (!canBlock && sql.length() > StatementRequest.MAX_EVENT_LOOP_TEXT_LENGTH) {
                         throw new WouldBlockException();
                     }
-                    PlanRequest request = new PlanRequest(catalog, state, canBlock, System.nanoTime());
+                    PlanRequest request =
+                            new PlanRequest(catalog, state, accountLookup.apply(catalog), canBlock, System.nanoTime());
                     PreparedStatement statement = new PreparedStatement(
                             sql, engine.getPlanCache(), request, () -> addOpenStatements(-1, sql));
                     addOpenStatements(1, sql);

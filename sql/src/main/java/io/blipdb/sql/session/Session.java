@@ -61,7 +61,7 @@ public final class Session implements AutoCloseable {
         this.client = client;
         userLocks = new SessionLocks(engine.getNamedLocks(), "user", id, client::disconnect);
         tableLocks = new SessionLocks(engine.getNamedLocks(), "table", id, client::disconnect);
-        preparedStatements = new PreparedStatements(engine, client.getEventLoop());
+        preparedStatements = new PreparedStatements(engine, client.getEventLoop(), this::getAccount);
         state = new SessionState(engine.getGlobalVariables(), engine.getTransactionManager(), client.getEventLoop());
     }
 

@@ -1,8 +1,6 @@
 package io.blipdb.sql.session;
 
-import com.google.common.util.concurrent.MoreExecutors;
 import io.blipdb.replication.TransactionManager;
-import io.blipdb.sql.account.AuthenticationPlugin;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.catalog.CatalogCache;
 import io.blipdb.sql.ddl.CatalogService;
@@ -15,8 +13,6 @@ import io.blipdb.sql.session.variable.SystemVariables;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -24,7 +20,6 @@ import java.util.stream.Stream;
 
 /** The SQL layer of one node: everything that its sessions share. Thread-safe. */
 public final class SqlEngine implements AutoCloseable {
-    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
     private final TransactionManager transactionManager;
     private final Supplier<Map<String, String>> nodeStatus;
@@ -33,7 +28,7 @@ public final class SqlEngine implements AutoCloseable {
     private final PlanCache planCache;
     private final AutoIncrementAllocator autoIncrementAllocator;
     private final NamedLockService namedLocks;
-    private final ForkJoinPool workers;
+    private final WorkerPool workers;
     private final SessionRegistry sessions = new SessionRegistry();
     private final SystemVariables globalVariables = SystemVariables.createGlobalScope();
     private final LongAdder[] counters =
@@ -45,17 +40,14 @@ public final class SqlEngine implements AutoCloseable {
             TransactionManager transactionManager, SqlEngineOptions options, Supplier<Map<String, String>> nodeStatus) {
         this.transactionManager = transactionManager;
         this.nodeStatus = nodeStatus;
-        CatalogCache catalogCache = new CatalogCache(
-                transactionManager,
-                Credential.ofPassword(AuthenticationPlugin.CACHING_SHA2_PASSWORD, options.rootPassword()));
+        CatalogCache catalogCache =
+                new CatalogCache(transactionManager, Credential.ofConfiguredPassword(options.rootPassword()));
         localCatalog = new LocalCatalog(transactionManager, catalogCache);
         catalogService = new CatalogService(transactionManager, catalogCache);
         planCache = new PlanCache(new StatementPlanner(transactionManager, catalogService));
         autoIncrementAllocator = new AutoIncrementAllocator(transactionManager);
         namedLocks = new NamedLockService(transactionManager);
-        // A ForkJoinPool replaces a thread that waits for a future, so sleeping statements and slow readers starve
-        // nobody.
-        workers = new ForkJoinPool(options.workerThreadCount(), SqlEngine::createWorkerThread, null, true);
+        workers = new WorkerPool(options.workerThreadCount());
         globalVariables.setValue(SystemVariable.HOSTNAME, options.nodeName());
         globalVariables.setValue(SystemVariable.WSREP_NODE_NAME, options.nodeName());
         globalVariables.setValue(
@@ -89,19 +81,19 @@ public final class SqlEngine implements AutoCloseable {
 
     /** Waits until no statement runs on a worker thread, or until {@code timeout} has passed. */
     public void awaitIdleWorkers(Duration timeout) {
-        workers.awaitQuiescence(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        workers.awaitIdle(timeout);
     }
 
-    /** Stops the engine's threads. Close the sessions first and the transaction manager afterwards. */
     public CatalogService getCatalogService() {
         return catalogService;
     }
 
+    /** Stops the engine's threads. Close the sessions first and the transaction manager afterwards. */
     @Override
     public void close() {
         catalogService.close();
         namedLocks.close();
-        MoreExecutors.shutdownAndAwaitTermination(workers, SHUTDOWN_TIMEOUT);
+        workers.close();
     }
 
     void executeOnWorker(Runnable task) {
@@ -137,9 +129,7 @@ public final class SqlEngine implements AutoCloseable {
         return sessions;
     }
 
-    private static ForkJoinWorkerThread createWorkerThread(ForkJoinPool pool) {
-        ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
-        thread.setName("sql-worker-" + thread.threadId());
-        return thread;
+    WorkerPool getWorkers() {
+        return workers;
     }
 }

@@ -23,6 +23,7 @@ final class StatementAttempt implements ResultSink {
     private final ExecutionControl control;
     private final ExecutionContext context;
     private final long initialLastInsertId;
+    private final boolean initialAutocommit;
     private UpdateResult updateResult = UpdateResult.EMPTY;
 
     StatementAttempt(Session session, StatementRequest request, ExecutionControl control) {
@@ -32,6 +33,7 @@ final class StatementAttempt implements ResultSink {
         this.request = request;
         this.control = control;
         context = new ExecutionContext(session, control);
+        initialAutocommit = state.getVariables().isEnabled(SystemVariable.AUTOCOMMIT);
         initialLastInsertId = state.getVariables().getInteger(SystemVariable.LAST_INSERT_ID);
     }
 
@@ -67,6 +69,11 @@ final class StatementAttempt implements ResultSink {
         client.discardResultSet();
         state.getUserVariables().undoAssignments();
         state.getVariables().setValue(SystemVariable.LAST_INSERT_ID, initialLastInsertId);
+    }
+
+    /** If the commit of {@code SET autocommit = 1} fails, the client's retry must again be a single transaction. */
+    void restoreAutocommit() {
+        state.getVariables().setValue(SystemVariable.AUTOCOMMIT, initialAutocommit);
     }
 
     /** Answers the client, and goes on to the next statement of its request. */

@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
 final class StatementExecution {
     private static final Logger LOG = LoggerFactory.getLogger(StatementExecution.class);
 
+    /** A bulk statement that reads a busy table loses every time, and should report that within seconds. */
+    private static final int MAX_LONG_STATEMENT_RETRY_COUNT = 10;
+
     /** The step that runs next, with the process list's description of the wait that may precede it. */
     private enum Phase {
         PLAN("waiting for read barrier"),
@@ -46,7 +49,7 @@ final class StatementExecution {
     private final Client client;
     private final SessionTransaction transaction;
     private final StatementRequest request;
-    private final ExecutionControl control = new ExecutionControl();
+    private final ExecutionControl control;
     private final StatementAttempt attempt;
 
     private Phase phase = Phase.PLAN;
@@ -69,6 +72,7 @@ final class StatementExecution {
         this.client = session.getClient();
         this.transaction = session.getState().getTransaction();
         this.request = request;
+        control = new ExecutionControl(engine.getWorkers());
         attempt = new StatementAttempt(session, request, control);
     }
 
@@ -151,6 +155,8 @@ final class StatementExecution {
             return null;
         } catch (Throwable phaseFailure) {
             return phaseFailure;
+        } finally {
+            control.endPhase();
         }
     }
 
@@ -241,6 +247,7 @@ final class StatementExecution {
     private boolean canRetry() {
         return ownsTransaction
                 && attempt.isRepeatable()
+                && (!control.isLongRunning() || retryCount < MAX_LONG_STATEMENT_RETRY_COUNT)
                 && retryCount < session.getVariables().getInteger(SystemVariable.WSREP_RETRY_AUTOCOMMIT);
     }
 
@@ -273,6 +280,7 @@ final class StatementExecution {
         } else if (!transaction.hasSnapshot()) {
             transaction.discardSnapshot();
         }
+        attempt.restoreAutocommit();
         SqlException error = Failures.toSqlException(cause);
         session.getState().setRowCount(-1);
         session.getState().getDiagnostics().addError(error);

@@ -55,7 +55,8 @@ final class StatementRequest {
     /** Makes {@link #getPlan} return a plan for {@code catalog}. */
     Plan resolvePlan(Session session, Catalog catalog, boolean canBlock) {
         if (plan == null || plan.catalogVersion() != catalog.getVersion()) {
-            PlanRequest request = new PlanRequest(catalog, session.getState(), canBlock, startNanos);
+            PlanRequest request =
+                    new PlanRequest(catalog, session.getState(), session.getAccount(catalog), canBlock, startNanos);
             PlanCache cache = session.getEngine().getPlanCache();
             plan = source == null ? planText(session, cache, request) : source.getPlan(cache, request);
         }

@@ -1,8 +1,12 @@
 package io.blipdb.sql.ddl;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.catalog.CatalogCache;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
 import java.util.stream.Stream;
@@ -122,5 +126,38 @@ class AccountStatementsTest {
         assertThat(root.getErrorNumber("DROP USER clerk, root")).isEqualTo(1396);
 
         assertThat(root.query("SELECT user FROM mysql.user")).containsExactly("clerk", "root");
+    }
+
+    @Test
+    void planningRevealsNothingAboutAnInaccessibleTable() {
+        assertThat(Stream.of(
+                                "SELECT absent FROM payment",
+                                "SELECT * FROM absent",
+                                "PREPARE s FROM 'SELECT * FROM payment'")
+                        .map(clerk::getErrorNumber))
+                .containsOnly(1142);
+    }
+
+    @Test
+    void changingThePluginAloneDoesNotRemoveThePassword() {
+        assertThat(root.getErrorNumber("ALTER USER clerk IDENTIFIED WITH mysql_native_password"))
+                .isEqualTo(1235);
+        assertThatThrownBy(() -> database.connect("clerk", "", null)).hasMessageContaining("Access denied");
+    }
+
+    @Test
+    void rootPasswordFollowsTheConfigurationUntilAlterUserChangesIt() {
+        Credential regenerated = Credential.ofConfiguredPassword("regenerated");
+        CatalogCache restoredCatalog = new CatalogCache(database.getTransactionManager(), regenerated);
+        assertThat(getRootDigest(restoredCatalog)).isEqualTo(regenerated.digest());
+        root.execute("ALTER USER root IDENTIFIED BY 'changed'");
+        assertThat(getRootDigest(restoredCatalog))
+                .isEqualTo(Credential.ofConfiguredPassword("changed").digest());
+    }
+
+    private static byte[] getRootDigest(CatalogCache cache) {
+        return requireNonNull(cache.getLocalCatalog().getAccounts().findAccount(AccountName.ROOT))
+                .credential()
+                .digest();
     }
 }

@@ -176,4 +176,27 @@ class TransactionControlTest {
                 .isEqualTo(1095);
         assertThat(clerk.getErrorNumber("SET GLOBAL read_only = 1")).isEqualTo(1227);
     }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "RENAME TABLE seat TO old_seat, new_seat TO seat",
+                "ALTER VIEW free_seat AS SELECT id FROM new_seat"
+            })
+    void writerFailsIfANameThatItReadNowDenotesAnotherTable(String redefinition) {
+        first.execute("CREATE TABLE new_seat LIKE seat; CREATE TABLE booking (id INT)");
+        first.execute("CREATE VIEW free_seat AS SELECT id FROM seat");
+        first.execute("BEGIN; SELECT COUNT(*) FROM free_seat");
+        second.execute(redefinition);
+        assertThat(first.getErrorNumber("INSERT INTO booking VALUES (1); COMMIT"))
+                .isEqualTo(1213);
+    }
+
+    @Test
+    void autocommitStaysOffIfEnablingItFailsToCommit() {
+        first.execute("SET autocommit = 0; SELECT * FROM seat; INSERT INTO seat VALUES (3, NULL)");
+        second.execute("UPDATE seat SET buyer = 7 WHERE id = 1");
+        assertThat(first.getErrorNumber("SET autocommit = 1")).isEqualTo(1213);
+        assertThat(first.queryRow("SELECT @@autocommit")).isEqualTo("0");
+    }
 }

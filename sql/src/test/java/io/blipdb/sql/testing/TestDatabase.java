@@ -15,9 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A single in-memory node with an empty database called {@code test}, for tests that run SQL text. */
 public final class TestDatabase implements AutoCloseable {
+    public static final int WORKER_THREAD_COUNT = 2;
     private final StandaloneReplica replica = StandaloneReplica.open(new RowDeltaEvaluator());
     private final SqlEngine engine = new SqlEngine(
-            replica.getTransactionManager(), new SqlEngineOptions("test-node", "", 2, Duration.ofMinutes(1)), Map::of);
+            replica.getTransactionManager(),
+            new SqlEngineOptions("test-node", "", WORKER_THREAD_COUNT, Duration.ofMinutes(1)),
+            Map::of);
     private final List<TestConnection> connections = new CopyOnWriteArrayList<>();
 
     public TestDatabase() {

@@ -6,6 +6,7 @@ import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.CatalogKeys;
@@ -122,7 +123,7 @@ public final class CatalogEditor {
     public void putAccount(Account account) {
         storeInitialRoot();
         accounts.put(account.name(), account);
-        putRecord(CatalogKeys.encodeAccountKey(account.name()), account);
+        storeAccount(account);
     }
 
     public void removeAccount(AccountName name) {
@@ -145,8 +146,14 @@ public final class CatalogEditor {
     private void storeInitialRoot() {
         Account root = accounts.get(AccountName.ROOT);
         if (root != null && accounts.size() == 1) {
-            putRecord(CatalogKeys.encodeAccountKey(root.name()), root);
+            storeAccount(root);
         }
+    }
+
+    private void storeAccount(Account account) {
+        putRecord(
+                CatalogKeys.encodeAccountKey(account.name()),
+                account.withConfiguredCredential(Credential.CONFIGURED_PLACEHOLDER));
     }
 
     private void putRecord(byte[] key, Record value) {

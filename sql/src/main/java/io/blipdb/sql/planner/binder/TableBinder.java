@@ -3,6 +3,7 @@ package io.blipdb.sql.planner.binder;
 import com.google.common.collect.Lists;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
+import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
@@ -117,9 +118,14 @@ final class TableBinder {
         View view = context.getCatalog().findView(name);
         if (view != null) {
             environment.requireSelectPrivilege(name, context);
+            context.recordDescriptorRead(CatalogKeys.encodeViewKey(name));
             return bindView(view, locking);
         }
+        if (context.getCatalog().findTable(name) == null) {
+            environment.requireSelectPrivilege(name, context);
+        }
         Table table = context.getCatalog().getTable(name);
+        context.recordDescriptorRead(table.getDescriptorKey());
         StoredRelation relation = new StoredRelation(state, table, IndexHints.findUsableIndexes(table, hints));
         if (locking != null) {
             relation.setLocking(

@@ -11,6 +11,7 @@ import java.util.List;
 /**
  * An executable statement with the conditions under which it may be reused. Sessions share it.
  *
+ * @param descriptorKeys the catalog keys of the tables and views that the statement reads
  * @param strict whether invalid data is an error rather than a warning
  * @param expiryNanos the {@link System#nanoTime} from which the statement is planned again, with current table sizes
  */
@@ -19,6 +20,7 @@ public record Plan(
         ExecutableStatement executable,
         ResultDescription description,
         List<RequiredPrivilege> requiredPrivileges,
+        List<byte[]> descriptorKeys,
         boolean strict,
         long catalogVersion,
         long expiryNanos) {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session.plan;
 
+import io.blipdb.sql.account.Account;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.session.state.SessionState;
 
@@ -9,4 +10,4 @@ import io.blipdb.sql.session.state.SessionState;
  * @param canBlock whether the current thread may read the disk for size estimates
  * @param nowNanos the {@link System#nanoTime} at which the statement started
  */
-public record PlanRequest(Catalog catalog, SessionState state, boolean canBlock, long nowNanos) {}
+public record PlanRequest(Catalog catalog, SessionState state, Account account, boolean canBlock, long nowNanos) {}

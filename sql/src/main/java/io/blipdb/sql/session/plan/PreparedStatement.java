@@ -1,5 +1,6 @@
 package io.blipdb.sql.session.plan;
 
+import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.parser.ParsedStatement;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.Statement;
@@ -30,6 +31,7 @@ public final class PreparedStatement implements AutoCloseable {
         ParsedStatement parsed = SqlParser.parsePrepared(sql, settings.parserOptions());
         parameterTypes = Collections.nCopies(parsed.parameterCount(), SqlType.NULL);
         latestPlan = cache.getPlan(new PlanCache.Key(sql, settings, parameterTypes), parsed.statement(), request);
+        AccessControl.checkPrivileges(request.account(), latestPlan.requiredPrivileges());
         // The cached plan's equal tree is shared by all connections that prepare this text.
         syntax = latestPlan.syntax();
     }

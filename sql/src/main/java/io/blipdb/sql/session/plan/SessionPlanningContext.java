@@ -15,6 +15,7 @@ import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +28,7 @@ final class SessionPlanningContext implements PlanningContext {
     private final List<SqlType> parameterTypes;
     private final PlanRequest request;
     private final Set<RequiredPrivilege> requiredPrivileges = new LinkedHashSet<>();
+    private final List<byte[]> descriptorKeys = new ArrayList<>();
     private boolean dependsOnUserVariables;
 
     SessionPlanningContext(
@@ -42,6 +44,10 @@ final class SessionPlanningContext implements PlanningContext {
 
     List<RequiredPrivilege> getRequiredPrivileges() {
         return List.copyOf(requiredPrivileges);
+    }
+
+    List<byte[]> getDescriptorKeys() {
+        return List.copyOf(descriptorKeys);
     }
 
     boolean dependsOnUserVariables() {
@@ -74,6 +80,11 @@ final class SessionPlanningContext implements PlanningContext {
     @Override
     public void requirePrivilege(RequiredPrivilege privilege) {
         requiredPrivileges.add(privilege);
+    }
+
+    @Override
+    public void recordDescriptorRead(byte[] descriptorKey) {
+        descriptorKeys.add(descriptorKey);
     }
 
     @Override

@@ -1,7 +1,9 @@
 package io.blipdb.sql.session.plan;
 
 import io.blipdb.replication.TransactionManager;
+import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.ddl.CatalogService;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.write.WritePlanner;
 import io.blipdb.sql.metadata.ShowPlanner;
@@ -37,7 +39,14 @@ public final class StatementPlanner {
     Plan planStatement(Statement syntax, PlanningSettings settings, List<SqlType> parameterTypes, PlanRequest request) {
         SessionPlanningContext context =
                 new SessionPlanningContext(transactionManager, settings, parameterTypes, request);
-        ExecutableStatement executable = createExecutable(syntax, context);
+        ExecutableStatement executable;
+        try {
+            executable = createExecutable(syntax, context);
+        } catch (SqlException error) {
+            // An account without access must not learn which tables and columns exist.
+            AccessControl.checkPrivileges(request.account(), context.getRequiredPrivileges());
+            throw error;
+        }
         boolean isDefinition = executable.getKind() == ExecutableStatement.Kind.DEFINITION;
         boolean isReusable = !isDefinition && !context.dependsOnUserVariables();
         return new Plan(
@@ -45,6 +54,7 @@ public final class StatementPlanner {
                 executable,
                 new ResultDescription(executable.getResultColumns()),
                 context.getRequiredPrivileges(),
+                context.getDescriptorKeys(),
                 settings.sqlMode().isStrict()
                         && (isDefinition || executable.getKind() == ExecutableStatement.Kind.WRITE),
                 request.catalog().getVersion(),

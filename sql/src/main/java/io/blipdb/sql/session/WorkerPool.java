@@ -1,0 +1,60 @@
+package io.blipdb.sql.session;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.Runnables;
+import java.time.Duration;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The threads for statements that may block. Only short statements count against its parallelism, so slow ones cannot
+ * keep a cache miss, a login or a KILL from running: a {@link ForkJoinPool} replaces a thread that waits for a future,
+ * and a long computation adds a thread for its duration.
+ */
+final class WorkerPool implements AutoCloseable {
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
+    private static final int MAX_PARALLELISM = 1024;
+
+    private final ForkJoinPool pool;
+    private int requestedParallelism;
+
+    WorkerPool(int parallelism) {
+        pool = new ForkJoinPool(parallelism, WorkerPool::createThread, null, true);
+        requestedParallelism = parallelism;
+    }
+
+    void execute(Runnable task) {
+        pool.execute(task);
+    }
+
+    void beginLongTask() {
+        adjustParallelism(1);
+        // The pool starts threads only on a submission, and tasks may already be queued.
+        pool.execute(Runnables.doNothing());
+    }
+
+    void endLongTask() {
+        adjustParallelism(-1);
+    }
+
+    void awaitIdle(Duration timeout) {
+        pool.awaitQuiescence(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void close() {
+        MoreExecutors.shutdownAndAwaitTermination(pool, SHUTDOWN_TIMEOUT);
+    }
+
+    private synchronized void adjustParallelism(int difference) {
+        requestedParallelism += difference;
+        pool.setParallelism(Math.min(requestedParallelism, MAX_PARALLELISM));
+    }
+
+    private static ForkJoinWorkerThread createThread(ForkJoinPool pool) {
+        ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+        thread.setName("sql-worker-" + thread.threadId());
+        return thread;
+    }
+}
