@@ -3,7 +3,8 @@
   <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>
-      <pattern>%date{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level %logger{0}: %message%n</pattern>
+      <!-- Messages quote clients' text, which must not forge a line or control a terminal. -->
+      <pattern>%date{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level %logger{0}: %replace(%message){'[\x00-\x1F\x7F-\x9F]', '?'}%n</pattern>
     </encoder>
   </appender>
   <!-- A stalled disk or pipe must not block the group's thread, so a full queue drops messages. -->
