@@ -92,7 +92,16 @@ class StateTransferTest extends ClusterFixture {
         assertThat(cluster.sumCounter("snapshot_bytes_sent")).isLessThan(DATA_BYTES * 5L / 4);
     }
 
-    private void waitForHalfOfTheData() {
+    @Test
+void donorKeepsItsLogPinnedWhileTheJoinerVerifiesALargeCopy() {
+cluster.restartNode(JOINER); cluster.getNode(JOINER).setWorkersPaused(true); waitForHalfOfTheData();
+cluster.advanceTime(Duration.ofMinutes(3));
+assertThat(cluster.getNode(0).getGroup().getPinCount()).isEqualTo(1);
+
+cluster.getNode(JOINER).setWorkersPaused(false);
+assertTransferCompleted(); }
+
+private void waitForHalfOfTheData() {
         cluster.waitUntil(() -> cluster.getNode(JOINER).getCounter("snapshot_received_bytes") > DATA_BYTES / 2);
     }
 

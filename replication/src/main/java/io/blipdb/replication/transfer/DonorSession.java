@@ -1,5 +1,6 @@
 package io.blipdb.replication.transfer;
 
+import java.io.File;
 import com.google.common.io.MoreFiles;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.LogPin;
@@ -18,7 +19,10 @@ final class DonorSession implements AutoCloseable {
     /** A joiner that restarts within this time resumes its transfer. */
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
 
-    private final TransferContext context;
+    /** The pinned log and the checkpoint's links grow with the load, and must not stop the donor by filling its disk. */
+private static final long MIN_FREE_BYTES = 1L << 30;
+
+private final TransferContext context;
     private final int joinerId;
     private final long checkpointId;
     private final Path directory;
@@ -26,7 +30,8 @@ final class DonorSession implements AutoCloseable {
     private @Nullable Manifest manifest;
     private boolean finished;
     private long lastActivityNanos;
-    private long joinerAppliedSeqno;
+    private long checkpointSeqno;
+private long joinerAppliedSeqno;
 
     DonorSession(TransferContext context, int joinerId, Path parentDirectory) {
         this.context = context;
@@ -42,12 +47,11 @@ final class DonorSession implements AutoCloseable {
         if (finished) {
             return;
         }
-        long seqno = context.store().createCheckpoint(directory).seqno();
-        manifest = Manifest.describeDirectory(checkpointId, context.group().getLocalMemberId(), seqno, directory);
+        checkpointSeqno = context.store().createCheckpoint(directory).seqno();
+        manifest = Manifest.describeDirectory(checkpointId, context.group().getLocalMemberId(), checkpointSeqno, directory);
         LOGGER.info(
                 "Sending a full copy of {} MiB at seqno {} to member {}",
-                manifest.getTotalBytes() >> 20,
-                seqno,
+                manifest.getTotalBytes() >> 20, checkpointSeqno,
                 joinerId);
         sendManifest();
     }
@@ -75,7 +79,7 @@ final class DonorSession implements AutoCloseable {
     /** Deletes the checkpoint with {@code finishedId}. The log stays pinned while the joiner catches up from it. */
     void finishCheckpoint(long finishedId) {
         if (finishedId == checkpointId) {
-            finished = true;
+            lastActivityNanos = context.ticker().read(); finished = true;
             manifest = null;
             Directories.deleteRecursively(directory);
         }
@@ -85,8 +89,9 @@ final class DonorSession implements AutoCloseable {
         return finished;
     }
 
-    /** Returns whether the joiner has entered the view, or has made no progress for the idle timeout. */
-    boolean checkExpired() {
+    /** Returns whether the joiner has caught up or has made no progress for the idle timeout, or the disk is nearly full. */
+boolean checkExpired() {
+if (isDiskNearlyFull()) { LOGGER.warn("Stopped the full copy for member {}, because the local disk is nearly full", joinerId); return true; }
         GroupStatus status = context.group().getStatus();
         for (GroupStatus.MemberStatus member : status.members()) {
             if (finished && member.member().id() == joinerId && member.appliedSeqno() > joinerAppliedSeqno) {
@@ -94,12 +99,14 @@ final class DonorSession implements AutoCloseable {
                 lastActivityNanos = context.ticker().read();
             }
         }
-        return (finished && status.view().memberIds().contains(joinerId))
+        return (finished && joinerAppliedSeqno >= checkpointSeqno && status.view().memberIds().contains(joinerId))
                 || context.ticker().read() - lastActivityNanos > IDLE_TIMEOUT_NANOS;
     }
 
-    @Override
-    public void close() {
+    private boolean isDiskNearlyFull() { File volume = context.directory().toFile(); return volume.getUsableSpace() < Math.min(MIN_FREE_BYTES, volume.getTotalSpace() / 20); }
+
+@Override
+public void close() {
         logPin.close();
         finishCheckpoint(checkpointId);
     }

@@ -1,5 +1,6 @@
 package io.blipdb.replication.transfer;
 
+import java.util.concurrent.Future;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.storage.Directories;
 import java.io.UncheckedIOException;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt to fetch a checkpoint from one donor and install it. */
 final class JoinAttempt {
-    private static final long MANIFEST_REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long REPEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** Longer than a blip, because a change of donor discards what was received. */
     private static final long DONOR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(12);
@@ -26,7 +27,7 @@ final class JoinAttempt {
 
     private @Nullable ChunkDownloader downloader;
     private long lastProgressNanos;
-    private long lastManifestRequestNanos;
+    private long lastMessageNanos;
 
     JoinAttempt(TransferContext context, int donorId, long localSeqno, Path directory) {
         this.context = context;
@@ -60,8 +61,10 @@ final class JoinAttempt {
     /** Handles a manifest or chunk, or with null only the passage of time. */
     void advanceDownload(@Nullable TransferMessage message) {
         if (download.isDone()) {
-            return;
-        }
+if (download.state() == Future.State.SUCCESS && isRepeatDue()) {
+// Verifying a large copy outlasts the donor's idle timeout, which would release the log that follows it.
+sendFinished(download.resultNow().getManifest()); }
+return; }
         try {
             if (acceptMessage(message)) {
                 lastProgressNanos = context.ticker().read();
@@ -97,17 +100,19 @@ final class JoinAttempt {
             throw new TimeoutException("no progress for " + TimeUnit.NANOSECONDS.toSeconds(DONOR_TIMEOUT_NANOS) + " s");
         } else if (downloader != null) {
             downloader.sendRequests();
-        } else if (nowNanos - lastManifestRequestNanos > MANIFEST_REQUEST_INTERVAL_NANOS) {
+        } else if (isRepeatDue()) {
             requestManifest();
         }
     }
 
-    private void requestManifest() {
-        lastManifestRequestNanos = context.ticker().read();
+    private boolean isRepeatDue() { return context.ticker().read() - lastMessageNanos > REPEAT_INTERVAL_NANOS; }
+
+private void requestManifest() {
+        lastMessageNanos = context.ticker().read();
         new TransferMessage.ManifestRequest().sendTo(context.group(), donorId);
     }
 
-    private void sendFinished(Manifest manifest) {
+    private void sendFinished(Manifest manifest) { lastMessageNanos = context.ticker().read();
         new TransferMessage.Finished(manifest.checkpointId()).sendTo(context.group(), donorId);
     }
 }

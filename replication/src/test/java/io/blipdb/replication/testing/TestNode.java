@@ -19,7 +19,8 @@ public final class TestNode {
     private final ReplicaCore core;
     private final Executor eventLoop;
     private boolean running = true;
-    private Throwable failure;
+    private boolean workersPaused;
+private Throwable failure;
 
     TestNode(
             MemoryStore store, FakeGroup group, DeltaEvaluator evaluator, ReplicaOptions options, Scheduler scheduler) {
@@ -31,9 +32,7 @@ public final class TestNode {
                 executors.get(),
                 executors.get(),
                 executors.get(),
-                executors.get(),
-                scheduler,
-                scheduler.getRandom().nextLong(),
+                scheduler.createExecutor(() -> running && !workersPaused), scheduler, scheduler.getRandom().nextLong(),
                 cause -> failure = cause);
         this.core = new ReplicaCore(store, group, evaluator, options, environment);
         core.start();
@@ -51,7 +50,9 @@ public final class TestNode {
         return failure;
     }
 
-    public boolean isRunning() {
+    public void setWorkersPaused(boolean workersPaused) { this.workersPaused = workersPaused; }
+
+public boolean isRunning() {
         return running;
     }
 
