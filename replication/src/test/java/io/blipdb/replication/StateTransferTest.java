@@ -93,15 +93,18 @@ class StateTransferTest extends ClusterFixture {
     }
 
     @Test
-void donorKeepsItsLogPinnedWhileTheJoinerVerifiesALargeCopy() {
-cluster.restartNode(JOINER); cluster.getNode(JOINER).setWorkersPaused(true); waitForHalfOfTheData();
-cluster.advanceTime(Duration.ofMinutes(3));
-assertThat(cluster.getNode(0).getGroup().getPinCount()).isEqualTo(1);
+    void donorKeepsItsLogPinnedWhileTheJoinerVerifiesALargeCopy() {
+        cluster.restartNode(JOINER);
+        cluster.getNode(JOINER).setWorkersPaused(true);
+        waitForHalfOfTheData();
+        cluster.advanceTime(Duration.ofMinutes(3));
+        assertThat(cluster.getNode(0).getGroup().getPinCount()).isEqualTo(1);
 
-cluster.getNode(JOINER).setWorkersPaused(false);
-assertTransferCompleted(); }
+        cluster.getNode(JOINER).setWorkersPaused(false);
+        assertTransferCompleted();
+    }
 
-private void waitForHalfOfTheData() {
+    private void waitForHalfOfTheData() {
         cluster.waitUntil(() -> cluster.getNode(JOINER).getCounter("snapshot_received_bytes") > DATA_BYTES / 2);
     }
 

@@ -52,7 +52,9 @@ final class FlushScheduler {
     }
 
     void reportCompletedFlushes() {
-        while (!runningFlushes.isEmpty() && runningFlushes.element().position().seqno() <= store.getDurableSeqno()) {
+        // Read even without a running flush, since it also reports corruption that any reader has found.
+        long durableSeqno = store.getDurableSeqno();
+        while (!runningFlushes.isEmpty() && runningFlushes.element().position().seqno() <= durableSeqno) {
             Flush flush = runningFlushes.remove();
             group.reportDurable(flush.position());
             flush.completion().complete(flush.position());

@@ -1,11 +1,11 @@
 package io.blipdb.replication.transfer;
 
-import java.io.File;
 import com.google.common.io.MoreFiles;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.LogPin;
 import io.blipdb.replication.metrics.Counter;
 import io.blipdb.storage.Directories;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +20,9 @@ final class DonorSession implements AutoCloseable {
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
 
     /** The pinned log and the checkpoint's links grow with the load, and must not stop the donor by filling its disk. */
-private static final long MIN_FREE_BYTES = 1L << 30;
+    private static final long MIN_FREE_BYTES = 1L << 30;
 
-private final TransferContext context;
+    private final TransferContext context;
     private final int joinerId;
     private final long checkpointId;
     private final Path directory;
@@ -31,7 +31,7 @@ private final TransferContext context;
     private boolean finished;
     private long lastActivityNanos;
     private long checkpointSeqno;
-private long joinerAppliedSeqno;
+    private long joinerAppliedSeqno;
 
     DonorSession(TransferContext context, int joinerId, Path parentDirectory) {
         this.context = context;
@@ -48,10 +48,12 @@ private long joinerAppliedSeqno;
             return;
         }
         checkpointSeqno = context.store().createCheckpoint(directory).seqno();
-        manifest = Manifest.describeDirectory(checkpointId, context.group().getLocalMemberId(), checkpointSeqno, directory);
+        manifest = Manifest.describeDirectory(
+                checkpointId, context.group().getLocalMemberId(), checkpointSeqno, directory);
         LOGGER.info(
                 "Sending a full copy of {} MiB at seqno {} to member {}",
-                manifest.getTotalBytes() >> 20, checkpointSeqno,
+                manifest.getTotalBytes() >> 20,
+                checkpointSeqno,
                 joinerId);
         sendManifest();
     }
@@ -79,7 +81,8 @@ private long joinerAppliedSeqno;
     /** Deletes the checkpoint with {@code finishedId}. The log stays pinned while the joiner catches up from it. */
     void finishCheckpoint(long finishedId) {
         if (finishedId == checkpointId) {
-            lastActivityNanos = context.ticker().read(); finished = true;
+            lastActivityNanos = context.ticker().read();
+            finished = true;
             manifest = null;
             Directories.deleteRecursively(directory);
         }
@@ -90,8 +93,11 @@ private long joinerAppliedSeqno;
     }
 
     /** Returns whether the joiner has caught up or has made no progress for the idle timeout, or the disk is nearly full. */
-boolean checkExpired() {
-if (isDiskNearlyFull()) { LOGGER.warn("Stopped the full copy for member {}, because the local disk is nearly full", joinerId); return true; }
+    boolean checkExpired() {
+        if (isDiskNearlyFull()) {
+            LOGGER.warn("Stopped the full copy for member {}, because the local disk is nearly full", joinerId);
+            return true;
+        }
         GroupStatus status = context.group().getStatus();
         for (GroupStatus.MemberStatus member : status.members()) {
             if (finished && member.member().id() == joinerId && member.appliedSeqno() > joinerAppliedSeqno) {
@@ -99,14 +105,19 @@ if (isDiskNearlyFull()) { LOGGER.warn("Stopped the full copy for member {}, beca
                 lastActivityNanos = context.ticker().read();
             }
         }
-        return (finished && joinerAppliedSeqno >= checkpointSeqno && status.view().memberIds().contains(joinerId))
+        return (finished
+                        && joinerAppliedSeqno >= checkpointSeqno
+                        && status.view().memberIds().contains(joinerId))
                 || context.ticker().read() - lastActivityNanos > IDLE_TIMEOUT_NANOS;
     }
 
-    private boolean isDiskNearlyFull() { File volume = context.directory().toFile(); return volume.getUsableSpace() < Math.min(MIN_FREE_BYTES, volume.getTotalSpace() / 20); }
+    private boolean isDiskNearlyFull() {
+        File volume = context.directory().toFile();
+        return volume.getUsableSpace() < Math.min(MIN_FREE_BYTES, volume.getTotalSpace() / 20);
+    }
 
-@Override
-public void close() {
+    @Override
+    public void close() {
         logPin.close();
         finishCheckpoint(checkpointId);
     }

@@ -1,11 +1,11 @@
 package io.blipdb.replication.transfer;
 
-import java.util.concurrent.Future;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.storage.Directories;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -61,10 +61,13 @@ final class JoinAttempt {
     /** Handles a manifest or chunk, or with null only the passage of time. */
     void advanceDownload(@Nullable TransferMessage message) {
         if (download.isDone()) {
-if (download.state() == Future.State.SUCCESS && isRepeatDue()) {
-// Verifying a large copy outlasts the donor's idle timeout, which would release the log that follows it.
-sendFinished(download.resultNow().getManifest()); }
-return; }
+            if (download.state() == Future.State.SUCCESS && isRepeatDue()) {
+                // Verifying a large copy outlasts the donor's idle timeout, which would release the log that follows
+                // it.
+                sendFinished(download.resultNow().getManifest());
+            }
+            return;
+        }
         try {
             if (acceptMessage(message)) {
                 lastProgressNanos = context.ticker().read();
@@ -105,14 +108,17 @@ return; }
         }
     }
 
-    private boolean isRepeatDue() { return context.ticker().read() - lastMessageNanos > REPEAT_INTERVAL_NANOS; }
+    private boolean isRepeatDue() {
+        return context.ticker().read() - lastMessageNanos > REPEAT_INTERVAL_NANOS;
+    }
 
-private void requestManifest() {
+    private void requestManifest() {
         lastMessageNanos = context.ticker().read();
         new TransferMessage.ManifestRequest().sendTo(context.group(), donorId);
     }
 
-    private void sendFinished(Manifest manifest) { lastMessageNanos = context.ticker().read();
+    private void sendFinished(Manifest manifest) {
+        lastMessageNanos = context.ticker().read();
         new TransferMessage.Finished(manifest.checkpointId()).sendTo(context.group(), donorId);
     }
 }

@@ -20,7 +20,7 @@ public final class TestNode {
     private final Executor eventLoop;
     private boolean running = true;
     private boolean workersPaused;
-private Throwable failure;
+    private Throwable failure;
 
     TestNode(
             MemoryStore store, FakeGroup group, DeltaEvaluator evaluator, ReplicaOptions options, Scheduler scheduler) {
@@ -32,7 +32,9 @@ private Throwable failure;
                 executors.get(),
                 executors.get(),
                 executors.get(),
-                scheduler.createExecutor(() -> running && !workersPaused), scheduler, scheduler.getRandom().nextLong(),
+                scheduler.createExecutor(() -> running && !workersPaused),
+                scheduler,
+                scheduler.getRandom().nextLong(),
                 cause -> failure = cause);
         this.core = new ReplicaCore(store, group, evaluator, options, environment);
         core.start();
@@ -50,9 +52,11 @@ private Throwable failure;
         return failure;
     }
 
-    public void setWorkersPaused(boolean workersPaused) { this.workersPaused = workersPaused; }
+    public void setWorkersPaused(boolean workersPaused) {
+        this.workersPaused = workersPaused;
+    }
 
-public boolean isRunning() {
+    public boolean isRunning() {
         return running;
     }
 

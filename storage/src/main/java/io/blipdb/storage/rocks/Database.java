@@ -12,11 +12,14 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +41,9 @@ final class Database {
     private final Queue<Long> flushingSeqnos = new ArrayDeque<>();
     private long durableSeqno;
     private volatile boolean obsolete;
+
+    /** Reported to the writer, so that the node stops whichever reader found it. */
+    private volatile @Nullable StorageException corruption;
 
     private Database(Path directory, RocksDB rocks, long durableSeqno) {
         this.directory = directory;
@@ -130,10 +136,15 @@ final class Database {
 
     /** Each flush seals one memtable, and RocksDB commits sealed memtables to its manifest in order. */
     synchronized long pollDurableSeqno() {
+        StorageException found = corruption;
+        if (found != null) {
+            throw found;
+        }
         if (flushingSeqnos.isEmpty()) {
             return durableSeqno;
         }
         if (execute(handle -> handle.getLongProperty("rocksdb.background-errors")) > 0) {
+            throwBackgroundError();
             throw new StorageException(
                     "A flush or compaction failed; check the free disk space and " + directory.resolve("LOG"),
                     false,
@@ -144,6 +155,17 @@ final class Database {
             durableSeqno = flushingSeqnos.remove();
         }
         return durableSeqno;
+    }
+
+    /** RocksDB reveals the cause, such as corruption that a compaction found, only by failing a write. */
+    private void throwBackgroundError() {
+        try (var options = new WriteOptions().setDisableWAL(true);
+                var emptyBatch = new WriteBatch()) {
+            execute(handle -> {
+                handle.write(options, emptyBatch);
+                return true;
+            });
+        }
     }
 
     RuntimeException translateFailure(RocksDBException failure) {
@@ -157,6 +179,7 @@ final class Database {
             } catch (IOException markerFailure) {
                 LOGGER.error("Cannot mark the store in {} as corrupt", directory, markerFailure);
             }
+            corruption = translated;
         }
         return translated;
     }

@@ -1,10 +1,5 @@
 package io.blipdb.testkit.operations;
 
-import java.util.Map;
-import java.sql.SQLException;
-import java.io.IOException;
-import java.util.stream.Stream;
-import java.util.Comparator;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.runProcess;
 import static io.blipdb.testkit.operations.Operator.waitUntil;
@@ -14,9 +9,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import io.blipdb.storage.Directories;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,38 +76,55 @@ class DataDirectoryTest {
     }
 
     @Test
-void nodeWithACorruptStoreGivesNoAnswerAndIsRebuiltByAFullCopy() throws Exception {
-String query = "SELECT SUM(CRC32(image)) FROM shop.posters";
-try (LocalCluster cluster = LocalCluster.create(directory, LocalCluster.createLoopbackMembers(3), Operator.ROOT_PASSWORD, Map.of("log_retention", "\"1MiB\""))) {
-LocalNode healthy = cluster.getNode("node1"); LocalNode corrupt = cluster.getNode("node2");
-cluster.start();
-BookingWriter.createTable(healthy);
-executeSql(healthy, "CREATE TABLE shop.posters (image LONGBLOB)");
-insertPosters(healthy);
-cluster.stop();
-corruptLargestTableFile(corrupt);
-cluster.start();
-insertPosters(healthy);
+    void nodeWithACorruptStoreGivesNoAnswerAndIsRebuiltByAFullCopy() throws Exception {
+        String query = "SELECT SUM(CRC32(image)) FROM shop.posters";
+        try (LocalCluster cluster = LocalCluster.create(
+                directory,
+                LocalCluster.createLoopbackMembers(3),
+                Operator.ROOT_PASSWORD,
+                Map.of("log_retention", "\"1MiB\""))) {
+            LocalNode healthy = cluster.getNode("node1");
+            LocalNode corrupt = cluster.getNode("node2");
+            cluster.start();
+            BookingWriter.createTable(healthy);
+            executeSql(healthy, "CREATE TABLE shop.posters (image LONGBLOB)");
+            insertPosters(healthy);
+            cluster.stop();
+            corruptLargestTableFile(corrupt);
+            cluster.start();
+            insertPosters(healthy);
 
-assertThatThrownBy(() -> executeSql(corrupt, query)).isInstanceOf(SQLException.class);
-waitUntil("the node exits", () -> corrupt.findProcess().isEmpty());
-assertThat(Files.readString(corrupt.getLogFile())).containsPattern("Stopping: .*is corrupt");
-Directories.deleteRecursively(corrupt.getConfig().dataDirectory().resolve("log"));
-cluster.start();
+            assertThatThrownBy(() -> executeSql(corrupt, query)).isInstanceOf(SQLException.class);
+            waitUntil("the node exits", () -> corrupt.findProcess().isEmpty());
+            assertThat(Files.readString(corrupt.getLogFile())).containsPattern("Stopping: .*is corrupt");
+            Directories.deleteRecursively(corrupt.getConfig().dataDirectory().resolve("log"));
+            cluster.start();
 
-assertThat(executeSql(corrupt, query)).isEqualTo(executeSql(healthy, query));
-assertThat(executeSql(corrupt, "SHOW STATUS LIKE 'blipdb_snapshot_transfers'")).contains("1"); } }
+            assertThat(executeSql(corrupt, query)).isEqualTo(executeSql(healthy, query));
+            assertThat(executeSql(corrupt, "SHOW STATUS LIKE 'blipdb_snapshot_transfers'"))
+                    .contains("1");
+        }
+    }
 
-private static void insertPosters(LocalNode node) throws SQLException {
-for (int index = 0; index < 20; index++) { executeSql(node, "INSERT INTO shop.posters VALUES (REPEAT(SHA2(UUID(), 512), 4000))"); } }
+    private static void insertPosters(LocalNode node) throws SQLException {
+        for (int index = 0; index < 20; index++) {
+            executeSql(node, "INSERT INTO shop.posters VALUES (REPEAT(SHA2(UUID(), 512), 4000))");
+        }
+    }
 
-/** Flips a bit in a block of rows. The catalog and the recovery record, which a start reads, lie at the file's ends. */
-private static void corruptLargestTableFile(LocalNode node) throws IOException {
-try (Stream<Path> files = Files.walk(node.getConfig().dataDirectory())) {
-Path file = files.filter(path -> path.toString().endsWith(".sst")).max(Comparator.comparingLong(path -> path.toFile().length())).orElseThrow();
-byte[] content = Files.readAllBytes(file); content[content.length / 2] ^= 1; Files.write(file, content); } }
+    /** Flips a bit in a block of rows. The catalog and the recovery record, which a start reads, lie at the file's ends. */
+    private static void corruptLargestTableFile(LocalNode node) throws IOException {
+        try (Stream<Path> files = Files.walk(node.getConfig().dataDirectory())) {
+            Path file = files.filter(path -> path.toString().endsWith(".sst"))
+                    .max(Comparator.comparingLong(path -> path.toFile().length()))
+                    .orElseThrow();
+            byte[] content = Files.readAllBytes(file);
+            content[content.length / 2] ^= 1;
+            Files.write(file, content);
+        }
+    }
 
-private static void assertWaitsForFirstNode(LocalNode replaced, LocalNode outdated) throws Exception {
+    private static void assertWaitsForFirstNode(LocalNode replaced, LocalNode outdated) throws Exception {
         Files.delete(outdated.getLogFile());
         replaced.start();
         outdated.start();
