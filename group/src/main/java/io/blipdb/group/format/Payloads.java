@@ -18,6 +18,7 @@ public final class Payloads {
 
     private static final int FIRST_FLAG = 1;
     private static final int LAST_FLAG = 2;
+    private static final int REFERENCE_FLAG = 4;
 
     private static final int ORIGIN_OFFSET = 1;
     private static final int FLAGS_OFFSET = 2;
@@ -55,6 +56,17 @@ public final class Payloads {
                 fragments.stream().mapToInt(Payloads::getDataSizeBytes).sum());
         fragments.forEach(fragment -> message.put(fragment, DATA_OFFSET, getDataSizeBytes(fragment)));
         return message.array();
+    }
+
+    /** Returns the header of {@code fragment}, for a member that gets the data from the origin. */
+    public static byte[] createReference(byte[] fragment) {
+        byte[] reference = Arrays.copyOf(fragment, DATA_OFFSET);
+        reference[FLAGS_OFFSET] = REFERENCE_FLAG;
+        return reference;
+    }
+
+    public static boolean isReference(byte[] payload) {
+        return isFragment(payload) && payload[FLAGS_OFFSET] == REFERENCE_FLAG;
     }
 
     public static boolean isMembership(byte[] payload) {

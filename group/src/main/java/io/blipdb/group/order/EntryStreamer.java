@@ -1,6 +1,7 @@
 package io.blipdb.group.order;
 
 import io.blipdb.group.format.Message;
+import io.blipdb.group.format.Payloads;
 import io.blipdb.group.format.Role;
 import io.blipdb.group.log.LogEntry;
 import io.blipdb.group.state.NodeContext;
@@ -28,7 +29,12 @@ public final class EntryStreamer {
     }
 
     void enqueueEntry(LogEntry entry) {
-        newEntries.add(entry);
+        byte[] payload = entry.payload();
+        boolean sentByOrigin = PayloadResolver.ENABLED
+                && Payloads.isFragment(payload)
+                && Payloads.getOriginId(payload) != context.config().localId();
+        newEntries.add(
+                sentByOrigin ? new LogEntry(entry.seqno(), entry.epoch(), Payloads.createReference(payload)) : entry);
     }
 
     public void flushOutput() {

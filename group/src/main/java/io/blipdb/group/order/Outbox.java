@@ -123,10 +123,13 @@ public final class Outbox {
         }
         observeLog();
         while (window.hasUnsent() && context.messenger().isWritable(sequencer.getId())) {
-            context.messenger()
-                    .sendMessage(
-                            sequencer.getId(),
-                            new Message.Submission(epoch, window.getBaseCounter(), window.takeUnsent()));
+            Message submission = new Message.Submission(epoch, window.getBaseCounter(), window.takeUnsent());
+            if (PayloadResolver.ENABLED && !sequencer.isLocal()) {
+                context.messenger().sendToRemotes(submission);
+                context.messenger().sendMessage(context.config().localId(), submission);
+            } else {
+                context.messenger().sendMessage(sequencer.getId(), submission);
+            }
         }
     }
 

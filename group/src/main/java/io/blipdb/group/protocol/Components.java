@@ -17,6 +17,7 @@ import io.blipdb.group.order.EntryStreamer;
 import io.blipdb.group.order.FetchServer;
 import io.blipdb.group.order.LogRetention;
 import io.blipdb.group.order.Outbox;
+import io.blipdb.group.order.PayloadResolver;
 import io.blipdb.group.order.ReadBarrier;
 import io.blipdb.group.order.Sequencer;
 import io.blipdb.group.order.SequencerMonitor;
@@ -32,6 +33,7 @@ final class Components {
     final Sequencer sequencer;
     final Election election;
     final CatchUp catchUp;
+    final PayloadResolver resolver;
     final FetchServer fetchServer;
     final CommitTracker commitTracker;
     final Deliverer deliverer;
@@ -54,6 +56,7 @@ final class Components {
         sequencer = new Sequencer(context, streamer);
         election = new Election(context, new SequencerMonitor(context, outbox), sequencer);
         catchUp = new CatchUp(context);
+        resolver = new PayloadResolver(context, catchUp);
         fetchServer = new FetchServer(context);
         commitTracker = new CommitTracker(context);
         deliverer = new Deliverer(context, listener, outbox, storePosition);

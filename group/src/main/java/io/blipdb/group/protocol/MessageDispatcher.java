@@ -59,8 +59,11 @@ final class MessageDispatcher {
             case Message.Acknowledgement acknowledgement -> sender.recordAcknowledgement(acknowledgement.position());
             case Message.BarrierRequest request -> components.barrier.onRequest(sender, request);
             case Message.BarrierReply reply -> components.barrier.onReply(sender, reply);
-            case Message.Entries entries -> components.catchUp.onEntries(sender, entries);
-            case Message.Submission submission -> components.sequencer.onSubmission(sender, submission);
+            case Message.Entries entries -> components.resolver.onEntries(sender, entries);
+            case Message.Submission submission -> {
+                components.resolver.onSubmission(submission);
+                components.sequencer.onSubmission(sender, submission);
+            }
             case Message.Direct direct ->
                 components.listener.onDirectMessage(sender.getId(), direct.channel(), direct.payload());
             case Message.Heartbeat heartbeat -> onHeartbeat(sender, heartbeat);

@@ -81,6 +81,7 @@ final class ProtocolCore implements HostedProtocol {
     /** Each step can use what the earlier ones produced, so nothing waits for another iteration of the event loop. */
     private void advanceProtocol() {
         if (context.replica().getRole() != Role.STARTING) {
+            components.resolver.advanceState();
             components.catchUp.advanceState();
             components.election.advanceState();
         }
