@@ -1,5 +1,6 @@
 package io.blipdb.group;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An element of the total order. Seqnos increase but have gaps, since internal entries also consume them. */
@@ -11,11 +12,16 @@ public sealed interface Delivery {
      *
      * @param context the argument of {@link Group#broadcast} at the origin; null elsewhere and in a replay
      */
-    record Message(
-            long seqno,
-            int originId,
-            byte[] payload,
-            @Nullable Object context) implements Delivery {}
+    record Message(long seqno, int originId, int sizeBytes, Supplier<byte[]> payloadSupplier, @Nullable Object context) implements Delivery {
+        public Message(long seqno, int originId, byte[] payload, @Nullable Object context) {
+            this(seqno, originId, payload.length, () -> payload, context);
+        }
+
+        /** The first call assembles a fragmented message, which can take too long for the group's thread. */
+        public byte[] payload() {
+            return payloadSupplier.get();
+        }
+    }
 
     /** A new view, in which all later messages are delivered. */
     record ViewChange(long seqno, View view) implements Delivery {}

@@ -17,12 +17,13 @@ public final class FrameDecoder {
     private FrameDecoder() {}
 
     /**
-     * Decodes the remaining bytes of {@code source}.
+     * Decodes the remaining bytes of {@code encoded}.
      *
      * @throws IllegalArgumentException if they are malformed
      */
-    public static Frame decode(ByteBuffer source) {
+    public static Frame decode(ByteBuffer encoded) {
         try {
+            ByteBuffer source = FrameCompression.decompressFrame(encoded);
             int version = source.get();
             checkArgument(version == Frame.VERSION, "frame has format version %s, expected %s", version, Frame.VERSION);
             Frame frame = new Frame(source.getLong(), source.getLong(), readMessage(source));
@@ -70,7 +71,7 @@ public final class FrameDecoder {
 
     private static Message.Submission readSubmission(ByteBuffer source) {
         Message.Submission submission = new Message.Submission(
-                source.getLong(), source.getLong(), Buffers.readList(source, () -> Buffers.readBytes(source)));
+                source.getLong(), source.getLong(), Buffers.readBoolean(source), Buffers.readList(source, () -> Buffers.readBytes(source)));
         checkArgument(!submission.fragments().isEmpty(), "submission has no fragments");
         for (byte[] fragment : submission.fragments()) {
             checkArgument(Payloads.isFragment(fragment), "submission has a payload that is not a fragment");

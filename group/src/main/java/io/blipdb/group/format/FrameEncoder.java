@@ -67,12 +67,13 @@ public final class FrameEncoder {
     }
 
     private ByteBuffer writeSubmission(Message.Submission submission) {
-        int sizeBytes = 2 * Long.BYTES + Integer.BYTES;
+        int sizeBytes = 2 * Long.BYTES + 1 + Integer.BYTES;
         for (byte[] fragment : submission.fragments()) {
             sizeBytes += Integer.BYTES + fragment.length;
         }
         ByteBuffer target = allocateBuffer(Frame.Type.SUBMISSION, sizeBytes);
         target.putLong(submission.epoch()).putLong(submission.baseCounter());
+        Buffers.writeBoolean(target, submission.multicast());
         Buffers.writeList(target, submission.fragments(), fragment -> Buffers.writeBytes(target, fragment));
         return target;
     }

@@ -25,8 +25,12 @@ public sealed interface Message {
     /** {@link Status#acknowledged}, sent to everyone after each fsync. */
     record Acknowledgement(LogPosition position) implements Message {}
 
-    /** Consecutive fragments for the sequencer. All counters below {@code baseCounter} are delivered. */
-    record Submission(long epoch, long baseCounter, List<byte[]> fragments) implements Message {}
+    /**
+     * Consecutive fragments for the sequencer. All counters below {@code baseCounter} are delivered.
+     *
+     * @param multicast whether the followers get this message too, so that the sequencer need not relay the data
+     */
+    record Submission(long epoch, long baseCounter, boolean multicast, List<byte[]> fragments) implements Message {}
 
     /** The sequencer's answer to a duplicate submission, or to one that follows a {@code gap}. */
     record SubmissionReply(long epoch, long joinViewId, long orderedCounter, boolean gap) implements Message {}

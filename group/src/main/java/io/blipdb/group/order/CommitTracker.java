@@ -32,7 +32,7 @@ public final class CommitTracker {
         if (acknowledged.isAfter(announced)) {
             announced = acknowledged;
             context.peers().getLocal().recordAcknowledgement(acknowledged);
-            context.messenger().sendToHeardRemotes(new Message.Acknowledgement(acknowledged));
+            context.messenger().sendToRemotes(new Message.Acknowledgement(acknowledged), Peer::isHeard);
         }
         LogPosition last = replica.getLast();
         if (last.seqno() > replica.getCommitted().seqno()) {

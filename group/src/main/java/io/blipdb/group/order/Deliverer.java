@@ -123,7 +123,7 @@ public final class Deliverer {
             Delivery delivery = filter.processEntry(entry);
             if (delivery != null && entry.seqno() > startSeqno) {
                 deliveries.add(delivery);
-                sizeBytes += delivery instanceof Delivery.Message message ? message.payload().length : 0;
+                sizeBytes += delivery instanceof Delivery.Message message ? message.sizeBytes() : 0;
             }
         }
         if (filter.getSeqno() > startSeqno) {

@@ -2,6 +2,7 @@ package io.blipdb.group.order;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Suppliers;
 import io.blipdb.group.Delivery;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.Member;
@@ -91,9 +92,14 @@ final class DeliveryFilter {
         List<byte[]> fragments = collectFragment(originId, fragment);
         counters[originId]++;
         Object context = originId == localId ? outbox.onDelivered(fragment) : null;
-        return fragments == null
-                ? null
-                : new Delivery.Message(entry.seqno(), originId, Payloads.assembleMessage(fragments), context);
+        if (fragments == null) {
+            return null;
+        }
+        if (fragments.size() == 1) {
+            return new Delivery.Message(entry.seqno(), originId, Payloads.assembleMessage(fragments), context);
+        }
+        int sizeBytes = fragments.stream().mapToInt(Payloads::getDataSizeBytes).sum();
+        return new Delivery.Message(entry.seqno(), originId, sizeBytes, Suppliers.memoize(() -> Payloads.assembleMessage(fragments)), context);
     }
 
     /** Returns all fragments of the message if {@code fragment} completes it. */

@@ -28,13 +28,8 @@ public final class EntryStreamer {
         this.context = context;
     }
 
-    void enqueueEntry(LogEntry entry) {
-        byte[] payload = entry.payload();
-        boolean sentByOrigin = PayloadResolver.ENABLED
-                && Payloads.isFragment(payload)
-                && Payloads.getOriginId(payload) != context.config().localId();
-        newEntries.add(
-                sentByOrigin ? new LogEntry(entry.seqno(), entry.epoch(), Payloads.createReference(payload)) : entry);
+    void enqueueEntry(LogEntry entry, boolean multicast) {
+        newEntries.add(multicast ? new LogEntry(entry.seqno(), entry.epoch(), Payloads.createReference(entry.payload())) : entry);
     }
 
     public void flushOutput() {

@@ -13,6 +13,7 @@ public final class Fitness {
     private static final int STAYING = 16;
     private static final int VOTING = 32;
 
+    private static final int SENDER_REQUIREMENTS = WELL_CONNECTED | HEALTHY | CAUGHT_UP;
     private static final int SUCCESSOR_REQUIREMENTS = HEALTHY | CAUGHT_UP | STAYING | VOTING;
 
     private Fitness() {}
@@ -30,6 +31,10 @@ public final class Fitness {
                 | (caughtUp ? CAUGHT_UP : 0)
                 | (!leaving && membership.isConfigured(context.config().localId()) ? STAYING : 0)
                 | (context.peers().isVoter(context.peers().getLocal()) ? VOTING : 0);
+    }
+
+    static boolean isReliableSender(int fitness) {
+        return (fitness & SENDER_REQUIREMENTS) == SENDER_REQUIREMENTS;
     }
 
     static boolean isLeaving(int fitness) {

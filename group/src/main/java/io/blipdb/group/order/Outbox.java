@@ -1,5 +1,6 @@
 package io.blipdb.group.order;
 
+import io.blipdb.group.state.Messenger;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.GroupListener;
 import io.blipdb.group.format.Epochs;
@@ -123,13 +124,7 @@ public final class Outbox {
         }
         observeLog();
         while (window.hasUnsent() && context.messenger().isWritable(sequencer.getId())) {
-            Message submission = new Message.Submission(epoch, window.getBaseCounter(), window.takeUnsent());
-            if (PayloadResolver.ENABLED && !sequencer.isLocal()) {
-                context.messenger().sendToRemotes(submission);
-                context.messenger().sendMessage(context.config().localId(), submission);
-            } else {
-                context.messenger().sendMessage(sequencer.getId(), submission);
-            }
+            sendSubmission(sequencer);
         }
     }
 
@@ -150,6 +145,18 @@ public final class Outbox {
         }
         resendTimer.reset();
         return window.removeDelivered(Payloads.getCounter(fragment)).context();
+    }
+
+    /** An impaired origin sends to the sequencer alone, since everyone would wait for payloads that it sent late. */
+    private void sendSubmission(Peer sequencer) {
+        Messenger messenger = context.messenger();
+        Peer local = context.peers().getLocal();
+        boolean multicast = PayloadResolver.ENABLED && !sequencer.isLocal() && Fitness.isReliableSender(local.getStatus().fitness());
+        Message submission = new Message.Submission(epoch, window.getBaseCounter(), multicast, window.takeUnsent());
+        if (multicast) {
+            messenger.sendToRemotes(submission, peer -> peer.isHeard() && peer.getStatus().acceptingStream() && messenger.isWritable(peer.getId()));
+        }
+        messenger.sendMessage(multicast ? local.getId() : sequencer.getId(), submission);
     }
 
     private void fillWindow() {

@@ -40,7 +40,7 @@ public final class PayloadResolver {
     }
 
     public void onSubmission(Message.Submission submission) {
-        if (!ENABLED || context.replica().getRole() == Role.SEQUENCER) {
+        if (!submission.multicast() || context.replica().getRole() == Role.SEQUENCER) {
             return;
         }
         for (byte[] fragment : submission.fragments()) {
@@ -52,7 +52,7 @@ public final class PayloadResolver {
     }
 
     public void onEntries(Peer sender, Message.Entries entries) {
-        if (ENABLED && entries.streamed()) {
+        if (entries.streamed()) {
             chunks.add(new Chunk(sender, entries, context.clock().getNowNanos()));
         } else {
             catchUp.onEntries(sender, entries);

@@ -45,7 +45,7 @@ final class PreVoteRound {
             return true;
         }
         if (resendTimer.tryAcquire()) {
-            context.messenger().sendToRemotes(new Message.PreVote(nonce));
+            context.messenger().sendToRemotes(new Message.PreVote(nonce), Peer::isHeard);
         }
         return false;
     }

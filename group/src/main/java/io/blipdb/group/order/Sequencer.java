@@ -35,11 +35,11 @@ public final class Sequencer {
 
     void startEpoch(byte[] firstPayload) {
         Arrays.fill(joinViewIds, Session.NONE);
-        appendPayload(firstPayload);
+        appendPayload(firstPayload, false);
     }
 
     public void appendMembership(Membership membership) {
-        appendPayload(MembershipCodec.encode(membership));
+        appendPayload(MembershipCodec.encode(membership), false);
     }
 
     public void onSubmission(Peer origin, Message.Submission submission) {
@@ -56,7 +56,7 @@ public final class Sequencer {
         long counter = previousCounter;
         for (byte[] fragment : submission.fragments()) {
             if (Payloads.getCounter(fragment) == counter + 1 && Payloads.getOriginId(fragment) == originId) {
-                appendPayload(fragment);
+                appendPayload(fragment, submission.multicast());
                 counter++;
             }
         }
@@ -79,10 +79,10 @@ public final class Sequencer {
                         .hasElapsed(origin.getContactNanos(), timeouts.evictionNanos() - timeouts.handoverNanos());
     }
 
-    private void appendPayload(byte[] payload) {
+    private void appendPayload(byte[] payload, boolean multicast) {
         checkState(replica.getRole() == Role.SEQUENCER, "role %s cannot assign seqnos", replica.getRole());
         LogEntry entry = new LogEntry(replica.getLog().getLastSeqno() + 1, replica.getPromisedEpoch(), payload);
         replica.appendEntry(entry);
-        streamer.enqueueEntry(entry);
+        streamer.enqueueEntry(entry, multicast);
     }
 }

@@ -17,6 +17,7 @@ final class ProtocolCore implements HostedProtocol {
     private final MessageDispatcher dispatcher;
     private final HeartbeatSender heartbeats;
     private final StatusPublisher statusPublisher;
+    private final BatchingPolicy batchingPolicy;
     private final IntervalTimer housekeepingTimer;
 
     ProtocolCore(Components components, Consumer<GroupStatus> statusConsumer) {
@@ -25,6 +26,7 @@ final class ProtocolCore implements HostedProtocol {
         this.heartbeats = new HeartbeatSender(components);
         this.dispatcher = new MessageDispatcher(components, heartbeats);
         this.statusPublisher = new StatusPublisher(components, statusConsumer);
+        this.batchingPolicy = new BatchingPolicy(context);
         this.housekeepingTimer =
                 new IntervalTimer(context.clock(), context.timeouts().heartbeatNanos());
     }
@@ -57,6 +59,7 @@ final class ProtocolCore implements HostedProtocol {
         if (!housekeepingTimer.tryAcquire()) {
             return;
         }
+        batchingPolicy.onTick();
         components.rollbackGuard.onTick();
         components.failureDetector.onTick();
         components.outbox.onTick();
@@ -76,6 +79,11 @@ final class ProtocolCore implements HostedProtocol {
             advanceProtocol();
         }
         context.replica().syncMutations();
+    }
+
+    @Override
+    public long getBatchingIntervalNanos() {
+        return batchingPolicy.getIntervalNanos();
     }
 
     /** Each step can use what the earlier ones produced, so nothing waits for another iteration of the event loop. */

@@ -172,6 +172,11 @@ public final class ProtocolGroup implements Group, HostedProtocol {
         }
     }
 
+    @Override
+    public long getBatchingIntervalNanos() {
+        return core == null ? 0 : core.getBatchingIntervalNanos();
+    }
+
     private Components getComponents() {
         return requireNonNull(core, "the group is not started").getComponents();
     }

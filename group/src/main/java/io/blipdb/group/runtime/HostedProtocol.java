@@ -12,4 +12,9 @@ public interface HostedProtocol extends TransportListener {
      * and syncing here batches by what is queued. The sockets are flushed when it returns.
      */
     void flushOutput();
+
+    /** Returns the least time between two iterations of the event loop, during which input accumulates. */
+    default long getBatchingIntervalNanos() {
+        return 0;
+    }
 }

@@ -1,6 +1,9 @@
 package io.blipdb.group.runtime;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.group.transport.RoutingTransport;
@@ -16,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -105,9 +109,14 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
 
     private void runIterations() {
         long nextTickNanos = System.nanoTime();
+        long inputNanos = nextTickNanos;
         while (isRunning) {
             boolean canSendMore = links.flush();
-            long waitNanos = nextTickNanos - System.nanoTime();
+            if (protocol != null && !canSendMore) {
+                LockSupport.parkNanos(inputNanos + protocol.getBatchingIntervalNanos() - System.nanoTime());
+            }
+            inputNanos = System.nanoTime();
+            long waitNanos = nextTickNanos - inputNanos;
             if (canSendMore || waitNanos <= 0) {
                 eventLoop.runNow(MAX_TASK_BATCH_NANOS);
             } else {

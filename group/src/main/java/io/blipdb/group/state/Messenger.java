@@ -1,5 +1,7 @@
 package io.blipdb.group.state;
 
+import io.blipdb.group.format.FrameCompression;
+import java.util.function.Predicate;
 import io.blipdb.group.Channel;
 import io.blipdb.group.format.Frame;
 import io.blipdb.group.format.FrameEncoder;
@@ -31,27 +33,19 @@ public final class Messenger {
         }
     }
 
-    public void sendToRemotes(Message message) {
+    public void sendToRemotes(Message message, Predicate<Peer> filter) {
         byte[] frame = encodeMessage(message);
         TrafficClass trafficClass = classifyMessage(message);
         for (Peer peer : peers.getRemotes()) {
-            transport.send(peer.getId(), trafficClass, frame);
-        }
-    }
-
-    /** Sends a frequent message, but not to silent peers, whose connections would fill with obsolete frames. */
-    public void sendToHeardRemotes(Message message) {
-        byte[] frame = encodeMessage(message);
-        for (Peer peer : peers.getRemotes()) {
-            if (peer.isHeard()) {
-                transport.send(peer.getId(), TrafficClass.CONTROL, frame);
+            if (filter.test(peer)) {
+                transport.send(peer.getId(), trafficClass, frame);
             }
         }
     }
 
     public byte[] encodeMessage(Message message) {
-        return FrameEncoder.encode(
-                new Frame(replica.getClusterId(), replica.getDurability().getIncarnation(), message));
+        byte[] frame = FrameEncoder.encode(new Frame(replica.getClusterId(), replica.getDurability().getIncarnation(), message));
+        return message instanceof Message.Entries ? FrameCompression.compressFrame(frame) : frame;
     }
 
     public void sendBulkFrame(int memberId, byte[] frame) {
