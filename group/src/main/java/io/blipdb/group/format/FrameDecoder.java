@@ -17,13 +17,12 @@ public final class FrameDecoder {
     private FrameDecoder() {}
 
     /**
-     * Decodes the remaining bytes of {@code encoded}.
+     * Decodes the remaining bytes of {@code source}.
      *
      * @throws IllegalArgumentException if they are malformed
      */
-    public static Frame decode(ByteBuffer encoded) {
+    public static Frame decode(ByteBuffer source) {
         try {
-            ByteBuffer source = FrameCompression.decompressFrame(encoded);
             int version = source.get();
             checkArgument(version == Frame.VERSION, "frame has format version %s, expected %s", version, Frame.VERSION);
             Frame frame = new Frame(source.getLong(), source.getLong(), readMessage(source));

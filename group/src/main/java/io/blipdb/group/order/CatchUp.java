@@ -77,7 +77,7 @@ public final class CatchUp {
         selectSources();
         boolean behind = !sources.isEmpty();
         // A status can overtake the streamed entries that it announces, so the stream gets a moment to deliver them.
-        boolean streamIdle = streamIdleTimer.hasHeld(behind, Integer.getInteger("idle", 1) * context.timeouts().heartbeatNanos());
+        boolean streamIdle = streamIdleTimer.hasHeld(behind, context.timeouts().heartbeatNanos());
         long nextSeqno = findNextSeqno();
         beyondRetention = unavailableTimer.hasHeld(
                 behind && chooseSource(nextSeqno) == null, context.timeouts().contactNanos());

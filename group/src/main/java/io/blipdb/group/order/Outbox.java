@@ -151,7 +151,7 @@ public final class Outbox {
     private void sendSubmission(Peer sequencer) {
         Messenger messenger = context.messenger();
         Peer local = context.peers().getLocal();
-        boolean multicast = PayloadResolver.ENABLED && !sequencer.isLocal() && Fitness.isReliableSender(local.getStatus().fitness());
+        boolean multicast =  !sequencer.isLocal() && Fitness.isReliableSender(local.getStatus().fitness());
         Message submission = new Message.Submission(epoch, window.getBaseCounter(), multicast, window.takeUnsent());
         if (multicast) {
             messenger.sendToRemotes(submission, peer -> peer.isHeard() && peer.getStatus().acceptingStream() && messenger.isWritable(peer.getId()));

@@ -12,12 +12,10 @@ import java.util.LinkedHashMap;
 
 /**
  * Joins the fragment headers that the sequencer streams with the payloads that their origins send to every member. A
- * chunk whose payloads do not arrive in time is dropped, and {@link CatchUp} fetches it.
+ * chunk whose payloads do not arrive in time is dropped, and {@link CatchUp} fetches it. See
+ * journal/payload-dissemination.md.
  */
 public final class PayloadResolver {
-    /** Lowers the sequencer's egress. Off because it measured worse; see journal/payload-dissemination.md. */
-    static final boolean ENABLED = Boolean.getBoolean("blipdb.originFanOut");
-
     private static final long MAX_CACHED_BYTES = 16 << 20;
 
     private record FragmentId(int originId, long joinViewId, long counter) {

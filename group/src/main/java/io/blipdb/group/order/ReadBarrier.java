@@ -1,9 +1,5 @@
 package io.blipdb.group.order;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.blipdb.group.BarrierCallback;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Membership;
@@ -24,11 +20,7 @@ import java.util.List;
  */
 public final class ReadBarrier {
     /** While this many rounds await replies, new requests accumulate for the next one. */
-    private static final int MAX_UNANSWERED_ROUND_COUNT = Integer.getInteger("rounds", 2);
-
-    /** A round goes to the quorum that answered last, and this often to everyone, which replaces a slow member. */
-    private static final long HEDGE_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
-    private static final boolean SUBSET = Boolean.getBoolean("subset");
+    private static final int MAX_UNANSWERED_ROUND_COUNT = 2;
 
     private record Round(long id, Membership membership, List<BarrierCallback> callbacks) {}
 
@@ -39,19 +31,16 @@ public final class ReadBarrier {
     private final Peers peers;
     private final Deque<Round> unansweredRounds = new ArrayDeque<>();
     private final Deque<AnsweredRound> answeredRounds = new ArrayDeque<>();
-    private final IntervalTimer hedgeTimer;
+    private final IntervalTimer resendTimer;
     private List<BarrierCallback> waiting = new ArrayList<>();
     /** Starts at a random value, so that a reply to an earlier process matches no round. */
     private long lastRoundId;
-
-    private long sentRoundId;
-    private long preferredMask;
 
     public ReadBarrier(NodeContext context) {
         this.context = context;
         this.replica = context.replica();
         this.peers = context.peers();
-        this.hedgeTimer = new IntervalTimer(context.clock(), HEDGE_INTERVAL_NANOS);
+        this.resendTimer = new IntervalTimer(context.clock(), context.timeouts().heartbeatNanos());
         this.lastRoundId = context.generateId();
     }
 
@@ -82,42 +71,17 @@ public final class ReadBarrier {
         while (!waiting.isEmpty() && unansweredRounds.size() < MAX_UNANSWERED_ROUND_COUNT) {
             unansweredRounds.add(new Round(++lastRoundId, replica.getMembership(), takeWaiting()));
             peers.getLocal().recordBarrierReply(createReply(lastRoundId));
+            resendTimer.expire();
             completeRounds();
         }
-        if (!unansweredRounds.isEmpty()) {
-            sendLastRound();
-        }
-    }
-
-    private void sendLastRound() {
-        boolean hedging = hedgeTimer.tryAcquire();
-        if (hedging || sentRoundId != lastRoundId) {
-            sentRoundId = lastRoundId;
-            context.messenger().sendToRemotes(new Message.BarrierRequest(lastRoundId), peer -> peer.isHeard() && (hedging || !SUBSET || isPreferred(peer)));
-        }
-    }
-
-    private boolean isPreferred(Peer peer) {
-        return peer.isLocal() || (preferredMask & (1L << peer.getId())) != 0;
-    }
-
-    /** Keeps the preferred quorum if it answered {@code round}, and otherwise chooses a minimal one that did. */
-    private void updatePreferredQuorum(Round round) {
-        if (peers.isQuorum(peer -> isPreferred(peer) && hasAnswered(peer, round))) {
-            return;
-        }
-        preferredMask = 0;
-        for (Peer peer : peers.getRemotes()) {
-            if (hasAnswered(peer, round) && !peers.isQuorum(this::isPreferred)) {
-                preferredMask |= 1L << peer.getId();
-            }
+        if (!unansweredRounds.isEmpty() && resendTimer.tryAcquire()) {
+            context.messenger().sendToRemotes(new Message.BarrierRequest(lastRoundId), Peer::isHeard);
         }
     }
 
     private void completeRounds() {
         while (!unansweredRounds.isEmpty() && isAnswered(unansweredRounds.getFirst())) {
             Round round = unansweredRounds.removeFirst();
-            updatePreferredQuorum(round);
             answeredRounds.add(new AnsweredRound(round, findTarget(round)));
         }
         LogPosition committed = replica.getCommitted();
@@ -141,17 +105,13 @@ public final class ReadBarrier {
     }
 
     private boolean isAnswered(Round round) {
-        return peers.isQuorum(peer -> hasAnswered(peer, round));
-    }
-
-    private static boolean hasAnswered(Peer peer, Round round) {
-        return peer.getBarrierReply().roundId() >= round.id();
+        return peers.isQuorum(peer -> peer.getBarrierReply().roundId() >= round.id());
     }
 
     private LogPosition findTarget(Round round) {
         LogPosition target = peers.getLocal().getBarrierReply().durable();
         for (Peer peer : peers.getRemotes()) {
-            if (hasAnswered(peer, round)) {
+            if (peer.getBarrierReply().roundId() >= round.id()) {
                 target = LogPosition.max(target, peer.getBarrierReply().durable());
             }
         }

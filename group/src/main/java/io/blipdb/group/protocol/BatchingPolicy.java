@@ -20,8 +20,8 @@ final class BatchingPolicy {
     /** Above what a few sequential clients reach, whose throughput is set by latency alone. */
     private static final double START_ENTRIES_PER_SECOND = 4_000;
 
-    private static final double FULL_ENTRIES_PER_SECOND = 14_000;
-    private static final long MAX_INTERVAL_NANOS = MICROSECONDS.toNanos(Integer.getInteger("pace", 0));
+    private static final double FULL_ENTRIES_PER_SECOND = 30_000;
+    private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
     private final NodeContext context;
     private long sampleNanos;

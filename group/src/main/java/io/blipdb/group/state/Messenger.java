@@ -44,8 +44,7 @@ public final class Messenger {
     }
 
     public byte[] encodeMessage(Message message) {
-        byte[] frame = FrameEncoder.encode(new Frame(replica.getClusterId(), replica.getDurability().getIncarnation(), message));
-        return message instanceof Message.Entries ? FrameCompression.compressFrame(frame) : frame;
+        return FrameEncoder.encode(new Frame(replica.getClusterId(), replica.getDurability().getIncarnation(), message));
     }
 
     public void sendBulkFrame(int memberId, byte[] frame) {

@@ -1,7 +1,6 @@
 package io.blipdb.group.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * Classifies the link from one neighbor by what its connections deliver. Packet loss needs no separate measurement: it
@@ -11,19 +10,11 @@ final class LinkMonitor {
     /** Three missed probes, and early enough for a relay to carry heartbeats before the sequencer is suspected. */
     private static final long SILENCE_TIMEOUT_NANOS = MILLISECONDS.toNanos(45);
 
-    /**
-     * Silence beyond the timeout starts a hold-down only once it adds up to this. A busy machine often misses the timeout
-     * narrowly, and relaying its stream for seconds would overload another link.
-     */
-    private static final long TOLERATED_DOWNTIME_NANOS = MILLISECONDS.toNanos(Integer.getInteger("tol", 0));
-
-    private static final int DOWNTIME_DECAY_DIVISOR = 20;
     private static final long MIN_HOLD_DOWN_NANOS = MILLISECONDS.toNanos(500);
     private static final long MAX_HOLD_DOWN_NANOS = MILLISECONDS.toNanos(4000);
 
     private final long[] silenceNanosByClass = {SILENCE_TIMEOUT_NANOS + 1, SILENCE_TIMEOUT_NANOS + 1};
     private long uptimeNanos;
-    private long recentDowntimeNanos;
 
     /** The uptime after which the link is stable again. It doubles while stalls repeat. */
     private long holdDownNanos;
@@ -37,11 +28,7 @@ final class LinkMonitor {
         silenceNanosByClass[1] += elapsedNanos;
         if (getState() != LinkState.SILENT) {
             uptimeNanos += elapsedNanos;
-            recentDowntimeNanos = Math.max(0, recentDowntimeNanos - elapsedNanos / DOWNTIME_DECAY_DIVISOR);
-            return;
-        }
-        recentDowntimeNanos = Math.min(recentDowntimeNanos + elapsedNanos, TOLERATED_DOWNTIME_NANOS);
-        if (uptimeNanos > 0 && recentDowntimeNanos == TOLERATED_DOWNTIME_NANOS) {
+        } else if (uptimeNanos > 0) {
             boolean isRepeatedStall = uptimeNanos < 2 * MAX_HOLD_DOWN_NANOS;
             holdDownNanos =
                     Math.clamp(isRepeatedStall ? 2 * holdDownNanos : 0, MIN_HOLD_DOWN_NANOS, MAX_HOLD_DOWN_NANOS);
@@ -52,7 +39,6 @@ final class LinkMonitor {
     /** Trusts the link as soon as it is heard, because the stall was the whole member's and not this link's. */
     void clearHoldDown() {
         holdDownNanos = 0;
-        recentDowntimeNanos = 0;
     }
 
     boolean isSilent(TrafficClass trafficClass) {
