@@ -12,7 +12,12 @@ public sealed interface Delivery {
      *
      * @param context the argument of {@link Group#broadcast} at the origin; null elsewhere and in a replay
      */
-    record Message(long seqno, int originId, int sizeBytes, Supplier<byte[]> payloadSupplier, @Nullable Object context) implements Delivery {
+    record Message(
+            long seqno,
+            int originId,
+            int sizeBytes,
+            Supplier<byte[]> payloadSupplier,
+            @Nullable Object context) implements Delivery {
         public Message(long seqno, int originId, byte[] payload, @Nullable Object context) {
             this(seqno, originId, payload.length, () -> payload, context);
         }

@@ -70,7 +70,10 @@ public final class FrameDecoder {
 
     private static Message.Submission readSubmission(ByteBuffer source) {
         Message.Submission submission = new Message.Submission(
-                source.getLong(), source.getLong(), Buffers.readBoolean(source), Buffers.readList(source, () -> Buffers.readBytes(source)));
+                source.getLong(),
+                source.getLong(),
+                Buffers.readBoolean(source),
+                Buffers.readList(source, () -> Buffers.readBytes(source)));
         checkArgument(!submission.fragments().isEmpty(), "submission has no fragments");
         for (byte[] fragment : submission.fragments()) {
             checkArgument(Payloads.isFragment(fragment), "submission has a payload that is not a fragment");

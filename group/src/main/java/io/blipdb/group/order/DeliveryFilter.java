@@ -99,7 +99,12 @@ final class DeliveryFilter {
             return new Delivery.Message(entry.seqno(), originId, Payloads.assembleMessage(fragments), context);
         }
         int sizeBytes = fragments.stream().mapToInt(Payloads::getDataSizeBytes).sum();
-        return new Delivery.Message(entry.seqno(), originId, sizeBytes, Suppliers.memoize(() -> Payloads.assembleMessage(fragments)), context);
+        return new Delivery.Message(
+                entry.seqno(),
+                originId,
+                sizeBytes,
+                Suppliers.memoize(() -> Payloads.assembleMessage(fragments)),
+                context);
     }
 
     /** Returns all fragments of the message if {@code fragment} completes it. */

@@ -29,7 +29,10 @@ public final class EntryStreamer {
     }
 
     void enqueueEntry(LogEntry entry, boolean multicast) {
-        newEntries.add(multicast ? new LogEntry(entry.seqno(), entry.epoch(), Payloads.createReference(entry.payload())) : entry);
+        newEntries.add(
+                multicast
+                        ? new LogEntry(entry.seqno(), entry.epoch(), Payloads.createReference(entry.payload()))
+                        : entry);
     }
 
     public void flushOutput() {

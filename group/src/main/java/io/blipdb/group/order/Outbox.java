@@ -1,6 +1,5 @@
 package io.blipdb.group.order;
 
-import io.blipdb.group.state.Messenger;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.GroupListener;
 import io.blipdb.group.format.Epochs;
@@ -9,6 +8,7 @@ import io.blipdb.group.format.Payloads;
 import io.blipdb.group.format.Session;
 import io.blipdb.group.log.LogEntry;
 import io.blipdb.group.state.ConditionTimer;
+import io.blipdb.group.state.Messenger;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
 import java.util.ArrayDeque;
@@ -151,10 +151,13 @@ public final class Outbox {
     private void sendSubmission(Peer sequencer) {
         Messenger messenger = context.messenger();
         Peer local = context.peers().getLocal();
-        boolean multicast =  !sequencer.isLocal() && Fitness.isReliableSender(local.getStatus().fitness());
+        boolean multicast = !sequencer.isLocal()
+                && Fitness.isReliableSender(local.getStatus().fitness());
         Message submission = new Message.Submission(epoch, window.getBaseCounter(), multicast, window.takeUnsent());
         if (multicast) {
-            messenger.sendToRemotes(submission, peer -> peer.isHeard() && peer.getStatus().acceptingStream() && messenger.isWritable(peer.getId()));
+            messenger.sendToRemotes(
+                    submission,
+                    peer -> peer.isHeard() && peer.getStatus().acceptingStream() && messenger.isWritable(peer.getId()));
         }
         messenger.sendMessage(multicast ? local.getId() : sequencer.getId(), submission);
     }

@@ -1,13 +1,7 @@
 package io.blipdb.group.protocol;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.blipdb.group.state.NodeContext;
 
 /**
@@ -44,7 +38,8 @@ final class BatchingPolicy {
         }
         long seqno = context.replica().getCommitted().seqno();
         double entriesPerSecond = (seqno - sampleSeqno) * 1e9 / elapsedNanos;
-        double load = (entriesPerSecond - START_ENTRIES_PER_SECOND) / (FULL_ENTRIES_PER_SECOND - START_ENTRIES_PER_SECOND);
+        double load =
+                (entriesPerSecond - START_ENTRIES_PER_SECOND) / (FULL_ENTRIES_PER_SECOND - START_ENTRIES_PER_SECOND);
         intervalNanos = (long) (Math.clamp(load, 0, 1) * MAX_INTERVAL_NANOS);
         sampleNanos += elapsedNanos;
         sampleSeqno = seqno;

@@ -1,7 +1,5 @@
 package io.blipdb.group.state;
 
-import io.blipdb.group.format.FrameCompression;
-import java.util.function.Predicate;
 import io.blipdb.group.Channel;
 import io.blipdb.group.format.Frame;
 import io.blipdb.group.format.FrameEncoder;
@@ -10,6 +8,7 @@ import io.blipdb.group.transport.TrafficClass;
 import io.blipdb.group.transport.Transport;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes and sends messages. Those for the local member wait in a queue that the core drains. */
@@ -44,7 +43,8 @@ public final class Messenger {
     }
 
     public byte[] encodeMessage(Message message) {
-        return FrameEncoder.encode(new Frame(replica.getClusterId(), replica.getDurability().getIncarnation(), message));
+        return FrameEncoder.encode(
+                new Frame(replica.getClusterId(), replica.getDurability().getIncarnation(), message));
     }
 
     public void sendBulkFrame(int memberId, byte[] frame) {

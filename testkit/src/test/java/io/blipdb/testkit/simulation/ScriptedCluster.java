@@ -70,6 +70,10 @@ final class ScriptedCluster implements AutoCloseable {
         return getSequencer().getStatus();
     }
 
+    TransactionRecord submitTransaction(int nodeId, Operation.Kind kind) {
+        return simulation.getWorkload().submitTransaction(cluster.getNode(nodeId), new Operation(kind, 0, 0, 0));
+    }
+
     List<TransactionRecord> getHistory() {
         return simulation.getWorkload().getHistory();
     }

@@ -6,7 +6,9 @@ import io.blipdb.group.GroupStatus;
 import io.blipdb.group.Member;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
+import io.blipdb.testkit.simulation.environment.SimulatedNetwork;
 import io.blipdb.testkit.simulation.invariant.TransactionRecord;
+import io.blipdb.testkit.simulation.workload.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,18 +62,22 @@ class SimulatedOperationsTest {
     @Test
     void quorumOfAnOutdatedConfigurationAnswersNoBarrier() {
         try (var test = new ScriptedCluster(3)) {
-            Runnable endIsolation = test.network.isolateNode(test.cluster.getNode(0));
+            test.simulation.verifyHistory();
+            Runnable endIsolation = dropPacketsOfNodeZero(test);
             addTwoMembers(test);
-            test.simulation.getWorkload().stop();
             test.runForMillis(3000);
 
             // Nodes 0 and 1 are a quorum of the only configuration that node 0 knows, while the others commit.
             Runnable endPartition = test.network.partitionNodes(Set.of(0, 1));
-            test.startLoad();
+            TransactionRecord write = test.submitTransaction(3, Operation.Kind.INSERT);
             test.runForMillis(500);
+            TransactionRecord read = test.submitTransaction(0, Operation.Kind.READ);
             endIsolation.run();
             test.runForMillis(500);
+            assertThat(write.getOutcome()).isEqualTo(TransactionRecord.Outcome.COMMITTED);
+            assertThat(read.getOutcome()).isEqualTo(TransactionRecord.Outcome.PENDING);
             endPartition.run();
+            test.startLoad();
             test.verifyRecovery();
         }
     }
@@ -79,12 +85,7 @@ class SimulatedOperationsTest {
     @Test
     void memberFormsAQuorumWithMembersThatWereAddedInItsAbsence() {
         try (var test = new ScriptedCluster(3)) {
-            // Dropped, not delayed: a late stream would tell node 0 about the new members.
-            Runnable endIsolation = test.cluster
-                    .getContext()
-                    .network()
-                    .impairLinks(
-                            (senderId, receiverId) -> senderId == 0 || receiverId == 0, link -> link.dropPackets(100));
+            Runnable endIsolation = dropPacketsOfNodeZero(test);
             addTwoMembers(test);
             test.runForMillis(3000);
             test.getNodes(1, 2).forEach(SimulatedNode::losePower);
@@ -108,6 +109,13 @@ class SimulatedOperationsTest {
             endIsolation.run();
             test.verifyRecovery();
         }
+    }
+
+    /** Dropped, not delayed: a late stream would tell node 0 about the new members. */
+    private static Runnable dropPacketsOfNodeZero(ScriptedCluster test) {
+        SimulatedNetwork network = test.cluster.getContext().network();
+        return network.impairLinks(
+                (senderId, receiverId) -> senderId == 0 || receiverId == 0, link -> link.dropPackets(100));
     }
 
     private static void addTwoMembers(ScriptedCluster test) {
