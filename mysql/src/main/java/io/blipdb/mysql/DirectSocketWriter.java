@@ -2,7 +2,7 @@ package io.blipdb.mysql;
 
 import io.blipdb.mysql.packet.PacketWriter;
 import io.netty.channel.Channel;
-import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes short responses to a native socket without a pooled buffer, the pipeline or the channel's output queue. */
-record DirectSocketWriter(FileDescriptor socket) {
+record DirectSocketWriter(Socket socket) {
     private static final int BUFFER_BYTES = 16 * 1024;
     private static final FastThreadLocal<ByteBuffer> BUFFERS = new FastThreadLocal<>() {
         @Override
@@ -21,7 +21,9 @@ record DirectSocketWriter(FileDescriptor socket) {
 
     /** Returns null if {@code channel} does not expose its socket. */
     static @Nullable DirectSocketWriter forChannel(Channel channel) {
-        return channel instanceof UnixChannel nativeChannel ? new DirectSocketWriter(nativeChannel.fd()) : null;
+        return channel instanceof UnixChannel nativeChannel && nativeChannel.fd() instanceof Socket socket
+                ? new DirectSocketWriter(socket)
+                : null;
     }
 
     /**
@@ -32,7 +34,7 @@ record DirectSocketWriter(FileDescriptor socket) {
         if (packets.getSizeBytes() <= BUFFER_BYTES && socket.isOpen()) {
             ByteBuffer buffer = BUFFERS.get();
             packets.copyTo(buffer);
-            packets.discardPrefix(socket.write(buffer, 0, packets.getSizeBytes()));
+            packets.discardPrefix(socket.send(buffer, 0, packets.getSizeBytes()));
         }
     }
 }
