@@ -8,6 +8,7 @@ import io.blipdb.server.command.ConfigCommand;
 import io.blipdb.server.command.MemberCommand;
 import io.blipdb.server.command.NodeCommand;
 import io.blipdb.server.command.VerifyCommand;
+import io.blipdb.server.node.HeapSizer;
 import io.blipdb.testkit.comparison.CompareCommand;
 import io.blipdb.testkit.demo.DemoCommand;
 import io.blipdb.testkit.fault.FaultsCommand;
@@ -44,6 +45,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        HeapSizer.setTargetBytes(Runtime.getRuntime().maxMemory());
         System.exit(new CommandLine(new Main())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

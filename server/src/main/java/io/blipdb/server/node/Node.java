@@ -1,7 +1,6 @@
 package io.blipdb.server.node;
 
 import com.google.common.io.Closer;
-import com.sun.management.HotSpotDiagnosticMXBean;
 import io.blipdb.group.runtime.GroupRuntime;
 import io.blipdb.mysql.MySqlServer;
 import io.blipdb.mysql.MySqlServerOptions;
@@ -19,7 +18,6 @@ import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -43,7 +41,7 @@ public final class Node {
         this.config = config;
         layers = closer.register(new DataLayers(config));
         NodeResources resources = layers.getResources();
-        setHeapTarget(resources.getHeapTargetBytes());
+        HeapSizer.setTargetBytes(resources.getHeapTargetBytes());
         // Credentials are read first, so that a bad one stops the node before it joins a view.
         SqlEngineOptions engineOptions = createEngineOptions(config, resources);
         MySqlServerOptions serverOptions = createServerOptions(config, resources);
@@ -132,11 +130,5 @@ public final class Node {
                                 sql.certificateFile().toFile(), sql.keyFile().toFile())
                         .build(),
                 sql.requireTls());
-    }
-
-    /** ZGC's soft limit can be set in a running JVM, so the launcher need not read the configuration. */
-    private static void setHeapTarget(long targetBytes) {
-        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                .setVMOption("SoftMaxHeapSize", Long.toString(targetBytes));
     }
 }

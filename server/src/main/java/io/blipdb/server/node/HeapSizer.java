@@ -1,0 +1,47 @@
+package io.blipdb.server.node;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import javax.management.NotificationEmitter;
+
+/**
+ * Raises ZGC's soft heap limit by one step per collection. ZGC fills whatever limit it has before it reuses memory, and
+ * the first touch of a page costs several times the work that allocates it. With the final limit from the start, a node
+ * runs at half speed until it has touched gigabytes (journal/jvm-settings.md).
+ */
+public final class HeapSizer {
+    private static final long INITIAL_BYTES = 384L << 20;
+    private static final long STEP_BYTES = 16L << 20;
+    private static final HeapSizer INSTANCE = new HeapSizer();
+
+    private long collectionCount;
+    private long targetBytes = Runtime.getRuntime().maxMemory();
+
+    private HeapSizer() {}
+
+    static {
+        for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+            if (collector.getName().endsWith("Cycles") && collector instanceof NotificationEmitter emitter) {
+                emitter.addNotificationListener((_, _) -> INSTANCE.recordCollection(), null, null);
+            }
+        }
+    }
+
+    /** Sets the size to which the soft limit of this process grows. Live data may take the heap beyond it. */
+    public static void setTargetBytes(long targetBytes) {
+        INSTANCE.updateSoftLimit(targetBytes);
+    }
+
+    private synchronized void recordCollection() {
+        collectionCount++;
+        updateSoftLimit(targetBytes);
+    }
+
+    private synchronized void updateSoftLimit(long newTargetBytes) {
+        targetBytes = newTargetBytes;
+        long limitBytes = Math.min(targetBytes, INITIAL_BYTES + collectionCount * STEP_BYTES);
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
+    }
+}
