@@ -70,7 +70,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--connections", description = "Connections per node (default: rate / 40, from 64 to 1024).")
     private @Nullable Integer connectionsPerNode;
 
-    @Option(names = "--threads", description = "Load threads (default: rate / 6000, from 1 to 8).")
+    @Option(names = "--threads", description = "Load threads (default: rate / 4000, from 1 to 8).")
     private @Nullable Integer threadCount;
 
     @Option(names = "--seed", description = "Seed of arrivals, choices and data (default: ${DEFAULT-VALUE}).")

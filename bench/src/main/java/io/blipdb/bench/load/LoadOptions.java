@@ -30,7 +30,7 @@ public record LoadOptions(
                 DEFAULT_READS_PER_WRITE,
                 false,
                 Math.clamp(writeRate / 40, 64, 1024),
-                Math.clamp(writeRate / 6000, 1, 8),
+                Math.clamp(writeRate / 4000, 1, 8),
                 seed);
     }
 }
