@@ -15,8 +15,8 @@ import io.blipdb.testkit.simulation.cluster.ForwardingLog;
 import io.blipdb.testkit.simulation.cluster.Variant;
 import io.blipdb.testkit.simulation.invariant.FreshReads;
 import io.blipdb.testkit.simulation.invariant.InvariantViolation;
-import io.blipdb.testkit.simulation.invariant.OneOrder;
 import io.blipdb.testkit.simulation.invariant.QuorumDurability;
+import io.blipdb.testkit.simulation.invariant.SequencerCompleteness;
 import io.blipdb.testkit.simulation.invariant.Serializability;
 import java.lang.reflect.InvocationTargetException;
 import java.util.HashMap;
@@ -82,7 +82,7 @@ class BrokenVariantTest {
     }
 
     @Test
-    void lettingARestoredDiskVoteViolatesOneOrder() {
+    void lettingARestoredDiskVoteViolatesSequencerCompleteness() {
         Variant trustingEveryDisk = new Variant() {
             @Override
             public Log decorateLog(int nodeId, Log log) {
@@ -101,7 +101,7 @@ class BrokenVariantTest {
     }
 
     @Test
-    void lettingAWipedNodeVoteViolatesOneOrder() {
+    void lettingAWipedNodeVoteViolatesSequencerCompleteness() {
         Map<Integer, LogRecovery> recoveryByNodeId = new HashMap<>();
         Variant keepingTheIncarnation = new Variant() {
             @Override
@@ -127,7 +127,7 @@ class BrokenVariantTest {
         try (var test = new ScriptedCluster(ClusterProfile.createDefault(5), variant)) {
             assertThatThrownBy(() -> SimulatedDiskLossTest.loseCommitsOfNodeTwo(test, replacement))
                     .isInstanceOf(InvariantViolation.class)
-                    .hasMessageStartingWith(OneOrder.class.getSimpleName());
+                    .hasMessageStartingWith(SequencerCompleteness.class.getSimpleName());
         }
     }
 

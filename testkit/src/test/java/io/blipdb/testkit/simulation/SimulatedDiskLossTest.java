@@ -92,6 +92,10 @@ class SimulatedDiskLossTest {
             test.runForMillis(50);
             Runnable endIsolation = test.network.isolateNode(victim);
             test.runForMillis(500);
+            test.simulation.awaitCondition(
+                    "a restart needs no replay from the log, whose device will be stalled",
+                    () -> victim.getStorage().store().getDurableSeqno()
+                            == victim.getStatus().appliedSeqno());
             victim.kill();
             test.cluster.startNode(victim);
             test.runForMillis(100);
