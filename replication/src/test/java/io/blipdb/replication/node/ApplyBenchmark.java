@@ -17,8 +17,10 @@ import io.blipdb.storage.buffer.BufferedStore;
 import io.blipdb.storage.rocks.RocksSettings;
 import io.blipdb.storage.rocks.RocksStore;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -35,6 +37,7 @@ import java.util.stream.Stream;
 final class ApplyBenchmark {
     private static final int BATCH_WRITESET_COUNT = 30;
     private static final int BATCHES_PER_SECOND = 1000;
+    private static final int GENERATED_BATCH_COUNT = 4;
     private static final int MEMBER_COUNT = 5;
     private static final int REPORT_INTERVAL_SECONDS = 30;
     private static final int BACKLOG_WRITESET_COUNT = 240_000;
@@ -115,14 +118,17 @@ final class ApplyBenchmark {
     /** Latency counts from each batch's scheduled arrival, so that a stall also delays the batches behind it. */
     private void measurePeakLoad() {
         long[] latencyNanos = new long[REPORT_INTERVAL_SECONDS * BATCHES_PER_SECOND];
+        Queue<CompletableFuture<DeliveryBatch>> generated = new ArrayDeque<>();
         var reads = new CompletableFuture<?>[latencyNanos.length];
         var meter = new ResourceMeter();
         long startNanos = System.nanoTime();
         for (int index = 0; index < latencyNanos.length; index++) {
-            CompletableFuture<DeliveryBatch> batch = generateBatch(model::createSale, BATCH_WRITESET_COUNT);
+            while (generated.size() < Math.min(GENERATED_BATCH_COUNT, latencyNanos.length - index)) {
+                generated.add(generateBatch(model::createSale, BATCH_WRITESET_COUNT));
+            }
             long arrivalNanos = startNanos + index * 1_000_000_000L / BATCHES_PER_SECOND;
             LockSupport.parkNanos(arrivalNanos - System.nanoTime());
-            applyBatch(batch.join());
+            applyBatch(generated.remove().join());
             latencyNanos[index] = System.nanoTime() - arrivalNanos;
             reads[index] = CompletableFuture.runAsync(this::executeReads, readers);
         }

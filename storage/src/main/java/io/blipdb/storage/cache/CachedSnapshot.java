@@ -1,24 +1,18 @@
 package io.blipdb.storage.cache;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.primitives.Bytes;
-import com.google.common.primitives.Ints;
-import io.blipdb.storage.CacheMissException;
-import io.blipdb.storage.Mutation;
 import io.blipdb.storage.StoreCursor;
 import io.blipdb.storage.StoreSnapshot;
 import io.blipdb.storage.index.SearchKey;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** A reference-counted snapshot that is read through a {@link PageCache} while it is the latest one. Thread-safe. */
 public final class CachedSnapshot {
-    private static final SearchKey FIRST_RESERVED_KEY = SearchKey.of(Ints.toByteArray(-1));
+    /** Reading this many pages costs about as much as the seek through every sorted run that precedes it. */
+    private static final int SCAN_PAGE_COUNT = 4;
 
     private final StoreSnapshot source;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
@@ -59,11 +53,8 @@ public final class CachedSnapshot {
     /** See {@link StoreSnapshot#get}. */
     public byte @Nullable [] findValue(SearchKey key, boolean cacheOnly) {
         Page page = findPage(key);
-        PageCache pages = cache;
-        if (page == null && pages != null && pages.admitPointMiss(key)) {
-            page = loadPage(pages, key);
-        }
         if (page == null) {
+            recordPointMiss(key);
             return source.get(key.bytes(), cacheOnly);
         }
         int index = page.findCeilingIndex(key.bytes());
@@ -83,59 +74,30 @@ public final class CachedSnapshot {
         return pages == null ? null : pages.findPage(key);
     }
 
+    /** Returns a new page that starts at {@code key}, if the cache admits one. */
     @Nullable
-    Page loadPageForScan(SearchKey key) {
+    Page loadPageForScan(SearchKey key, boolean cacheOnly) {
         PageCache pages = cache;
-        return pages != null && pages.admitScanMiss(key) ? loadPage(pages, key) : null;
+        int pageCount = pages == null ? 0 : pages.admitPages(key, SCAN_PAGE_COUNT);
+        return pages == null || pageCount == 0 ? null : new PageLoader(pages, key).loadPages(source, pageCount, cacheOnly);
     }
 
-    /** Returns a new page that starts at {@code key}. One that needs the disk is loaded in the background. */
-    private @Nullable Page loadPage(PageCache pages, SearchKey key) {
-        // The caller may reuse its array.
-        SearchKey start = SearchKey.of(key.bytes().clone());
-        Page page = readPage(pages, start, true);
-        if (page.endsAfter(start)) {
-            pages.addLoadedPage(page);
-            return page;
+    /** Loads in the background, because the read itself may need no block at all, whereas the page needs several. */
+    private void recordPointMiss(SearchKey key) {
+        PageCache pages = cache;
+        if (pages != null && AdmissionPolicy.isSampled() && pages.admitPages(key, 1) > 0) {
+            var loader = new PageLoader(pages, key);
+            pages.startLoad(() -> runIfOpen(() -> loader.loadPages(source, 1, false)));
         }
-        pages.startLoad(() -> loadPageFromDisk(pages, start));
-        return null;
     }
 
-    private void loadPageFromDisk(PageCache pages, SearchKey start) {
+    private void runIfOpen(Runnable action) {
         if (referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0) {
             try {
-                Page page = readPage(pages, start, false);
-                if (page.endsAfter(start)) {
-                    pages.addLoadedPage(page);
-                }
+                action.run();
             } finally {
                 release();
             }
-        }
-    }
-
-    /** The page ends at the next cached page, at the first row that does not fit, or before a cache miss. */
-    private Page readPage(PageCache pages, SearchKey start, boolean cacheOnly) {
-        SearchKey maxEnd = requireNonNullElse(pages.findNextPageStart(start), FIRST_RESERVED_KEY);
-        List<Mutation.Put> rows = new ArrayList<>(PageCache.PAGE_ROW_COUNT);
-        int sizeBytes = 0;
-        try (StoreCursor cursor = source.scan(start.bytes(), maxEnd.bytes(), false, cacheOnly)) {
-            while (cursor.next()) {
-                var row = new Mutation.Put(cursor.getKey(), cursor.getValue());
-                int rowBytes = row.key().length + row.length();
-                if (rows.size() == PageCache.PAGE_ROW_COUNT || rowBytes > PageCache.PAGE_BYTES - sizeBytes) {
-                    return Page.of(start, SearchKey.of(row.key()), rows, sizeBytes);
-                }
-                rows.add(row);
-                sizeBytes += rowBytes;
-            }
-            return Page.of(start, maxEnd, rows, sizeBytes);
-        } catch (CacheMissException miss) {
-            SearchKey end = rows.isEmpty()
-                    ? start
-                    : SearchKey.of(Bytes.concat(rows.getLast().key(), new byte[1]));
-            return Page.of(start, end, rows, sizeBytes);
         }
     }
 }

@@ -24,7 +24,7 @@ final class PageCache {
     static final int PAGE_BYTES = 8192;
 
     /** A page that is written but not read for this long is not worth updating. */
-    private static final int MAX_IDLE_EPOCH_COUNT = 8;
+    private static final int MAX_IDLE_EPOCH_COUNT = 24;
 
     private final long capacityBytes;
     private final Executor executor;
@@ -67,12 +67,9 @@ final class PageCache {
         return pages.findHigherStart(key);
     }
 
-    boolean admitScanMiss(SearchKey key) {
-        return acceptingPages && admissionPolicy.admitScanMiss(key);
-    }
-
-    boolean admitPointMiss(SearchKey key) {
-        return acceptingPages && admissionPolicy.admitPointMiss(key);
+    /** Returns the number of pages, at most {@code maxPageCount}, to load after a miss of {@code key}. */
+    int admitPages(SearchKey key, int maxPageCount) {
+        return acceptingPages ? admissionPolicy.admitPages(key, maxPageCount) : 0;
     }
 
     /** Runs {@code load} on the executor, unless another load is pending. */

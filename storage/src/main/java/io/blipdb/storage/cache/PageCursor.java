@@ -67,7 +67,7 @@ final class PageCursor implements StoreCursor {
         while (from.isBefore(to)) {
             Page next = snapshot.findPage(from);
             if (next == null && loadCount++ < MAX_LOAD_COUNT) {
-                next = snapshot.loadPageForScan(from);
+                next = snapshot.loadPageForScan(from, cacheOnly);
             }
             if (next == null) {
                 sourceCursor = source.scan(from.bytes(), to.bytes(), false, cacheOnly);

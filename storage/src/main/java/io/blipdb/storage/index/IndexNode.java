@@ -7,6 +7,7 @@ import java.util.Arrays;
 /** A node of a {@link RangeIndex}. Its keys are immutable; a child can be replaced atomically. */
 final class IndexNode {
     private static final VarHandle CHILD = MethodHandles.arrayElementVarHandle(Object[].class);
+    private static final int KEYS_PER_CACHE_LINE = 4;
 
     /** Two elements per key. */
     private final long[] prefixes;
@@ -25,7 +26,7 @@ final class IndexNode {
     }
 
     int getChildCount() {
-        return prefixes.length / 2;
+        return children.length;
     }
 
     SearchKey getKey(int index) {
@@ -42,23 +43,16 @@ final class IndexNode {
 
     /** Returns the index of the last key before {@code key}, or equal to it if {@code inclusive}; otherwise 0. */
     int findChildIndex(SearchKey key, boolean inclusive) {
-        int lowIndex = 1;
-        int highIndex = getChildCount() - 1;
-        while (lowIndex <= highIndex) {
-            int index = (lowIndex + highIndex) >>> 1;
-            int order = key.comparePrefix(prefixes[2 * index], prefixes[2 * index + 1]);
-            if (order == 0 && key.isTruncated()) {
-                order = Arrays.compareUnsigned(key.bytes(), keys[index]);
-            }
-            if (order == 0) {
-                return inclusive ? index : index - 1;
-            } else if (order > 0) {
-                lowIndex = index + 1;
-            } else {
-                highIndex = index - 1;
-            }
+        int minOrder = inclusive ? 0 : 1;
+        int index = 0;
+        // A fixed stride lets the CPU load all cache lines at once, which a binary search takes one after another.
+        while (index + KEYS_PER_CACHE_LINE < children.length && compareKey(key, index + KEYS_PER_CACHE_LINE) >= minOrder) {
+            index += KEYS_PER_CACHE_LINE;
         }
-        return highIndex;
+        while (index + 1 < children.length && compareKey(key, index + 1) >= minOrder) {
+            index++;
+        }
+        return index;
     }
 
     IndexNode copyWithChild(int index, SearchKey key, Object child) {
@@ -75,6 +69,11 @@ final class IndexNode {
                 Arrays.copyOfRange(prefixes, 2 * fromIndex, 2 * toIndex),
                 Arrays.copyOfRange(keys, fromIndex, toIndex),
                 Arrays.copyOfRange(children, fromIndex, toIndex));
+    }
+
+    private int compareKey(SearchKey key, int index) {
+        int order = key.comparePrefix(prefixes[2 * index], prefixes[2 * index + 1]);
+        return order == 0 && key.isTruncated() ? Arrays.compareUnsigned(key.bytes(), keys[index]) : order;
     }
 
     private static <T> T[] copyWithElement(T[] elements, int index, T element) {

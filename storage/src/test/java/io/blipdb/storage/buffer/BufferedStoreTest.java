@@ -69,8 +69,10 @@ class BufferedStoreTest {
         flushAndWait(1);
         for (int pass = 0; pass < 2; pass++) {
             backingStore.readCount.set(0);
-            IntStream.range(0, 1000)
-                    .forEach(id -> assertThat(listValueLengths(id, id + 1)).containsExactly(5000));
+            // Descending, so that no read finds a page that the previous read loaded ahead.
+            for (int id = 999; id >= 0; id--) {
+                assertThat(listValueLengths(id, id + 1)).containsExactly(5000);
+            }
         }
 
         assertThat(backingStore.readCount).hasValueGreaterThan(1000 - (1 << 18) / 5000);
