@@ -2,6 +2,7 @@ package io.blipdb.storage.buffer;
 
 import static io.blipdb.storage.buffer.EntryArena.NO_ADDRESS;
 
+import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.StoreCursor;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ final class LayerCursor {
     private final LeafCursor leafCursor;
     private final @Nullable LayerCursor olderLayer;
     private final StoreCursor baseCursor;
+    private final boolean cacheOnly;
     private long address;
     private @Nullable Entry entry;
     private byte @Nullable [] entryKey;
@@ -20,11 +22,17 @@ final class LayerCursor {
     /** Negative if the current key is only in this layer, positive if it is only in older ones, else zero. */
     private int order;
 
-    LayerCursor(int layerIndex, LeafCursor leafCursor, @Nullable LayerCursor olderLayer, StoreCursor baseCursor) {
+    LayerCursor(
+            int layerIndex,
+            LeafCursor leafCursor,
+            @Nullable LayerCursor olderLayer,
+            StoreCursor baseCursor,
+            boolean cacheOnly) {
         this.layerIndex = layerIndex;
         this.leafCursor = leafCursor;
         this.olderLayer = olderLayer;
         this.baseCursor = baseCursor;
+        this.cacheOnly = cacheOnly;
     }
 
     /** Moves {@code cursor}, or {@code baseCursor} if it is null, and returns the key, or null at the end. */
@@ -48,7 +56,7 @@ final class LayerCursor {
     private byte @Nullable [] findNextKey(Layer[] layers) {
         WriteBuffer buffer = layers[layerIndex].buffer();
         long version = layers[layerIndex].version();
-        while (true) {
+        for (int skipCount = 0; !cacheOnly || skipCount < CacheMissException.MAX_SKIPPED_KEY_COUNT; skipCount++) {
             if (order <= 0) {
                 address = leafCursor.findNextAddress(buffer, version);
                 entry = address == NO_ADDRESS ? null : buffer.getArena().getEntry(address);
@@ -63,6 +71,7 @@ final class LayerCursor {
                 return key;
             }
         }
+        throw new CacheMissException();
     }
 
     private int compareKeys() {

@@ -78,7 +78,7 @@ final class SnapshotCursor implements StoreCursor {
         layerCount = stack.layers().length;
         newestLayer = null;
         for (int index = layerCount - 1; index >= 0; index--) {
-            newestLayer = new LayerCursor(index, new LeafCursor(start, end, reverse), newestLayer, base);
+            newestLayer = new LayerCursor(index, new LeafCursor(start, end, reverse), newestLayer, base, cacheOnly);
         }
         return LayerCursor.findNextKey(newestLayer, base, stack.layers());
     }

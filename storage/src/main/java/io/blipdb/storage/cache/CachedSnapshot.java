@@ -79,7 +79,9 @@ public final class CachedSnapshot {
     Page loadPageForScan(SearchKey key, boolean cacheOnly) {
         PageCache pages = cache;
         int pageCount = pages == null ? 0 : pages.admitPages(key, SCAN_PAGE_COUNT);
-        return pages == null || pageCount == 0 ? null : new PageLoader(pages, key).loadPages(source, pageCount, cacheOnly);
+        return pages == null || pageCount == 0
+                ? null
+                : new PageLoader(pages, key).loadPages(source, pageCount, cacheOnly);
     }
 
     /** Loads in the background, because the read itself may need no block at all, whereas the page needs several. */

@@ -46,7 +46,8 @@ final class IndexNode {
         int minOrder = inclusive ? 0 : 1;
         int index = 0;
         // A fixed stride lets the CPU load all cache lines at once, which a binary search takes one after another.
-        while (index + KEYS_PER_CACHE_LINE < children.length && compareKey(key, index + KEYS_PER_CACHE_LINE) >= minOrder) {
+        while (index + KEYS_PER_CACHE_LINE < children.length
+                && compareKey(key, index + KEYS_PER_CACHE_LINE) >= minOrder) {
             index += KEYS_PER_CACHE_LINE;
         }
         while (index + 1 < children.length && compareKey(key, index + 1) >= minOrder) {

@@ -2,6 +2,7 @@ package io.blipdb.storage.rocks;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.StoreCursor;
 import io.blipdb.storage.StoreSnapshot;
 import java.util.Arrays;
@@ -18,9 +19,6 @@ import org.rocksdb.Snapshot;
 final class RocksSnapshot implements StoreSnapshot {
     private static final int COPY_BUFFER_BYTES = 256;
 
-    /** Stepping over more consecutive tombstones takes as long as a disk read, and is reported as a cache miss. */
-    private static final int MAX_CACHE_ONLY_SKIP_COUNT = 2000;
-
     private final Database database;
     private final RocksDB rocks;
     private final Snapshot snapshot;
@@ -35,7 +33,7 @@ final class RocksSnapshot implements StoreSnapshot {
         this.cacheOnlyOptions = new ReadOptions()
                 .setSnapshot(snapshot)
                 .setReadTier(ReadTier.BLOCK_CACHE_TIER)
-                .setMaxSkippableInternalKeys(MAX_CACHE_ONLY_SKIP_COUNT);
+                .setMaxSkippableInternalKeys(CacheMissException.MAX_SKIPPED_KEY_COUNT);
     }
 
     @Override

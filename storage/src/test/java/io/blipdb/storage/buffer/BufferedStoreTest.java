@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.RecoveryPoint;
 import io.blipdb.storage.StorageException;
@@ -128,6 +129,20 @@ class BufferedStoreTest {
 
         assertThatThrownBy(() -> awaitDurableSeqno(1)).hasMessage("The disk is full");
         assertThat(backingStore.getDurableSeqno()).isZero();
+    }
+
+    @Test
+    void cacheOnlyScanStopsAtALongRunOfDeletedKeys() {
+        store.write(IntStream.range(0, 5000)
+                .<Mutation>mapToObj(id -> new Mutation.Delete(toByteArray(id)))
+                .toList());
+        writeRows(5000, 5001, 9);
+
+        try (StoreSnapshot snapshot = store.createSnapshot();
+                StoreCursor cursor = snapshot.scan(toByteArray(0), toByteArray(9000), false, true)) {
+            assertThatThrownBy(cursor::next).isInstanceOf(CacheMissException.class);
+        }
+        assertThat(listValueLengths(0, 9000)).containsExactly(9);
     }
 
     @Test
