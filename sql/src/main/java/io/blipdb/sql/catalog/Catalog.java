@@ -10,6 +10,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.Collation;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -21,15 +22,23 @@ public final class Catalog {
     private final ImmutableMap<QualifiedName, Table> tables;
     private final ImmutableMap<QualifiedName, View> views;
     private final Accounts accounts;
+    private final ImmutableMap<String, byte[]> tableLocks;
     private final List<Table> changingTables;
     private final ListMultimap<QualifiedName, ResolvedForeignKey> foreignKeysByChild = ArrayListMultimap.create();
     private final ListMultimap<QualifiedName, ResolvedForeignKey> foreignKeysByParent = ArrayListMultimap.create();
 
-    public Catalog(long version, List<Database> databases, List<Table> tables, List<View> views, Accounts accounts) {
+    public Catalog(
+            long version,
+            List<Database> databases,
+            List<Table> tables,
+            List<View> views,
+            Accounts accounts,
+            Map<String, byte[]> tableLocks) {
         this.version = version;
         this.tables = Maps.uniqueIndex(tables, Table::getQualifiedName);
         this.views = Maps.uniqueIndex(views, View::name);
         this.accounts = accounts;
+        this.tableLocks = ImmutableMap.copyOf(tableLocks);
         this.changingTables = tables.stream()
                 .filter(table -> table.getPendingChange() != null)
                 .toList();
@@ -117,5 +126,10 @@ public final class Catalog {
 
     public Accounts getAccounts() {
         return accounts;
+    }
+
+    /** Returns the encoded holders of the locks of LOCK TABLES, by lock name. */
+    public Map<String, byte[]> getTableLocks() {
+        return tableLocks;
     }
 }

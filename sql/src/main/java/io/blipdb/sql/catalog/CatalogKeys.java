@@ -17,6 +17,7 @@ public final class CatalogKeys {
 
     static final byte ACCOUNT_KIND = 'a';
     static final byte DATABASE_KIND = 'd';
+    static final byte TABLE_LOCK_KIND = 'l';
     static final byte NEXT_ID_KIND = 'i';
     static final byte TABLE_KIND = 't';
     static final byte VIEW_KIND = 'v';
@@ -45,6 +46,11 @@ public final class CatalogKeys {
 
     public static byte[] encodeViewKey(QualifiedName name) {
         return encodeCatalogKey(VIEW_KIND, name.database(), name.name());
+    }
+
+    /** Returns what precedes the name in the key of a lock of LOCK TABLES. */
+    public static byte[] encodeTableLockPrefix() {
+        return encodeCatalogKey(TABLE_LOCK_KIND);
     }
 
     public static byte[] encodeAutoIncrementKey(int autoIncrementId) {

@@ -1,5 +1,7 @@
 package io.blipdb.sql.catalog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.primitives.Ints;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
@@ -7,6 +9,7 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Accounts;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +26,18 @@ final class CatalogLoader {
     Catalog loadCatalog(Transaction transaction) {
         Map<ByteBuffer, Object> previousObjects = objectsByEncoding;
         Map<ByteBuffer, Object> objects = new LinkedHashMap<>();
+        Map<String, byte[]> tableLocks = new HashMap<>();
         try (Cursor cursor = transaction.scanCatalog()) {
             while (cursor.next()) {
+                byte[] key = cursor.getKey();
+                if (key[Keys.KEYSPACE_ID_BYTES] == CatalogKeys.TABLE_LOCK_KIND) {
+                    int nameOffset = Keys.KEYSPACE_ID_BYTES + 1;
+                    tableLocks.put(new String(key, nameOffset, key.length - nameOffset, UTF_8), cursor.getValue());
+                    continue;
+                }
                 ByteBuffer encoding = ByteBuffer.wrap(cursor.getValue());
                 Object previous = previousObjects.get(encoding);
-                objects.put(encoding, previous != null ? previous : decodeObject(cursor.getKey(), cursor.getValue()));
+                objects.put(encoding, previous != null ? previous : decodeObject(key, cursor.getValue()));
             }
         }
         objectsByEncoding = objects;
@@ -37,7 +47,8 @@ final class CatalogLoader {
                 selectObjects(objects, Database.class),
                 selectObjects(objects, Table.class),
                 selectObjects(objects, View.class),
-                new Accounts(accounts.isEmpty() ? List.of(initialRoot) : accounts));
+                new Accounts(accounts.isEmpty() ? List.of(initialRoot) : accounts),
+                tableLocks);
     }
 
     private Object decodeObject(byte[] key, byte[] value) {

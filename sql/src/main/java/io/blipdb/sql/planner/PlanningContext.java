@@ -3,6 +3,7 @@ package io.blipdb.sql.planner;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.expression.BindingContext;
 import io.blipdb.sql.metadata.VirtualTable;
 import org.jspecify.annotations.Nullable;
@@ -29,4 +30,7 @@ public interface PlanningContext extends BindingContext {
 
     /** Records that the statement reads the table or view whose definition is stored under {@code descriptorKey}. */
     default void recordDescriptorRead(byte[] descriptorKey) {}
+
+    /** Reports that the statement reads or writes {@code table}. */
+    default void recordTableUse(QualifiedName table) {}
 }

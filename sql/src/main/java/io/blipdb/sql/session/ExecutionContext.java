@@ -2,9 +2,11 @@ package io.blipdb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Transaction;
+import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Privilege;
@@ -55,6 +57,7 @@ final class ExecutionContext implements CommandContext {
     private @Nullable Instant statementTime;
     private @Nullable List<byte[]> localFileChunks;
     private @Nullable IdentityHashMap<Object, Object> executionCache;
+    private @Nullable Stopwatch tableLockWait;
     private long assignedInsertId;
     private long generatedId;
     private boolean isStrict;
@@ -78,6 +81,9 @@ final class ExecutionContext implements CommandContext {
         }
         if (planTransaction != null) {
             certifyDescriptors(plan, planTransaction);
+        }
+        if (planTransaction != null && !plan.tableLockNames().isEmpty()) {
+            checkTableLocks(plan, planTransaction);
         }
         parameters = planParameters;
         transaction = planTransaction;
@@ -276,6 +282,11 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
+    public TransactionManager getTransactionManager() {
+        return session.getEngine().getTransactionManager();
+    }
+
+    @Override
     public SessionLocks getTableLocks() {
         return session.getTableLocks();
     }
@@ -316,6 +327,26 @@ final class ExecutionContext implements CommandContext {
         if (mayWrite && planTransaction.getIsolationLevel() == IsolationLevel.SERIALIZABLE) {
             for (byte[] key : plan.descriptorKeys()) {
                 planTransaction.requireUnchanged(key);
+            }
+        }
+    }
+
+    /** A read within a transaction does not wait, because it may be impossible to move its snapshot afterwards. */
+    private void checkTableLocks(Plan plan, Transaction planTransaction) {
+        if (!plan.changesData()
+                && !plan.commitsFirst()
+                && !state.getTransaction().isAutocommitted()) {
+            return;
+        }
+        LocalCatalog catalogs = session.getEngine().getLocalCatalog();
+        for (String name : plan.tableLockNames()) {
+            if (getTableLocks().isExcludedBy(catalogs.getAtSnapshot(planTransaction), name)) {
+                tableLockWait = tableLockWait == null ? Stopwatch.createStarted() : tableLockWait;
+                if (tableLockWait.elapsed().toSeconds()
+                        >= state.getVariables().getInteger(SystemVariable.LOCK_WAIT_TIMEOUT)) {
+                    throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
+                }
+                throw getTableLocks().createWait(planTransaction, catalogs.getLatest(control.canBlock()), name);
             }
         }
     }

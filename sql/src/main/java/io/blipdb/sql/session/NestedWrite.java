@@ -26,6 +26,7 @@ final class NestedWrite implements ResultSink {
         return BlockingTransactions.executeTransaction(
                 engine.getTransactionManager(), IsolationLevel.REPEATABLE_READ, transaction -> {
                     Catalog catalog = engine.getLocalCatalog().getAtSnapshot(transaction);
+                    control.checkInterruption();
                     PlanRequest request = new PlanRequest(
                             catalog, session.getState(), session.getAccount(catalog), true, System.nanoTime());
                     Plan plan = engine.getPlanCache().createUncachedPlan(statement, request);

@@ -59,8 +59,8 @@ public final class Session implements AutoCloseable {
         this.id = id;
         this.engine = engine;
         this.client = client;
-        userLocks = new SessionLocks(engine.getNamedLocks(), "user", id, client::disconnect);
-        tableLocks = new SessionLocks(engine.getNamedLocks(), "table", id, client::disconnect);
+        userLocks = new SessionLocks(engine.getNamedLocks(), id, client::disconnect);
+        tableLocks = new SessionLocks(engine.getTableLocks(), id, client::disconnect);
         preparedStatements = new PreparedStatements(engine, client.getEventLoop(), this::getAccount);
         state = new SessionState(engine.getGlobalVariables(), engine.getTransactionManager(), client.getEventLoop());
     }

@@ -1,8 +1,10 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.catalog.CatalogCache;
+import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.ddl.CatalogService;
 import io.blipdb.sql.executor.write.AutoIncrementAllocator;
 import io.blipdb.sql.session.lock.NamedLockService;
@@ -28,6 +30,7 @@ public final class SqlEngine implements AutoCloseable {
     private final PlanCache planCache;
     private final AutoIncrementAllocator autoIncrementAllocator;
     private final NamedLockService namedLocks;
+    private final NamedLockService tableLocks;
     private final WorkerPool workers;
     private final SessionRegistry sessions = new SessionRegistry();
     private final SystemVariables globalVariables = SystemVariables.createGlobalScope();
@@ -46,7 +49,9 @@ public final class SqlEngine implements AutoCloseable {
         catalogService = new CatalogService(transactionManager, catalogCache);
         planCache = new PlanCache(new StatementPlanner(transactionManager, catalogService));
         autoIncrementAllocator = new AutoIncrementAllocator(transactionManager);
-        namedLocks = new NamedLockService(transactionManager);
+        namedLocks =
+                new NamedLockService(transactionManager, Keys.getKeyspaceStart(CatalogKeys.NAMED_LOCK_KEYSPACE_ID));
+        tableLocks = new NamedLockService(transactionManager, CatalogKeys.encodeTableLockPrefix());
         workers = new WorkerPool(options.workerThreadCount());
         globalVariables.setValue(SystemVariable.HOSTNAME, options.nodeName());
         globalVariables.setValue(SystemVariable.WSREP_NODE_NAME, options.nodeName());
@@ -93,6 +98,7 @@ public final class SqlEngine implements AutoCloseable {
     public void close() {
         catalogService.close();
         namedLocks.close();
+        tableLocks.close();
         workers.close();
     }
 
@@ -123,6 +129,10 @@ public final class SqlEngine implements AutoCloseable {
 
     NamedLockService getNamedLocks() {
         return namedLocks;
+    }
+
+    NamedLockService getTableLocks() {
+        return tableLocks;
     }
 
     SessionRegistry getSessions() {

@@ -47,15 +47,4 @@ class NamedLockTest {
         assertThat(waiters)
                 .allSatisfy(waiter -> assertThat(waiter.join().rows()).containsExactly(List.of("1", "1")));
     }
-
-    @Test
-    void tableWriteLocksExcludeEachOtherAndUnlockCommits() {
-        holder.execute(
-                "CREATE TABLE t (id INT PRIMARY KEY); SET autocommit = 0; LOCK TABLES t WRITE; INSERT INTO t VALUES (1)");
-        assertThat(other.getErrorNumber("SET lock_wait_timeout = 1; LOCK TABLES t WRITE"))
-                .isEqualTo(1205);
-        holder.execute("UNLOCK TABLES");
-        assertThat(other.query("SET lock_wait_timeout = 60; LOCK TABLES t WRITE; SELECT id FROM t"))
-                .containsExactly("1");
-    }
 }

@@ -125,6 +125,7 @@ final class TableBinder {
             environment.requireSelectPrivilege(name, context);
         }
         Table table = context.getCatalog().getTable(name);
+        context.recordTableUse(name);
         context.recordDescriptorRead(table.getDescriptorKey());
         StoredRelation relation = new StoredRelation(state, table, IndexHints.findUsableIndexes(table, hints));
         if (locking != null) {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session.command;
 
+import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.session.lock.SessionLocks;
@@ -14,6 +15,8 @@ public interface CommandContext extends StatementContext {
     SystemVariables getGlobalVariables();
 
     Account getAccount();
+
+    TransactionManager getTransactionManager();
 
     SessionLocks getTableLocks();
 

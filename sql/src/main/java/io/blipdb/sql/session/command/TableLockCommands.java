@@ -1,9 +1,13 @@
 package io.blipdb.sql.session.command;
 
 import io.blipdb.replication.BlockingTransactions;
+import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.error.ErrorCode;
@@ -18,29 +22,30 @@ import io.blipdb.sql.session.state.SessionTransaction;
 import io.blipdb.sql.session.state.SessionTransaction.Characteristics;
 import io.blipdb.sql.session.variable.SystemVariable;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 
 /**
- * LOCK TABLES without blocking other sessions, which would let one client stop a table on every node. READ locks give
- * the session a single snapshot, so the tables appear not to change. WRITE locks exclude other WRITE locks.
+ * LOCK TABLES. READ locks alone give the session a single snapshot, so that a dump stops no writes. With a WRITE lock,
+ * each listed table gets an exclusive lock. It is a catalog record, so statements on other tables check nothing.
  */
 final class TableLockCommands {
     private TableLockCommands() {}
 
     static SessionCommand planLock(List<TableLock> locks, PlanningContext planning) {
         // Acquiring in one order rules out deadlocks.
-        Set<String> writtenTables = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-        for (TableLock lock : locks) {
-            QualifiedName name = resolveTable(lock.table(), planning);
-            if (lock.write()) {
-                writtenTables.add(name.toString());
-            }
+        List<QualifiedName> names = locks.stream()
+                .map(lock -> resolveTable(lock.table(), planning))
+                .sorted(Comparator.comparing(QualifiedName::toString, String.CASE_INSENSITIVE_ORDER))
+                .toList();
+        if (locks.stream().noneMatch(TableLock::write)) {
+            names.forEach(planning::recordTableUse);
+            return new SessionCommand(ExecutableStatement.Kind.READ, true, TableLockCommands::pinSnapshot);
         }
-        return writtenTables.isEmpty()
-                ? new SessionCommand(ExecutableStatement.Kind.READ, true, TableLockCommands::pinSnapshot)
-                : SessionCommand.afterCommit(context -> acquireWriteLocks(writtenTables, context));
+        if (names.stream().anyMatch(name -> planning.getCatalog().findView(name) != null)) {
+            throw SqlException.unsupported("a view in LOCK TABLES with a WRITE lock");
+        }
+        return SessionCommand.afterCommit(context -> acquireWriteLocks(names, context));
     }
 
     static void unlockTables(CommandContext context) {
@@ -67,25 +72,35 @@ final class TableLockCommands {
         context.getState().markTableLockSnapshot();
     }
 
-    private static void acquireWriteLocks(Set<String> tableNames, CommandContext context) {
+    private static void acquireWriteLocks(List<QualifiedName> tableNames, CommandContext context) {
         context.requireWorkerThread();
         SessionLocks locks = context.getTableLocks();
         locks.abandonLocks();
         Duration timeout =
                 Duration.ofSeconds(context.getState().getVariables().getInteger(SystemVariable.LOCK_WAIT_TIMEOUT));
         try {
-            for (String tableName : tableNames) {
-                if (!locks.acquireLock(tableName, timeout, context::sleepInterruptibly)) {
+            for (QualifiedName tableName : tableNames) {
+                if (!locks.acquireLock(tableName.toString(), timeout, context::sleepInterruptibly)) {
                     throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
                 }
             }
+            context.getTransactionManager().executeBlocking(transaction -> rewriteDescriptors(tableNames, transaction));
         } catch (RuntimeException failure) {
             locks.abandonLocks();
             throw failure;
         }
-        context.addWarning(
-                ErrorCode.NOT_SUPPORTED_YET,
-                "A WRITE lock excludes only the WRITE locks of other sessions, not their reads and writes");
+    }
+
+    /** Fails the commits of transactions that wrote the tables on a snapshot from before the locks. */
+    private static boolean rewriteDescriptors(List<QualifiedName> tableNames, Transaction transaction) {
+        for (QualifiedName name : tableNames) {
+            byte[] key = CatalogKeys.encodeTableKey(name);
+            byte[] descriptor = transaction.get(key, ColumnMask.ALL, LockMode.EXCLUSIVE);
+            if (descriptor != null) {
+                transaction.put(key, descriptor, ColumnMask.ALL);
+            }
+        }
+        return transaction.hasWrites();
     }
 
     private static QualifiedName resolveTable(TableName table, PlanningContext planning) {

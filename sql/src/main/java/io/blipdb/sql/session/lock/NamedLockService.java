@@ -11,9 +11,9 @@ import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
-import io.blipdb.sql.catalog.CatalogKeys;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -36,19 +36,20 @@ import org.slf4j.LoggerFactory;
 public final class NamedLockService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NamedLockService.class);
     private static final int RECONCILE_INTERVAL_MILLIS = 250;
-    private static final byte[] KEY_PREFIX = Keys.getKeyspaceStart(CatalogKeys.NAMED_LOCK_KEYSPACE_ID);
-    private static final byte[] KEY_LIMIT = Keys.getKeyspaceStart(CatalogKeys.NAMED_LOCK_KEYSPACE_ID + 1);
 
     /** A local session's right to a name. Its {@code acquisitionNumber} is 0 until the row is written. */
     private record Claim(SessionLocks owner, long acquisitionNumber) {}
 
     private final TransactionManager transactionManager;
+    private final byte[] keyPrefix;
     private final AtomicLong acquisitionCount = new AtomicLong();
     private final Map<String, Claim> claims = new ConcurrentHashMap<>();
     private final ScheduledExecutorService reconciler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("named-lock-reconciler").daemon().factory());
 
-    public NamedLockService(TransactionManager transactionManager) {
+    /** The key of each lock is {@code keyPrefix} followed by its name. */
+    public NamedLockService(TransactionManager transactionManager, byte[] keyPrefix) {
+        this.keyPrefix = keyPrefix;
         this.transactionManager = transactionManager;
         reconciler.scheduleWithFixedDelay(
                 this::reconcileLocks, RECONCILE_INTERVAL_MILLIS, RECONCILE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -92,6 +93,24 @@ public final class NamedLockService implements AutoCloseable {
     boolean isProbablyFree(String name) {
         try (Transaction snapshot = transactionManager.beginLocalRead()) {
             return !claims.containsKey(name) && !isHeldByOtherMember(snapshot, name);
+        }
+    }
+
+    /** Returns whether {@code lock} is valid and belongs to a session other than this node's {@code connectionId}. */
+    boolean excludesConnection(LockRecord lock, long connectionId) {
+        return transactionManager.isMemberInView(lock.memberId())
+                && !(isLocal(lock) && lock.connectionId() == connectionId);
+    }
+
+    /** Restarts the statement of {@code transaction} on a newer snapshot if the lock {@code name} has changed. */
+    void refreshSnapshot(Transaction transaction, String name) {
+        byte[] key = encodeKey(name);
+        // Unlike a locking point read, a locking scan takes no row lock, which would delay the next holder.
+        try (Cursor cursor =
+                transaction.scan(key, Arrays.copyOf(key, key.length + 1), false, ColumnMask.ALL, LockMode.SHARED)) {
+            while (cursor.next()) {
+                // The snapshot moves when the cursor is exhausted.
+            }
         }
     }
 
@@ -149,10 +168,11 @@ public final class NamedLockService implements AutoCloseable {
     private List<String> listUnclaimedNames() {
         List<String> names = new ArrayList<>();
         try (Transaction snapshot = transactionManager.beginLocalRead();
-                Cursor cursor = snapshot.scan(KEY_PREFIX, KEY_LIMIT, false, ColumnMask.ALL, LockMode.PLAIN)) {
+                Cursor cursor =
+                        snapshot.scan(keyPrefix, Keys.getPrefixEnd(keyPrefix), false, ColumnMask.ALL, LockMode.PLAIN)) {
             while (cursor.next()) {
                 byte[] key = cursor.getKey();
-                String name = new String(key, KEY_PREFIX.length, key.length - KEY_PREFIX.length, UTF_8);
+                String name = new String(key, keyPrefix.length, key.length - keyPrefix.length, UTF_8);
                 if (isLocal(LockRecord.decode(cursor.getValue())) && !claims.containsKey(name)) {
                     names.add(name);
                 }
@@ -187,7 +207,7 @@ public final class NamedLockService implements AutoCloseable {
         return lock.memberId() == transactionManager.getLocalMemberId();
     }
 
-    private static byte[] encodeKey(String name) {
-        return Bytes.concat(KEY_PREFIX, name.getBytes(UTF_8));
+    private byte[] encodeKey(String name) {
+        return Bytes.concat(keyPrefix, name.getBytes(UTF_8));
     }
 }

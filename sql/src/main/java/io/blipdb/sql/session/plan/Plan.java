@@ -12,6 +12,7 @@ import java.util.List;
  * An executable statement with the conditions under which it may be reused. Sessions share it.
  *
  * @param descriptorKeys the catalog keys of the tables and views that the statement reads
+ * @param tableLockNames the locks that LOCK TABLES holds on the tables of the statement at {@code catalogVersion}
  * @param strict whether invalid data is an error rather than a warning
  * @param expiryNanos the {@link System#nanoTime} from which the statement is planned again, with current table sizes
  */
@@ -21,6 +22,7 @@ public record Plan(
         ResultDescription description,
         List<RequiredPrivilege> requiredPrivileges,
         List<byte[]> descriptorKeys,
+        List<String> tableLockNames,
         boolean strict,
         long catalogVersion,
         long expiryNanos) {

@@ -11,6 +11,7 @@ import io.blipdb.sql.metadata.SystemTables;
 import io.blipdb.sql.metadata.VirtualTable;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.session.lock.SessionLocks;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.type.Collation;
@@ -29,6 +30,7 @@ final class SessionPlanningContext implements PlanningContext {
     private final PlanRequest request;
     private final Set<RequiredPrivilege> requiredPrivileges = new LinkedHashSet<>();
     private final List<byte[]> descriptorKeys = new ArrayList<>();
+    private final Set<String> tableLockNames = new LinkedHashSet<>();
     private boolean dependsOnUserVariables;
 
     SessionPlanningContext(
@@ -48,6 +50,10 @@ final class SessionPlanningContext implements PlanningContext {
 
     List<byte[]> getDescriptorKeys() {
         return List.copyOf(descriptorKeys);
+    }
+
+    List<String> getTableLockNames() {
+        return List.copyOf(tableLockNames);
     }
 
     boolean dependsOnUserVariables() {
@@ -115,5 +121,13 @@ final class SessionPlanningContext implements PlanningContext {
     @Override
     public @Nullable VirtualTable findVirtualTable(String databaseName, String tableName) {
         return SystemTables.findTable(new QualifiedName(databaseName, tableName), this);
+    }
+
+    @Override
+    public void recordTableUse(QualifiedName table) {
+        String lockName = SessionLocks.normalizeName(table.toString());
+        if (getCatalog().getTableLocks().containsKey(lockName)) {
+            tableLockNames.add(lockName);
+        }
     }
 }

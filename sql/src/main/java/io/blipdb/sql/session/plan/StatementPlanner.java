@@ -55,6 +55,7 @@ public final class StatementPlanner {
                 new ResultDescription(executable.getResultColumns()),
                 context.getRequiredPrivileges(),
                 context.getDescriptorKeys(),
+                context.getTableLockNames(),
                 settings.sqlMode().isStrict()
                         && (isDefinition || executable.getKind() == ExecutableStatement.Kind.WRITE),
                 request.catalog().getVersion(),
