@@ -5,31 +5,31 @@ import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
-import io.blipdb.sql.expression.SessionAccess;
+import io.blipdb.sql.expression.UserVariableValue;
 import io.blipdb.sql.expression.Variability;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypedValue;
 import io.blipdb.sql.type.convert.Conversions;
 import java.util.List;
-import java.util.function.Function;
 
 /** Binds user and system variables. A variable keeps the type that it had when the statement was planned. */
 final class Variables {
     private Variables() {}
 
     static Expression bindUserVariable(String name, BindingContext bindingContext) {
-        return createReader(
-                widenType(bindingContext.getUserVariableType(name)),
-                Coercibility.IMPLICIT,
-                session -> session.getUserVariable(name));
+        return new UserVariableValue(name, widenType(bindingContext.getUserVariableType(name)));
     }
 
     static Expression bindSystemVariable(ExpressionNode.SystemVariable variable, BindingContext bindingContext) {
-        return createReader(
-                bindingContext.getSystemVariableType(variable.scope(), variable.name()),
-                Coercibility.SYSTEM_CONSTANT,
-                session -> session.getSystemVariable(variable.scope(), variable.name()));
+        SqlType type = bindingContext.getSystemVariableType(variable.scope(), variable.name());
+        return Derivation.of(type)
+                .withVariability(Variability.STATEMENT)
+                .withCoercibility(Coercibility.SYSTEM_CONSTANT)
+                .build(List.of(), (_, context) -> {
+                    TypedValue current = context.getSession().getSystemVariable(variable.scope(), variable.name());
+                    return Conversions.convert(current.value(), current.type(), type, context);
+                });
     }
 
     static Expression bindAssignment(String name, Expression source) {
@@ -43,17 +43,6 @@ final class Variables {
                     // Cached values may have been computed from the variable.
                     context.getExecutionCache().clear();
                     return value;
-                });
-    }
-
-    private static Expression createReader(
-            SqlType type, Coercibility coercibility, Function<SessionAccess, TypedValue> reader) {
-        return Derivation.of(type)
-                .withVariability(Variability.STATEMENT)
-                .withCoercibility(coercibility)
-                .build(List.of(), (_, context) -> {
-                    TypedValue current = reader.apply(context.getSession());
-                    return Conversions.convert(current.value(), current.type(), type, context);
                 });
     }
 

@@ -23,6 +23,11 @@ public final class Coercions {
         if (source.equals(target)) {
             return operand;
         }
+        if (operand instanceof UserVariableValue variable && target.isNumeric()) {
+            // In @sum := @sum + price, a variable that was planned as an integer holds a decimal from the second row
+            // on.
+            return new UserVariableValue(variable.name(), target);
+        }
         boolean canFail = target.isTemporal() && !source.isTemporal();
         Expression converted = Derivation.of(target)
                 .withNullable(operand.nullable() || canFail)

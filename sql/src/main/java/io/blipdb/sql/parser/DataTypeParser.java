@@ -84,6 +84,9 @@ final class DataTypeParser {
         if (tokens.accept("LONG")) {
             return tokens.accept("VARCHAR") || !tokens.accept("VARBINARY") ? Name.MEDIUMTEXT : Name.MEDIUMBLOB;
         }
+        if (tokens.getOptions().realAsFloat() && tokens.accept("REAL")) {
+            return Name.FLOAT;
+        }
         Name synonym = findSynonym(tokens.peekKeyword());
         if (synonym != null) {
             tokens.advance();

@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Parses one query block, from SELECT through WINDOW. */
 final class SelectParser {
@@ -26,14 +28,18 @@ final class SelectParser {
     private static final ImmutableSet<String> OPTIONS = Keywords.splitWords(
             "ALL DISTINCT DISTINCTROW HIGH_PRIORITY STRAIGHT_JOIN SQL_SMALL_RESULT SQL_BIG_RESULT SQL_BUFFER_RESULT SQL_NO_CACHE SQL_CALC_FOUND_ROWS");
 
+    private static final Pattern TIMEOUT_HINT = Pattern.compile(
+            "\\s*/\\*\\+[^*]*?\\bMAX_EXECUTION_TIME\\s*\\(\\s*(\\d{1,10})\\s*\\)", Pattern.CASE_INSENSITIVE);
+
     private SelectParser() {}
 
     static Select createSelect(List<SelectItem> items, List<TableReference> from) {
-        return new Select(false, false, false, items, from, null, List.of(), false, null, List.of(), List.of());
+        return new Select(false, false, false, 0, items, from, null, List.of(), false, null, List.of(), List.of());
     }
 
     static Select parseSelect(TokenCursor tokens) {
         tokens.expect("SELECT");
+        long timeoutMillis = parseTimeoutHint(tokens.getSkippedText());
         Set<String> options = new HashSet<>();
         while (OPTIONS.contains(tokens.peekKeyword())) {
             options.add(tokens.advance().keyword());
@@ -58,6 +64,7 @@ final class SelectParser {
                 distinct,
                 options.contains("STRAIGHT_JOIN"),
                 options.contains("SQL_CALC_FOUND_ROWS"),
+                timeoutMillis,
                 items,
                 from,
                 where,
@@ -74,6 +81,11 @@ final class SelectParser {
             items.add(items.isEmpty() && tokens.accept("*") ? new AllColumns(null) : parseItem(tokens));
         } while (tokens.accept(","));
         return List.copyOf(items);
+    }
+
+    private static long parseTimeoutHint(String comments) {
+        Matcher hint = TIMEOUT_HINT.matcher(comments);
+        return hint.lookingAt() ? Long.parseLong(hint.group(1)) : 0;
     }
 
     private static SelectItem parseItem(TokenCursor tokens) {

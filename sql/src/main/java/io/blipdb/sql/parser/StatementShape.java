@@ -88,9 +88,12 @@ public final class StatementShape {
     /** Consumes the statement and its terminator, or returns null before the terminator if it cannot be cached. */
     private @Nullable String scanKey(Lexer lexer) {
         StringBuilder builder = new StringBuilder(Math.min(sql.length() - offset + 16, INITIAL_KEY_CAPACITY));
-        builder.append((options.ansiQuotes() ? 1 : 0)
-                + (options.noBackslashEscapes() ? 2 : 0)
-                + (options.pipesAsConcat() ? 4 : 0));
+        builder.append(Character.forDigit(
+                (options.ansiQuotes() ? 1 : 0)
+                        + (options.noBackslashEscapes() ? 2 : 0)
+                        + (options.pipesAsConcat() ? 4 : 0)
+                        + (options.realAsFloat() ? 8 : 0),
+                16));
         LiteralLifting lifting = new LiteralLifting();
         TokenType type = lexer.scanToken();
         boolean liftable = isLiftedStatement(lexer);

@@ -225,4 +225,9 @@ final class TokenCursor {
         recordedTokens = null;
         return result;
     }
+
+    /** Returns the whitespace and comments before the current token. */
+    String getSkippedText() {
+        return reader.getSql().substring(previousEnd, peek().start());
+    }
 }

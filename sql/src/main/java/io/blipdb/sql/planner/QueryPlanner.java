@@ -34,22 +34,30 @@ public final class QueryPlanner {
 
     /** Plans a query whose rows another statement consumes. */
     public static ExecutableStatement planQuery(Query query, PlanningContext context) {
-        return planWithOperator(query, context, source -> source);
+        return planWithOperator(query, new PlanningState(context), source -> source);
+    }
+
+    /** Plans a query whose values are assigned to variables. */
+    public static ExecutableStatement planVariableValues(Query query, PlanningContext context) {
+        PlanningState state = new PlanningState(context);
+        state.disableRounding(query);
+        return planWithOperator(query, state, source -> source);
     }
 
     /** Plans a client's SELECT, which obeys {@code sql_select_limit} and sets FOUND_ROWS(). */
     public static ExecutableStatement planSelect(Query query, PlanningContext context) {
         Limit limit = query.limit();
-        if (limit == null || !calculatesFoundRows(query)) {
-            return planWithOperator(query, context, source -> new ClientRows(source, limit == null));
+        if (limit == null
+                || !(query.getFirstBlock() instanceof QueryBody.Select select && select.calculateFoundRows())) {
+            return planWithOperator(query, new PlanningState(context), source -> new ClientRows(source, limit == null));
         }
         RowLimit rowLimit = QueryBinder.bindLimit(limit, context);
         Query unlimited = new Query(query.with(), query.body(), query.orderBy(), null);
-        return planWithOperator(unlimited, context, source -> new CountingSlice(source, rowLimit));
+        return planWithOperator(unlimited, new PlanningState(context), source -> new CountingSlice(source, rowLimit));
     }
 
     public static ExecutableStatement planSelectInto(Statement.SelectInto statement, PlanningContext context) {
-        ExecutableStatement query = planQuery(statement.query(), context);
+        ExecutableStatement query = planVariableValues(statement.query(), context);
         if (query.getResultColumns().size() != statement.variableNames().size()) {
             throw new SqlException(ErrorCode.WRONG_NUMBER_OF_COLUMNS_IN_SELECT);
         }
@@ -76,8 +84,7 @@ public final class QueryPlanner {
     }
 
     private static ExecutableStatement planWithOperator(
-            Query query, PlanningContext context, UnaryOperator<RowSource> operator) {
-        PlanningState state = new PlanningState(context);
+            Query query, PlanningState state, UnaryOperator<RowSource> operator) {
         Relation relation = new QueryBinder(state).bindStatement(query);
         RowSource source = operator.apply(relation.planAccess(List.of()).buildSource());
         return new QueryStatement(
@@ -86,16 +93,6 @@ public final class QueryPlanner {
                 source,
                 FrameSlots.ofColumns(relation.getValues()),
                 state.getFrameSize());
-    }
-
-    private static boolean calculatesFoundRows(QueryBody body) {
-        QueryBody first = body;
-        while (first instanceof QueryBody.SetOperation operation) {
-            first = operation.left();
-        }
-        return first instanceof Query query
-                ? calculatesFoundRows(query.body())
-                : first instanceof QueryBody.Select select && select.calculateFoundRows();
     }
 
     /** Returns a query that reads the same rows as {@code statement}, or null if that reads none. */
@@ -123,6 +120,6 @@ public final class QueryPlanner {
     private static QueryBody selectAllColumns(List<TableReference> tables, @Nullable ExpressionNode where) {
         List<SelectItem> items = List.of(new SelectItem.AllColumns(null));
         return new QueryBody.Select(
-                false, false, false, items, tables, where, List.of(), false, null, List.of(), List.of());
+                false, false, false, 0, items, tables, where, List.of(), false, null, List.of(), List.of());
     }
 }

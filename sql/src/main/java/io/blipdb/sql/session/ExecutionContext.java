@@ -299,6 +299,9 @@ final class ExecutionContext implements CommandContext {
 
     @Override
     public void killConnection(long connectionId, boolean queryOnly) {
+        if (queryOnly && connectionId == session.getId()) {
+            throw new SqlException(ErrorCode.QUERY_INTERRUPTED);
+        }
         session.getEngine().getSessions().killSession(connectionId, queryOnly, getAccount());
     }
 

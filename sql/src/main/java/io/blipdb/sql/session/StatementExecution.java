@@ -167,7 +167,9 @@ final class StatementExecution {
         }
         Plan plan = request.resolvePlan(
                 session, engine.getLocalCatalog().getLatest(control.canBlock()), control.canBlock());
-        long timeoutMillis = session.getVariables().getInteger(SystemVariable.MAX_EXECUTION_TIME);
+        long timeoutMillis = plan.timeoutHintMillis() > 0
+                ? plan.timeoutHintMillis()
+                : session.getVariables().getInteger(SystemVariable.MAX_EXECUTION_TIME);
         if (timeoutMillis > 0 && timeout == null && plan.syntax() instanceof Query) {
             timeout = client.getEventLoop()
                     .schedule(() -> interrupt(ErrorCode.QUERY_TIMEOUT), timeoutMillis, TimeUnit.MILLISECONDS);

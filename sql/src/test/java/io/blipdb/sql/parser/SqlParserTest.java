@@ -76,8 +76,9 @@ class SqlParserTest {
     @Test
     void storedTextMeansTheSameUnderDefaultSqlMode() {
         String sql = "CREATE VIEW v AS SELECT \"a`\" /*!50001 FROM t */ WHERE b = 'c:\\' -- comment";
-        var view = (SchemaStatement.CreateView) SqlParser.parsePrepared(sql, new ParserOptions(true, true, false))
-                .statement();
+        var view =
+                (SchemaStatement.CreateView) SqlParser.parsePrepared(sql, new ParserOptions(true, true, false, false))
+                        .statement();
 
         assertThat(view.queryText()).isEqualTo("SELECT `a``` FROM t WHERE b = 'c:\\\\'");
         assertThat(SqlParser.parseQuery(view.queryText())).isEqualTo(view.query());

@@ -47,7 +47,7 @@ class StatementShapeTest {
     void parserOptionsArePartOfKey() {
         String sql = "SELECT \"a\" || b FROM t";
 
-        assertThat(StatementShape.scan(sql, 0, new ParserOptions(true, false, false))
+        assertThat(StatementShape.scan(sql, 0, new ParserOptions(true, false, false, false))
                         .getKey())
                 .isNotEqualTo(scan(sql).getKey());
     }

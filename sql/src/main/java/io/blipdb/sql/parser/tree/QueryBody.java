@@ -5,11 +5,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Query} that produces rows. */
 public sealed interface QueryBody permits Query, QueryBody.Select, QueryBody.SetOperation, QueryBody.ValueRows {
-    /** A query block. {@code from} holds the comma-separated references and is empty for DUAL. */
+    /** Returns the leftmost SELECT or VALUES, whose options apply to the whole statement. */
+    default QueryBody getFirstBlock() {
+        return switch (this) {
+            case Query query -> query.body().getFirstBlock();
+            case SetOperation operation -> operation.left().getFirstBlock();
+            case Select _, ValueRows _ -> this;
+        };
+    }
+
+    /** A query block. {@code from} holds the comma-separated references and is empty for DUAL.
+     * {@code timeoutMillis} is the argument of a MAX_EXECUTION_TIME hint, or 0. */
     record Select(
             boolean distinct,
             boolean straightJoin,
             boolean calculateFoundRows,
+            long timeoutMillis,
             List<SelectItem> items,
             List<TableReference> from,
             @Nullable ExpressionNode where,
@@ -24,6 +35,7 @@ public sealed interface QueryBody permits Query, QueryBody.Select, QueryBody.Set
                     distinct,
                     straightJoin,
                     calculateFoundRows,
+                    timeoutMillis,
                     newItems,
                     from,
                     where,
@@ -39,6 +51,7 @@ public sealed interface QueryBody permits Query, QueryBody.Select, QueryBody.Set
                     distinct,
                     straightJoin,
                     calculateFoundRows,
+                    timeoutMillis,
                     items,
                     from,
                     where,

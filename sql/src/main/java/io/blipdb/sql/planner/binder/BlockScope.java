@@ -7,7 +7,9 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.Variability;
+import io.blipdb.sql.expression.operator.Logic;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.planner.SourceTable;
@@ -15,6 +17,7 @@ import io.blipdb.sql.planner.TableColumn;
 import io.blipdb.sql.planner.optimizer.Conjunct;
 import io.blipdb.sql.planner.optimizer.Dependencies;
 import io.blipdb.sql.planner.optimizer.PlanningState;
+import io.blipdb.sql.type.TypeKind;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -107,6 +110,10 @@ class BlockScope implements Scope {
         if (node instanceof ColumnReference reference) {
             return bindName(reference);
         }
+        if (node instanceof ExpressionNode.IsNull test && matchesZeroDate(test)) {
+            return Logic.createIsNull(
+                    Operand.asDateTime(bindExpression(test.operand())).expression());
+        }
         if (!SubqueryBinder.isSubquery(node)) {
             return null;
         }
@@ -119,6 +126,16 @@ class BlockScope implements Scope {
         }
         queries.markDependencies(this, bound.dependencies());
         return bound.expression();
+    }
+
+    /** In WHERE, MySQL's IS NULL also finds the zero date in a DATE or DATETIME column that is NOT NULL. */
+    final boolean matchesZeroDate(ExpressionNode.IsNull test) {
+        TableColumn column = clause == Clause.WHERE && !test.negated() ? findColumn(test.operand()) : null;
+        if (column == null || column.getDescription().nullable()) {
+            return false;
+        }
+        TypeKind kind = column.getDescription().type().kind();
+        return kind == TypeKind.DATE || kind == TypeKind.DATETIME;
     }
 
     private Expression bindName(ColumnReference reference) {

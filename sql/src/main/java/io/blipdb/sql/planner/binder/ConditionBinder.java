@@ -74,7 +74,8 @@ final class ConditionBinder {
             case ExpressionNode.InSubquery in
             when !in.negated() ->
                 restrictColumn(in.operand(), type -> scope.getSubqueryBinder().createKeyCondition(in, type));
-            case ExpressionNode.IsNull test ->
+            case ExpressionNode.IsNull test
+            when !scope.matchesZeroDate(test) ->
                 restrictColumn(
                         test.operand(),
                         _ -> Optional.of(

@@ -55,7 +55,7 @@ final class SelectBinder {
             from.getTables().forEach(SourceTable::markOuterJoined);
         }
         scope.getWindows().addNamedWindows(select.windows());
-        scope.bindItems();
+        scope.bindItems(scope.getState().roundsResultsOf(select));
         scope.setClause(Clause.HAVING);
         groups.setExpressionNumber(1);
         List<Expression> having = select.having() == null ? List.of() : List.of(scope.bindExpression(select.having()));
@@ -67,7 +67,7 @@ final class SelectBinder {
         FromBinder from = new FromBinder(scope, block, List.of());
         from.addImplicitTable(new TableName(null, ""), body, true);
         items.addItem(new SelectItem.AllColumns(null));
-        scope.bindItems();
+        scope.bindItems(true);
         return finishBlock(from.getJoins(), List.of(), false, query);
     }
 

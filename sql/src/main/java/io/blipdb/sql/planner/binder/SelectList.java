@@ -89,8 +89,8 @@ final class SelectList {
     }
 
     /** Records the bound form of the next item, which reads {@code inputColumns}. */
-    void addOutput(Conjunct.Operand bound, Set<TableColumn> inputColumns) {
-        Expression expression = Coercions.materialize(bound.expression());
+    void addOutput(Conjunct.Operand bound, Set<TableColumn> inputColumns, boolean isRounded) {
+        Expression expression = isRounded ? Coercions.materialize(bound.expression()) : bound.expression();
         int slot = expression instanceof RowValue value && (bound.dependencies() & Dependencies.OUTER) == 0
                 ? value.index()
                 : scope.getState().allocateSlot();

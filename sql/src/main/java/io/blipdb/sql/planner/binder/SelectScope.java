@@ -40,13 +40,13 @@ final class SelectScope extends BlockScope {
         return windows;
     }
 
-    void bindItems() {
+    void bindItems(boolean areRounded) {
         setClause(Clause.SELECT_LIST);
         for (ExpressionNode node : items.getNodes()) {
             groups.setExpressionNumber(items.getOutputs().size() + 1);
             columnsOfCurrentItem.clear();
             Conjunct.Operand bound = bindOperand(node);
-            items.addOutput(bound, Set.copyOf(columnsOfCurrentItem));
+            items.addOutput(bound, Set.copyOf(columnsOfCurrentItem), areRounded);
         }
     }
 

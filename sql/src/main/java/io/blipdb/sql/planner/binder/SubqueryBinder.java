@@ -115,6 +115,7 @@ final class SubqueryBinder {
                 false,
                 select.straightJoin(),
                 false,
+                0,
                 CONSTANT_ITEM,
                 select.from(),
                 select.where(),

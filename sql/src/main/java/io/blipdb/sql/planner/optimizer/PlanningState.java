@@ -1,11 +1,17 @@
 package io.blipdb.sql.planner.optimizer;
 
+import com.google.common.collect.Sets;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.parser.tree.QueryBody;
+import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.planner.PlanningContext;
 import io.blipdb.sql.type.SqlType;
+import java.util.Set;
 
 /** What all query blocks of one statement share while it is planned. */
 public final class PlanningState {
@@ -16,6 +22,7 @@ public final class PlanningState {
 
     private final PlanningContext context;
     private final Explanation explanation = new Explanation();
+    private final Set<QueryBody> unroundedBlocks = Sets.newIdentityHashSet();
     private int frameSize;
     private int tableCount;
     private int blockCount;
@@ -71,5 +78,22 @@ public final class PlanningState {
 
     public ExecutableStatement.Kind getStatementKind() {
         return readsData ? ExecutableStatement.Kind.READ : ExecutableStatement.Kind.LOCAL;
+    }
+
+    /** Lets the DECIMAL results of {@code query} keep the digits beyond their types, as user variables receive them. */
+    public void disableRounding(Query query) {
+        if (query.body() instanceof QueryBody.Select select && !select.distinct()) {
+            unroundedBlocks.add(select);
+            for (SelectItem item : select.items()) {
+                if (item instanceof SelectItem.SingleColumn column
+                        && column.expression() instanceof ExpressionNode.ScalarSubquery(Query subquery)) {
+                    disableRounding(subquery);
+                }
+            }
+        }
+    }
+
+    public boolean roundsResultsOf(QueryBody block) {
+        return !unroundedBlocks.contains(block);
     }
 }

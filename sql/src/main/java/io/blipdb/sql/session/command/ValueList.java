@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The expressions of a session command, planned as a one-row SELECT so that they may contain subqueries. */
 record ValueList(ExecutableStatement query) {
     static ValueList planQuery(Query query, PlanningContext planning) {
-        return new ValueList(QueryPlanner.planQuery(query, planning));
+        return new ValueList(QueryPlanner.planVariableValues(query, planning));
     }
 
     static ValueList planExpressions(List<ExpressionNode> expressions, PlanningContext planning) {
@@ -27,7 +27,7 @@ record ValueList(ExecutableStatement query) {
                 .<SelectItem>map(expression -> new SelectItem.SingleColumn(expression, null, ""))
                 .toList();
         QueryBody select = new QueryBody.Select(
-                false, false, false, items, List.of(), null, List.of(), false, null, List.of(), List.of());
+                false, false, false, 0, items, List.of(), null, List.of(), false, null, List.of(), List.of());
         return planQuery(new Query(null, select, List.of(), null), planning);
     }
 

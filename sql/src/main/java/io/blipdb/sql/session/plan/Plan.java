@@ -24,6 +24,7 @@ public record Plan(
         List<byte[]> descriptorKeys,
         List<String> tableLockNames,
         boolean strict,
+        long timeoutHintMillis,
         long catalogVersion,
         long expiryNanos) {
 

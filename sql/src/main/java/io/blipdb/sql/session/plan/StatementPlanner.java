@@ -9,6 +9,7 @@ import io.blipdb.sql.executor.write.WritePlanner;
 import io.blipdb.sql.metadata.ShowPlanner;
 import io.blipdb.sql.parser.tree.AccountStatement;
 import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.ShowStatement;
@@ -58,6 +59,9 @@ public final class StatementPlanner {
                 context.getTableLockNames(),
                 settings.sqlMode().isStrict()
                         && (isDefinition || executable.getKind() == ExecutableStatement.Kind.WRITE),
+                syntax instanceof Query query && query.getFirstBlock() instanceof QueryBody.Select select
+                        ? select.timeoutMillis()
+                        : 0,
                 request.catalog().getVersion(),
                 request.nowNanos() + (isReusable ? PLAN_LIFETIME_NANOS : 0));
     }

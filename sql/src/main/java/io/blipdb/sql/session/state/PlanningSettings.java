@@ -18,7 +18,10 @@ public record PlanningSettings(
     static PlanningSettings of(@Nullable String database, SystemVariables variables) {
         SqlMode mode = variables.getSqlMode();
         ParserOptions options = new ParserOptions(
-                mode.contains("ANSI_QUOTES"), mode.contains("NO_BACKSLASH_ESCAPES"), mode.contains("PIPES_AS_CONCAT"));
+                mode.contains("ANSI_QUOTES"),
+                mode.contains("NO_BACKSLASH_ESCAPES"),
+                mode.contains("PIPES_AS_CONCAT"),
+                mode.contains("REAL_AS_FLOAT"));
         return INTERNER.intern(new PlanningSettings(
                 database, mode, options, variables.getCollation(SystemVariable.COLLATION_CONNECTION)));
     }

@@ -6,8 +6,11 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Maps;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypedValue;
 import io.blipdb.sql.type.convert.TextFormat;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.Locale;
@@ -41,7 +44,7 @@ public final class UserVariables {
         }
         String key = name.toLowerCase(Locale.ROOT);
         valuesBeforeStatement.putIfAbsent(key, previousValue);
-        storeValue(key, value);
+        storeValue(key, exposeAllDigits(value));
     }
 
     /** Returns the text of each variable that is not NULL. */
@@ -59,6 +62,16 @@ public final class UserVariables {
     public void undoAssignments() {
         valuesBeforeStatement.forEach(this::storeValue);
         commitAssignments();
+    }
+
+    /** A variable shows the digits that a quotient carries beyond the scale of its type. */
+    private static TypedValue exposeAllDigits(TypedValue value) {
+        if (!(value.value() instanceof BigDecimal number)) {
+            return value;
+        }
+        int scale = Math.clamp(number.scale(), 0, SqlType.MAX_DECIMAL_SCALE);
+        return new TypedValue(
+                SqlType.ofDecimal(SqlType.MAX_DECIMAL_PRECISION, scale), number.setScale(scale, RoundingMode.HALF_UP));
     }
 
     private void storeValue(String key, TypedValue value) {
