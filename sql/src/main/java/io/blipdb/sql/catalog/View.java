@@ -8,8 +8,7 @@ import java.util.List;
  *
  * @param defaultDatabase the database of the unqualified table names in {@code queryText}
  * @param columnNames the names of the view's columns
- * @param queryColumnNames the query's own column names at creation. A {@code *} in the query expands differently after
- *     its table is altered; if the names then differ, the view's columns are found by these names.
+ * @param queryColumnNames the query's own column names
  * @param invokerSecurity whether the query needs the privileges of its user rather than those of {@code definer}
  */
 public record View(

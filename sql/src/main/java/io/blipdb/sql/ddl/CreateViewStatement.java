@@ -13,6 +13,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.metadata.ViewDescriber;
+import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.planner.PlanningContext;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.stream.IntStream;
 /** CREATE VIEW and ALTER VIEW. Planning the query validates it and requires its privileges. */
 final class CreateViewStatement {
     private final SchemaStatement.CreateView statement;
+    private final String queryText;
     private final List<String> queryColumnNames;
 
     CreateViewStatement(SchemaStatement.CreateView statement, PlanningContext planning) {
@@ -30,7 +32,8 @@ final class CreateViewStatement {
                 planning.getTransactionManager(),
                 planning.getDefaultDatabase(),
                 planning::requirePrivilege);
-        this.queryColumnNames = describer.describeQuery(statement.query()).stream()
+        this.queryText = new ViewNormalizer(statement, planning).normalizeQuery();
+        this.queryColumnNames = describer.describeQuery(SqlParser.parseQuery(queryText)).stream()
                 .map(ResultColumn::name)
                 .toList();
     }
@@ -44,7 +47,7 @@ final class CreateViewStatement {
         String defaultDatabase = requireNonNullElse(context.names().defaultDatabase(), name.database());
         View view = new View(
                 name,
-                statement.queryText(),
+                queryText,
                 defaultDatabase,
                 getColumnNames(),
                 queryColumnNames,

@@ -9,6 +9,7 @@ import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.catalog.View;
+import io.blipdb.sql.planner.UpdatableView;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import java.time.Instant;
@@ -62,7 +63,7 @@ final class TableRows {
                     name.name(),
                     source.hasPrivilege(Privilege.SHOW_VIEW, name) ? view.queryText() : "",
                     "NONE",
-                    false,
+                    UpdatableView.find(name, source.catalog()) != null,
                     view.definer().user() + "@" + view.definer().host(),
                     view.invokerSecurity() ? "INVOKER" : "DEFINER",
                     CharacterSet.UTF8MB4.getName(),

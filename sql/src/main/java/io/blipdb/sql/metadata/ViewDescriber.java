@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the columns of a view's query by planning it without a session. The plan is never executed. */
-public final class ViewDescriber extends SessionlessBindingContext implements PlanningContext {
+public class ViewDescriber extends SessionlessBindingContext implements PlanningContext {
     private final Catalog catalog;
     private final TransactionManager manager;
     private final @Nullable String defaultDatabase;

@@ -126,9 +126,13 @@ final class QueryParser {
         if (tokens.accept("VALUES")) {
             return parseValueRows(tokens);
         }
-        if (tokens.accept("TABLE")) {
-            NamedTable table = new NamedTable(NameParser.parseTableName(tokens), null, List.of());
-            return SelectParser.createSelect(List.of(new AllColumns(null)), List.of(table));
+        if (tokens.isAt("TABLE")) {
+            AllColumns wildcard = tokens.parseTracked(_ -> {
+                tokens.advance();
+                return new AllColumns(null);
+            });
+            NamedTable table = new NamedTable(tokens.parseTracked(NameParser::parseTableName), null, List.of());
+            return SelectParser.createSelect(List.of(wildcard), List.of(table));
         }
         return SelectParser.parseSelect(tokens);
     }

@@ -78,7 +78,8 @@ final class SelectParser {
     static List<SelectItem> parseItems(TokenCursor tokens) {
         List<SelectItem> items = new ArrayList<>();
         do {
-            items.add(items.isEmpty() && tokens.accept("*") ? new AllColumns(null) : parseItem(tokens));
+            items.add(tokens.parseTracked(
+                    _ -> items.isEmpty() && tokens.accept("*") ? new AllColumns(null) : parseItem(tokens)));
         } while (tokens.accept(","));
         return List.copyOf(items);
     }

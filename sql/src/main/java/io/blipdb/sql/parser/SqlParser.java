@@ -33,9 +33,13 @@ public final class SqlParser {
     }
 
     private static <T> T parseStoredText(String text, Function<TokenCursor, T> rule) {
-        TokenCursor tokens = new TokenCursor(new TokenReader(text, 0, ParserOptions.DEFAULT, new int[0], false));
+        TokenCursor tokens = openStoredText(text);
         T result = rule.apply(tokens);
         StatementParser.expectEnd(tokens);
         return result;
+    }
+
+    static TokenCursor openStoredText(String text) {
+        return new TokenCursor(new TokenReader(text, 0, ParserOptions.DEFAULT, new int[0], false));
     }
 }

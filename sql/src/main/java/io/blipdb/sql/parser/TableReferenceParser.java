@@ -34,7 +34,7 @@ final class TableReferenceParser {
 
     /** Parses a table name at a place where MySQL allows a PARTITION clause after it. */
     static TableName parseUnpartitionedTable(TokenCursor tokens) {
-        TableName name = NameParser.parseTableName(tokens);
+        TableName name = tokens.parseTracked(NameParser::parseTableName);
         tokens.rejectUnsupported("", "PARTITION");
         return name;
     }

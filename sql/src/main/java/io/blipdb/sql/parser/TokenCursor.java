@@ -5,6 +5,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.ExpressionNode.Parameter;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,10 @@ final class TokenCursor {
     private int nestingDepth;
     private int chainLength;
     private @Nullable Token endToken;
+    private @Nullable IdentityHashMap<Object, TextRange> nodeRanges;
     private @Nullable List<Token> recordedTokens;
+
+    record TextRange(int start, int end) {}
 
     TokenCursor(TokenReader reader) {
         this.reader = reader;
@@ -229,5 +233,21 @@ final class TokenCursor {
     /** Returns the whitespace and comments before the current token. */
     String getSkippedText() {
         return reader.getSql().substring(previousEnd, peek().start());
+    }
+
+    /** Returns a map that receives the ranges of the select items and table names that are parsed from now on. */
+    IdentityHashMap<Object, TextRange> trackRanges() {
+        nodeRanges = new IdentityHashMap<>();
+        return nodeRanges;
+    }
+
+    /** Applies {@code rule}, and records the range of its result if {@link #trackRanges} was called. */
+    <T> T parseTracked(Function<TokenCursor, T> rule) {
+        int start = peek().start();
+        T node = rule.apply(this);
+        if (nodeRanges != null) {
+            nodeRanges.put(node, new TextRange(start, previousEnd));
+        }
+        return node;
     }
 }

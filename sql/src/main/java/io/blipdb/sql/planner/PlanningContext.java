@@ -1,11 +1,19 @@
 package io.blipdb.sql.planner;
 
 import io.blipdb.replication.TransactionManager;
+import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.View;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.BindingContext;
 import io.blipdb.sql.metadata.VirtualTable;
+import io.blipdb.sql.parser.tree.SelectItem;
+import io.blipdb.sql.parser.tree.TableName;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the planning of one statement depends on. The session provides one per planned statement. */
@@ -28,9 +36,33 @@ public interface PlanningContext extends BindingContext {
     /** Records a privilege that the session checks before each execution of the plan. */
     void requirePrivilege(RequiredPrivilege privilege);
 
+    /** Requires {@code privilege} from the definer of the last definer view of {@code views}, or else from the user. */
+    default void requireTablePrivilege(Privilege privilege, QualifiedName object, List<View> views) {
+        RequiredPrivilege required = RequiredPrivilege.ofTable(privilege, object.database(), object.name());
+        for (View view : views.reversed()) {
+            if (!view.invokerSecurity()) {
+                Account definer = getCatalog().getAccounts().findAccount(view.definer());
+                if (definer == null || !definer.hasPrivilege(privilege, required.scope())) {
+                    throw new SqlException(
+                            ErrorCode.VIEW_INVALID,
+                            view.name().database(),
+                            view.name().name());
+                }
+                return;
+            }
+        }
+        requirePrivilege(required);
+    }
+
     /** Records that the statement reads the table or view whose definition is stored under {@code descriptorKey}. */
     default void recordDescriptorRead(byte[] descriptorKey) {}
 
     /** Reports that the statement reads or writes {@code table}. */
     default void recordTableUse(QualifiedName table) {}
+
+    /** Reports the {@code columns} to which {@code wildcard} expands. */
+    default void recordWildcard(SelectItem.AllColumns wildcard, List<TableColumn> columns) {}
+
+    /** Reports the table or view to which {@code name}, outside any view, refers. */
+    default void recordTableName(TableName name, QualifiedName resolvedName) {}
 }

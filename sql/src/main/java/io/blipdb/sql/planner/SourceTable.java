@@ -11,11 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One use of a table, view, derived table or common table expression in a FROM clause. */
 public final class SourceTable {
-    private final TableName name;
+
     private final Relation relation;
     private final long mask;
     private final long dependencies;
     private final Explanation.Block block;
+    private TableName name;
+    private @Nullable UpdatableView view;
     private long precedingTables;
     private boolean outerJoined;
 
@@ -32,6 +34,17 @@ public final class SourceTable {
         this.dependencies = dependencies;
         this.block = block;
         this.precedingTables = dependencies & Dependencies.TABLES;
+    }
+
+    /** Gives this base table the name {@code alias}, and only the columns of {@code newView}. */
+    public void presentAsView(UpdatableView newView, String alias) {
+        view = newView;
+        name = new TableName(newView.view().name().database(), alias);
+    }
+
+    /** Returns the view through which a statement writes this base table, or null. */
+    public @Nullable UpdatableView getView() {
+        return view;
     }
 
     public String getAlias() {

@@ -1,5 +1,7 @@
 package io.blipdb.sql.planner;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.executor.ResultColumn;
@@ -12,7 +14,10 @@ public record TableColumn(SourceTable table, int position) {
     }
 
     public String getName() {
-        return getDescription().name();
+        UpdatableView view = table.getView();
+        return requireNonNullElse(
+                view == null ? null : view.findColumnName(position),
+                getDescription().name());
     }
 
     /** Returns the name as error messages show it. */
@@ -22,6 +27,10 @@ public record TableColumn(SourceTable table, int position) {
     }
 
     public Column.Visibility getVisibility() {
+        UpdatableView view = table.getView();
+        if (view != null) {
+            return view.findColumnName(position) == null ? Column.Visibility.HIDDEN : Column.Visibility.VISIBLE;
+        }
         Table baseTable = table.getTable();
         return baseTable == null
                 ? Column.Visibility.VISIBLE

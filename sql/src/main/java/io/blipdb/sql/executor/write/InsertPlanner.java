@@ -21,6 +21,8 @@ import io.blipdb.sql.parser.tree.WriteStatement.Assignment;
 import io.blipdb.sql.parser.tree.WriteStatement.DuplicateHandling;
 import io.blipdb.sql.parser.tree.WriteStatement.Insert;
 import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.SourceTable;
+import io.blipdb.sql.planner.UpdatableView;
 import io.blipdb.sql.planner.binder.RowSourcePlanner;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -38,16 +40,24 @@ final class InsertPlanner {
     private final TableWriter writer;
     private final RowSourcePlanner planner;
     private final AssignmentBinder binder;
+    private final SourceTable target;
     private final int frameOffset;
 
     InsertPlanner(TableName tableName, DuplicateHandling duplicateHandling, PlanningContext context) {
         this.context = context;
         this.duplicateHandling = duplicateHandling;
-        this.table = resolveTable(tableName, context);
+        QualifiedName name = new NameResolver(context.getDefaultDatabase()).resolveTable(tableName);
+        UpdatableView view = UpdatableView.find(name, context.getCatalog());
+        this.table = view == null ? resolveTable(name, context) : view.table();
         this.writer = TableWriters.createWriter(table, context);
         this.planner = new RowSourcePlanner(context, null, List.of());
         this.binder = new AssignmentBinder(planner);
-        this.frameOffset = planner.addRowImage(table, table.getName()).getOffset();
+        this.target = planner.addRowImage(table, table.getName());
+        this.frameOffset = target.getOffset();
+        if (view != null) {
+            planner.presentAsView(view, name.name());
+        }
+        planner.requirePrivilege(Privilege.INSERT, target);
         planner.setScopeExtension(binder);
     }
 
@@ -62,7 +72,10 @@ final class InsertPlanner {
         if (insert.onDuplicateKeyUpdate().isEmpty()) {
             return createStatement(source, columns, null);
         }
-        TargetTables.requirePrivilege(Privilege.UPDATE, table.getQualifiedName(), context);
+        if (target.getView() != null) {
+            throw SqlException.unsupported("ON DUPLICATE KEY UPDATE on a view");
+        }
+        planner.requirePrivilege(Privilege.UPDATE, target);
         extendScope(scope);
         return createStatement(source, columns, new RowUpdate(writer, bindAssignments(insert.onDuplicateKeyUpdate())));
     }
@@ -81,6 +94,12 @@ final class InsertPlanner {
 
     /** Resolves a column list; an empty one stands for all visible columns. */
     List<ColumnWriter> resolveColumnList(List<ColumnReference> references) {
+        UpdatableView view = target.getView();
+        if (references.isEmpty() && view != null) {
+            return view.columnPositions().stream()
+                    .map(writer.getRules().getColumns()::get)
+                    .toList();
+        }
         if (references.isEmpty()) {
             return writer.getRules().getColumns().stream()
                     .filter(column -> column.getColumn().isVisible())
@@ -111,7 +130,7 @@ final class InsertPlanner {
     InsertStatement createStatement(
             InsertSource source, List<ColumnWriter> listedColumns, @Nullable RowUpdate duplicateUpdate) {
         if (duplicateHandling == DuplicateHandling.REPLACE) {
-            TargetTables.requirePrivilege(Privilege.DELETE, table.getQualifiedName(), context);
+            planner.requirePrivilege(Privilege.DELETE, target);
         }
         return new InsertStatement(
                 writer,
@@ -144,9 +163,7 @@ final class InsertPlanner {
         return new ValuesSource(boundRows, frameOffset, List.copyOf(overriddenColumns));
     }
 
-    private static Table resolveTable(TableName tableName, PlanningContext context) {
-        QualifiedName name = new NameResolver(context.getDefaultDatabase()).resolveTable(tableName);
-        TargetTables.requirePrivilege(Privilege.INSERT, name, context);
+    private static Table resolveTable(QualifiedName name, PlanningContext context) {
         if (context.getCatalog().findView(name) != null || Database.isSystemName(name.database())) {
             throw TargetTables.createViewError();
         }

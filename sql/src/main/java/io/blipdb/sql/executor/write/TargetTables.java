@@ -3,8 +3,6 @@ package io.blipdb.sql.executor.write;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.account.Privilege;
-import io.blipdb.sql.account.RequiredPrivilege;
-import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -26,10 +24,6 @@ final class TargetTables {
 
     private TargetTables() {}
 
-    static void requirePrivilege(Privilege privilege, QualifiedName table, PlanningContext context) {
-        context.requirePrivilege(RequiredPrivilege.ofTable(privilege, table.database(), table.name()));
-    }
-
     static boolean isJoin(List<TableReference> references) {
         return references.size() > 1 || references.getFirst() instanceof TableReference.Join;
     }
@@ -43,13 +37,14 @@ final class TargetTables {
                     ? new SqlException(ErrorCode.NON_UPDATABLE_TABLE, source.getAlias(), privilege)
                     : createViewError();
         }
-        requirePrivilege(privilege, table.getQualifiedName(), context);
+        planner.requirePrivilege(privilege, source);
         planner.markTarget(source);
         return TableWriters.createWriter(table, context);
     }
 
     static SqlException createViewError() {
-        return SqlException.unsupported("writing to a view or system table");
+        return SqlException.unsupported(
+                "writing to a system table, a joined view, or a view that does more than select rows and columns of one table");
     }
 
     /** Decodes the current row of {@code source}, and charges the statement for keeping it. */

@@ -48,7 +48,9 @@ final class UpdatePlanner {
                 List.copyOf(targets),
                 joined,
                 update.ignore());
-        return joined ? statement : addDeltaForm(statement, update, context);
+        return joined || targets.getFirst().source().getView() != null
+                ? statement
+                : addDeltaForm(statement, update, context);
     }
 
     private static Target planTarget(

@@ -103,6 +103,14 @@ public final class ExpressionNodes {
         };
     }
 
+    /** Returns whether a query is a direct component of {@code node}. */
+    public static boolean hasQuery(ExpressionNode node) {
+        return node instanceof ScalarSubquery
+                || node instanceof Exists
+                || node instanceof InSubquery
+                || node instanceof QuantifiedComparison;
+    }
+
     private static List<ExpressionNode> getCaseChildren(Case conditional) {
         List<ExpressionNode> children = new ArrayList<>();
         if (conditional.operand() != null) {

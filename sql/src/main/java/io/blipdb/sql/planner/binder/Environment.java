@@ -1,8 +1,6 @@
 package io.blipdb.sql.planner.binder;
 
-import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Privilege;
-import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.View;
@@ -59,21 +57,7 @@ record Environment(
         return new QualifiedName(Database.normalizeName(database), name.name());
     }
 
-    /** Requires SELECT on {@code object} from the definer of the innermost definer view, or else from the user. */
     void requireSelectPrivilege(QualifiedName object, PlanningContext context) {
-        RequiredPrivilege required = RequiredPrivilege.ofTable(Privilege.SELECT, object.database(), object.name());
-        for (View view : views.reversed()) {
-            if (!view.invokerSecurity()) {
-                Account definer = context.getCatalog().getAccounts().findAccount(view.definer());
-                if (definer == null || !definer.hasPrivilege(required.privilege(), required.scope())) {
-                    throw new SqlException(
-                            ErrorCode.VIEW_INVALID,
-                            view.name().database(),
-                            view.name().name());
-                }
-                return;
-            }
-        }
-        context.requirePrivilege(required);
+        context.requireTablePrivilege(Privilege.SELECT, object, views);
     }
 }

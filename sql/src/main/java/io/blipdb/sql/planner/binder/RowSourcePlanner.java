@@ -1,7 +1,11 @@
 package io.blipdb.sql.planner.binder;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Iterables;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
+import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.executor.RowSource;
@@ -18,6 +22,7 @@ import io.blipdb.sql.planner.PlannedRows;
 import io.blipdb.sql.planner.PlanningContext;
 import io.blipdb.sql.planner.SourceTable;
 import io.blipdb.sql.planner.TableColumn;
+import io.blipdb.sql.planner.UpdatableView;
 import io.blipdb.sql.planner.optimizer.Explanation;
 import io.blipdb.sql.planner.optimizer.PlanningState;
 import io.blipdb.sql.planner.optimizer.QueryBlock;
@@ -53,7 +58,50 @@ public final class RowSourcePlanner {
         };
         queries.enterScope(scope);
         this.from = new FromBinder(scope, block, List.of());
-        from.addReferences(references);
+        if (references.size() != 1
+                || !(references.getFirst() instanceof TableReference.NamedTable named)
+                || !tryAddView(named)) {
+            from.addReferences(references);
+        }
+    }
+
+    /** If {@code reference} names an updatable view, adds its base table and its condition. */
+    private boolean tryAddView(TableReference.NamedTable reference) {
+        TableName name = reference.name();
+        Environment environment = scope.getEnvironment();
+        if (name.database() == null && environment.commonTables().containsKey(name.name())) {
+            return false;
+        }
+        UpdatableView view = UpdatableView.find(
+                environment.qualifyName(name, state.getContext()),
+                state.getContext().getCatalog());
+        if (view == null) {
+            return false;
+        }
+        TableName baseName =
+                new TableName(view.table().getDatabaseName(), view.table().getName());
+        from.addReferences(List.of(new TableReference.NamedTable(baseName, view.alias(), reference.indexHints())));
+        from.addWhere(view.condition());
+        presentAsView(view, requireNonNullElse(reference.alias(), name.name()));
+        return true;
+    }
+
+    /** Makes later expressions see the only table as {@code view}. */
+    public void presentAsView(UpdatableView view, String alias) {
+        SourceTable table = Iterables.getOnlyElement(from.getTables());
+        table.presentAsView(view, alias);
+        scope.setNamespace(Namespace.of(table));
+    }
+
+    /** Requires {@code privilege} on a base table, or on the view through which the statement uses it. */
+    public void requirePrivilege(Privilege privilege, SourceTable source) {
+        UpdatableView view = source.getView();
+        Table table = source.getTable();
+        if (view != null) {
+            view.requirePrivilege(privilege, state.getContext());
+        } else if (table != null) {
+            state.getContext().requireTablePrivilege(privilege, table.getQualifiedName(), List.of());
+        }
     }
 
     public List<SourceTable> getTables() {
@@ -103,7 +151,7 @@ public final class RowSourcePlanner {
                 .toList();
         for (SourceTable table : from.getTables()) {
             if (!targets.contains(table) || ((StoredRelation) table.getRelation()).hasReadColumns()) {
-                scope.requireSelectPrivilege(table);
+                requirePrivilege(Privilege.SELECT, table);
             }
         }
         RowLimit rowLimit = limit == null ? null : QueryBinder.bindLimit(limit, state.getContext());

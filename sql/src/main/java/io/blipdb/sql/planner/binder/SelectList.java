@@ -40,7 +40,7 @@ final class SelectList {
     void addItem(SelectItem item) {
         switch (item) {
             case SelectItem.SingleColumn single -> addNode(single.expression(), getLabel(single));
-            case SelectItem.AllColumns all -> expandWildcard(all.table());
+            case SelectItem.AllColumns all -> expandWildcard(all);
         }
     }
 
@@ -54,7 +54,8 @@ final class SelectList {
                 : item.label();
     }
 
-    private void expandWildcard(@Nullable TableName qualifier) {
+    private void expandWildcard(SelectItem.AllColumns wildcard) {
+        TableName qualifier = wildcard.table();
         List<TableColumn> columns = scope.getNamespace()
                 .streamQualifiedColumns(qualifier)
                 .filter(TableColumn::isVisible)
@@ -64,6 +65,7 @@ final class SelectList {
                     ? new SqlException(ErrorCode.NO_TABLES_USED)
                     : new SqlException(ErrorCode.BAD_TABLE_ERROR, qualifier.name());
         }
+        scope.getState().getContext().recordWildcard(wildcard, columns);
         columns.forEach(column -> addNode(scope.createReference(column), column.getName()));
     }
 

@@ -36,7 +36,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds one table of a FROM clause: a base table, system table, view, common table expression or derived table. */
@@ -81,6 +80,9 @@ final class TableBinder {
                             commonTable.getColumnNames()));
         }
         QualifiedName name = environment.qualifyName(table.name(), context);
+        if (environment.views().isEmpty()) {
+            context.recordTableName(table.name(), name);
+        }
         return new NamedRelation(
                 new TableName(name.database(), alias),
                 bindSchemaObject(name, table.indexHints(), findLockingClause(alias)));
@@ -162,16 +164,7 @@ final class TableBinder {
                     ? createViewError(ErrorCode.VIEW_INVALID, view).withCause(error)
                     : error;
         }
-        List<String> queryNames = getColumnNames(query);
-        if (queryNames.equals(view.queryColumnNames())) {
-            return renameColumns(query, view.columnNames());
-        }
-        List<Integer> positions =
-                view.queryColumnNames().stream().map(queryNames::indexOf).toList();
-        if (positions.contains(-1) || Set.copyOf(queryNames).size() < queryNames.size()) {
-            throw createViewError(ErrorCode.VIEW_INVALID, view);
-        }
-        return selectColumns(query, positions, view.columnNames());
+        return renameColumns(query, view.columnNames());
     }
 
     private static SqlException createViewError(ErrorCode code, View view) {
@@ -211,22 +204,19 @@ final class TableBinder {
         if (names.size() != query.getColumns().size()) {
             throw new SqlException(ErrorCode.VIEW_WRONG_LIST);
         }
-        return selectColumns(query, IntStream.range(0, names.size()).boxed().toList(), names);
-    }
 
-    private static Relation selectColumns(Relation query, List<Integer> positions, List<String> names) {
         Set<String> distinctNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         List<RelationColumn> columns = new ArrayList<>();
         for (String name : names) {
             if (!distinctNames.add(name)) {
                 throw new SqlException(ErrorCode.DUP_FIELDNAME, name);
             }
-            RelationColumn source = query.getColumns().get(positions.get(columns.size()));
+            RelationColumn source = query.getColumns().get(columns.size());
             ResultColumn description = source.description();
             columns.add(new RelationColumn(
                     new ResultColumn(name, description.type(), description.nullable(), description.origin()),
                     source.slot()));
         }
-        return new DerivedRelation(query, columns, positions);
+        return new DerivedRelation(query, columns);
     }
 }

@@ -16,16 +16,14 @@ public final class DerivedRelation implements Relation {
 
     private final Relation query;
     private final List<RelationColumn> columns;
-    private final List<Integer> queryPositions;
+
     private final Map<List<Restriction>, Plan> plans = new HashMap<>();
     private final Map<OrderedRequest, Optional<Plan>> orderedPlans = new HashMap<>();
     private final Map<BitSet, BitSet> closures = new HashMap<>();
 
-    /** Creates a table whose {@code columns} are those at {@code queryPositions} in {@code query}. */
-    public DerivedRelation(Relation query, List<RelationColumn> columns, List<Integer> queryPositions) {
+    public DerivedRelation(Relation query, List<RelationColumn> columns) {
         this.query = query;
         this.columns = columns;
-        this.queryPositions = queryPositions;
     }
 
     @Override
@@ -55,15 +53,10 @@ public final class DerivedRelation implements Relation {
 
     @Override
     public void addDeterminedColumns(BitSet columnPositions) {
-        BitSet determined = new BitSet();
-        columnPositions.stream().forEach(position -> determined.set(queryPositions.get(position)));
-        BitSet closure = closures.computeIfAbsent(determined, _ -> {
+        columnPositions.or(closures.computeIfAbsent((BitSet) columnPositions.clone(), determined -> {
             BitSet extended = (BitSet) determined.clone();
             query.addDeterminedColumns(extended);
             return extended;
-        });
-        for (int position = 0; position < columns.size(); position++) {
-            columnPositions.set(position, closure.get(queryPositions.get(position)));
-        }
+        }));
     }
 }

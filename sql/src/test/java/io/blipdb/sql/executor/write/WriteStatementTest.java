@@ -8,6 +8,7 @@ import io.blipdb.sql.testing.TestDatabase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,5 +84,18 @@ class WriteStatementTest {
         connection.execute("GRANT " + missingPrivilege + " ON t TO app");
 
         assertThat(application.getErrorNumber(sql)).isZero();
+    }
+
+    @Test
+    void viewGrantsNoAccessToItsTableAndNeedsPrivilegeOfDefinerOrInvoker() {
+        connection.execute("""
+                CREATE VIEW v AS SELECT id FROM t; CREATE SQL SECURITY INVOKER VIEW w AS SELECT id FROM t;
+                CREATE USER app IDENTIFIED BY 'secret'; GRANT SELECT, INSERT, UPDATE ON v TO app; GRANT INSERT ON w TO app""");
+        TestConnection application = database.connect("app", "secret", "test");
+        application.execute("INSERT INTO v VALUES (1); UPDATE v SET id = id + 1");
+        assertThat(application.getErrorNumber("UPDATE v SET a = 1")).isEqualTo(1054);
+        assertThat(List.of("DELETE FROM v", "UPDATE v SET id = (SELECT a FROM t)", "INSERT INTO w VALUES (3)"))
+                .map(sql -> application.getErrorNumber(sql))
+                .containsOnly(1142);
     }
 }

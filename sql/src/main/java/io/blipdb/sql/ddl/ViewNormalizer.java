@@ -1,0 +1,58 @@
+package io.blipdb.sql.ddl;
+
+import static java.util.stream.Collectors.joining;
+
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.SqlQuoting;
+import io.blipdb.sql.metadata.ViewDescriber;
+import io.blipdb.sql.parser.QueryRewriter;
+import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.parser.tree.SelectItem;
+import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.SourceTable;
+import io.blipdb.sql.planner.TableColumn;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the text of a view's query independent of later columns of its tables and of the default database. */
+final class ViewNormalizer extends ViewDescriber {
+    private final QueryRewriter rewriter;
+    private final @Nullable String viewDatabase;
+
+    ViewNormalizer(SchemaStatement.CreateView statement, PlanningContext planning) {
+        super(planning.getCatalog(), planning.getTransactionManager(), planning.getDefaultDatabase(), _ -> {});
+        rewriter = new QueryRewriter(statement.queryText());
+        viewDatabase = statement.name().database();
+    }
+
+    String normalizeQuery() {
+        describeQuery(rewriter.getQuery());
+        return rewriter.buildText();
+    }
+
+    @Override
+    public void recordWildcard(SelectItem.AllColumns wildcard, List<TableColumn> columns) {
+        rewriter.replaceWildcard(
+                wildcard,
+                columns.stream().map(column -> quoteColumn(column, columns)).collect(joining(", ")));
+    }
+
+    /** Tables of the view's own database stay unqualified, so that a dump can be restored under another name. */
+    @Override
+    public void recordTableName(TableName name, QualifiedName resolvedName) {
+        if (name.database() == null && viewDatabase != null) {
+            rewriter.replaceTableName(name, SqlQuoting.quoteName(resolvedName, viewDatabase));
+        }
+    }
+
+    private static String quoteColumn(TableColumn column, List<TableColumn> columns) {
+        SourceTable table = column.table();
+        String database = table.getDatabaseName();
+        boolean isAliasShared = columns.stream()
+                .map(TableColumn::table)
+                .anyMatch(other -> !other.equals(table) && other.getAlias().equals(table.getAlias()));
+        return (isAliasShared && database != null ? SqlQuoting.quoteIdentifier(database) + "." : "")
+                + SqlQuoting.quoteIdentifier(table.getAlias()) + "." + SqlQuoting.quoteIdentifier(column.getName());
+    }
+}
