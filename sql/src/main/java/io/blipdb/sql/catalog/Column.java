@@ -32,7 +32,7 @@ public record Column(
         VISIBLE,
         /** Omitted from {@code *} and from INSERT without a column list, but accessible by name. */
         INVISIBLE,
-        /** The {@link HiddenRowId}, which SQL cannot name. */
+        /** The {@link HiddenRowId} or the value of a functional key part, which SQL cannot name. */
         HIDDEN
     }
 
@@ -60,6 +60,10 @@ public record Column(
 
     public boolean isHidden() {
         return visibility == Visibility.HIDDEN;
+    }
+
+    public boolean isRowId() {
+        return source.kind() == ValueSource.Kind.ROW_ID;
     }
 
     public boolean isAutoIncrement() {

@@ -34,14 +34,15 @@ public final class Table {
         return definition.name().name();
     }
 
-    /** Returns all columns. A hidden row id is the last. */
+    /** Returns all columns. Hidden ones follow the declared ones, and a row id is the last. */
     public List<Column> getColumns() {
         return definition.columns();
     }
 
-    /** Returns the columns without a hidden row id. */
+    /** Returns the columns that are not hidden. */
     public List<Column> getDeclaredColumns() {
-        return hasHiddenPrimaryKey() ? getColumns().subList(0, getColumns().size() - 1) : getColumns();
+        int hiddenPosition = Iterables.indexOf(getColumns(), Column::isHidden);
+        return hiddenPosition < 0 ? getColumns() : getColumns().subList(0, hiddenPosition);
     }
 
     /** Returns the position of the column with the case-insensitive {@code name}, or -1. */
@@ -69,7 +70,7 @@ public final class Table {
     }
 
     public boolean hasHiddenPrimaryKey() {
-        return getColumns().getLast().isHidden();
+        return getColumns().getLast().isRowId();
     }
 
     public List<ForeignKey> getForeignKeys() {

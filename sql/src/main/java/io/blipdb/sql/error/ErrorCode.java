@@ -350,6 +350,13 @@ public enum ErrorCode {
             3734,
             "HY000",
             "Failed to add the foreign key constraint. Missing column '%s' for constraint '%s' in the referenced table '%s'"),
+    FUNCTIONAL_INDEX_ON_JSON_OR_GEOMETRY_FUNCTION(
+            3753, "42000", "Cannot create a functional index on a function that returns a JSON or GEOMETRY value."),
+    FUNCTIONAL_INDEX_PRIMARY_KEY(3756, "HY000", "The primary key cannot be a functional index"),
+    FUNCTIONAL_INDEX_ON_LOB(
+            3757,
+            "HY000",
+            "Cannot create a functional index on an expression that returns a BLOB or TEXT. Please consider using CAST."),
     DEFAULT_VAL_GENERATED_NAMED_FUNCTION_IS_NOT_ALLOWED(
             3770, "HY000", "Default value expression of column '%s' contains a disallowed function: %s."),
     DEFAULT_VAL_GENERATED_ROW_VALUE(
@@ -381,6 +388,8 @@ public enum ErrorCode {
             3823,
             "HY000",
             "Column '%s' cannot be used in a check constraint '%s': needed in a foreign key constraint '%s' referential action."),
+    DEPENDENT_BY_FUNCTIONAL_INDEX(
+            3837, "HY000", "Column '%s' has a functional index dependency and cannot be dropped or renamed."),
     CANNOT_CONVERT_STRING(3854, "HY000", "Cannot convert string '%s' from %s to %s"),
     MULTIPLE_CONSTRAINTS_WITH_SAME_NAME(
             3939, "HY000", "Table has multiple constraints with the name '%s'. Use constraint specific '%s' clause."),

@@ -36,7 +36,9 @@ final class ConstraintRows {
         for (Table table : source.getTables()) {
             for (Index index : getUniqueIndexes(table)) {
                 List<String> columnNames = index.getColumnPositions().stream()
-                        .map(position -> table.getColumns().get(position).name())
+                        .map(table.getColumns()::get)
+                        .filter(column -> !column.isHidden())
+                        .map(Column::name)
                         .toList();
                 addColumnsOfKey(table, index.name(), columnNames, null, rows);
             }
@@ -88,7 +90,7 @@ final class ConstraintRows {
                     table.getDatabaseName(),
                     index.name(),
                     i + 1,
-                    column.name(),
+                    column.isHidden() ? null : column.name(),
                     part.descending() ? "D" : "A",
                     index.unique() && i == index.parts().size() - 1 ? rowCount : null,
                     part.prefixLength() == 0 ? null : part.prefixLength(),
@@ -98,7 +100,7 @@ final class ConstraintRows {
                     "",
                     index.comment(),
                     index.visible(),
-                    null);
+                    column.isHidden() ? column.source().expression() : null);
         }
     }
 

@@ -3,6 +3,7 @@ package io.blipdb.sql.metadata;
 import static java.util.stream.Collectors.joining;
 
 import io.blipdb.sql.catalog.CheckConstraint;
+import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.Index;
@@ -67,8 +68,7 @@ final class CreateStatementText {
 
     private static String formatIndex(Index index, Table table) {
         String parts = index.parts().stream()
-                .map(part -> SqlQuoting.quoteIdentifier(
-                                table.getColumns().get(part.columnPosition()).name())
+                .map(part -> formatKeyColumn(table.getColumns().get(part.columnPosition()))
                         + (part.prefixLength() == 0 ? "" : "(" + part.prefixLength() + ")")
                         + (part.descending() ? " DESC" : ""))
                 .collect(joining(",", " (", ")"));
@@ -82,5 +82,9 @@ final class CreateStatementText {
     private static String formatCheck(CheckConstraint check) {
         return "CONSTRAINT " + SqlQuoting.quoteIdentifier(check.name()) + " CHECK (" + check.expression() + ")"
                 + (check.enforced() ? "" : " /*!80016 NOT ENFORCED */");
+    }
+
+    private static String formatKeyColumn(Column column) {
+        return column.isHidden() ? "(" + column.source().expression() + ")" : SqlQuoting.quoteIdentifier(column.name());
     }
 }

@@ -133,7 +133,8 @@ final class ConstraintParser {
 
     private static IndexedColumn parseIndexedColumn(TokenCursor tokens) {
         if (tokens.isAt("(")) {
-            throw SqlException.unsupported("functional key parts");
+            return IndexedColumn.ofExpression(
+                    parseStoredCondition(tokens).text(), QueryClauseParser.parseDescending(tokens));
         }
         String name = NameParser.parseIdentifier(tokens);
         int prefixLength = 0;

@@ -95,7 +95,7 @@ final class RowConverter {
             return assignValue(column, expression.evaluate(row, context), expression.type());
         }
         if (mapping.sourcePosition() < 0) {
-            return column.isHidden() ? HiddenRowId.generate() : mapping.missingValue();
+            return column.isRowId() ? HiddenRowId.generate() : mapping.missingValue();
         }
         SqlType sourceType = source.getColumns().get(mapping.sourcePosition()).type();
         Object value = sourceRow[mapping.sourcePosition()];

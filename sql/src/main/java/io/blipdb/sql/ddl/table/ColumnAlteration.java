@@ -18,6 +18,7 @@ import io.blipdb.sql.parser.tree.AlterAction.DropColumn;
 import io.blipdb.sql.parser.tree.AlterAction.RenameColumn;
 import io.blipdb.sql.parser.tree.AlterAction.SetColumnDefault;
 import io.blipdb.sql.parser.tree.AlterAction.SetColumnVisibility;
+import io.blipdb.sql.parser.tree.TableElement.IndexedColumn;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
@@ -176,6 +177,13 @@ final class ColumnAlteration {
             if (text != null && kept && TableExpressions.findColumnNames(text).contains(name)) {
                 throw new SqlException(ErrorCode.DEPENDENT_BY_GENERATED_COLUMN, name);
             }
+        }
+        if (draft.constraints.indexes.stream()
+                .flatMap(index -> index.columns().stream())
+                .map(IndexedColumn::findExpression)
+                .anyMatch(text ->
+                        text != null && TableExpressions.findColumnNames(text).contains(name))) {
+            throw new SqlException(ErrorCode.DEPENDENT_BY_FUNCTIONAL_INDEX, name);
         }
         for (CheckConstraint check : draft.constraints.checks) {
             if (TableExpressions.findColumnNames(check.expression()).contains(name)) {

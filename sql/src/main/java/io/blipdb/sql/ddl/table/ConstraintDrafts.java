@@ -43,11 +43,15 @@ final class ConstraintDrafts {
                 false,
                 definition.comment());
         indexes.removeIf(other -> other.implicit() && index.supportsForeignKey(other.getColumnNames()));
+        IndexedColumn firstPart = definition.columns().getFirst();
         indexes.add(
                 primary
                         ? index
                         : index.withAttributes(
-                                chooseIndexName(definition.name(), index.getColumnNames()), index.visible()));
+                                chooseIndexName(
+                                        definition.name(),
+                                        firstPart.findExpression() == null ? firstPart.name() : "functional_index"),
+                                index.visible()));
     }
 
     void addForeignKey(ForeignKeyDefinition definition, QualifiedName tableName) {
@@ -69,7 +73,8 @@ final class ConstraintDrafts {
                 ForeignKey.Action.valueOf(definition.onUpdate().name())));
         if (!isIndexed(definition.columns())) {
             String indexName = chooseIndexName(
-                    definition.name() != null ? definition.name() : definition.indexName(), definition.columns());
+                    definition.name() != null ? definition.name() : definition.indexName(),
+                    definition.columns().getFirst());
             List<IndexedColumn> columns = definition.columns().stream()
                     .map(column -> new IndexedColumn(column, 0, false))
                     .toList();
@@ -109,8 +114,10 @@ final class ConstraintDrafts {
     /** Renames the table's own columns. The parent columns of foreign keys are renamed when the table is stored. */
     void renameColumns(UnaryOperator<String> getNewName) {
         indexes.replaceAll(index -> index.withColumns(index.columns().stream()
-                .map(column ->
-                        new IndexedColumn(getNewName.apply(column.name()), column.prefixLength(), column.descending()))
+                .map(column -> column.findExpression() != null
+                        ? column
+                        : new IndexedColumn(
+                                getNewName.apply(column.name()), column.prefixLength(), column.descending()))
                 .toList()));
         foreignKeys.replaceAll(key -> key.withChild(
                 key.name(), key.columnNames().stream().map(getNewName).toList()));
@@ -154,16 +161,16 @@ final class ConstraintDrafts {
         return name;
     }
 
-    private String chooseIndexName(@Nullable String declaredName, List<String> columnNames) {
+    private String chooseIndexName(@Nullable String declaredName, String baseName) {
         if (declaredName != null) {
             return checkIndexName(declaredName);
         }
-        String name = columnNames.getFirst();
+        String name = baseName;
         for (int suffix = 2;
                 name.equalsIgnoreCase(Index.PRIMARY_NAME)
                         || Identifiers.findByName(indexes, IndexDraft::name, name) >= 0;
                 suffix++) {
-            name = columnNames.getFirst() + "_" + suffix;
+            name = baseName + "_" + suffix;
         }
         return name;
     }

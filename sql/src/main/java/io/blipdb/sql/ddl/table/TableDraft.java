@@ -120,6 +120,7 @@ public final class TableDraft {
     public Table build(@Nullable Table source, IntSupplier idAllocator) {
         Identifiers.checkName(name.name(), ErrorCode.WRONG_TABLE_NAME);
         checkColumns();
+        FunctionalKeyParts.addColumns(this, source);
         completePrimaryKey(source);
         List<Index> indexes = IndexRules.resolveIndexes(constraints.indexes, columns);
         constraints.renameColumns(column -> columns.get(Identifiers.findByName(columns, Column::name, column))

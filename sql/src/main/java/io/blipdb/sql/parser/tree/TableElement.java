@@ -37,7 +37,19 @@ public sealed interface TableElement {
     }
 
     /** {@code prefixLength} is 0 if the whole column is indexed. */
-    record IndexedColumn(String name, int prefixLength, boolean descending) {}
+    record IndexedColumn(String name, int prefixLength, boolean descending) {
+        private static final String EXPRESSION_PREFIX = "!hidden!";
+
+        /** A functional key part indexes a hidden generated column, which is named after its expression. */
+        public static IndexedColumn ofExpression(String text, boolean descending) {
+            return new IndexedColumn(EXPRESSION_PREFIX + text, 0, descending);
+        }
+
+        /** Returns the text of a functional key part, or null for a column. */
+        public @Nullable String findExpression() {
+            return name.startsWith(EXPRESSION_PREFIX) ? name.substring(EXPRESSION_PREFIX.length()) : null;
+        }
+    }
 
     record IndexDefinition(
             IndexKind kind, @Nullable String name, List<IndexedColumn> columns, boolean visible, String comment)

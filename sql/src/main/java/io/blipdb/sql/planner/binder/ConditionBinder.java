@@ -170,7 +170,9 @@ final class ConditionBinder {
 
     /** If {@code node} is a column of this block, restricts it by the condition that {@code factory} makes for its type. */
     private Restriction restrictColumn(ExpressionNode node, Function<SqlType, Optional<KeyCondition>> factory) {
-        TableColumn column = scope.findColumn(node);
+        TableColumn column = node instanceof ExpressionNode.ColumnReference
+                ? scope.findColumn(node)
+                : new IndexedExpressions(scope).findColumn(node);
         if (column == null) {
             return Restriction.NONE;
         }

@@ -56,7 +56,7 @@ public final class ColumnWriter {
     }
 
     public boolean hasComputedDefault() {
-        return column.source().kind() == ValueSource.Kind.EXPRESSION || column.isHidden();
+        return column.source().kind() == ValueSource.Kind.EXPRESSION || column.isRowId();
     }
 
     /** Returns the declared or implicit default; null if that is NULL or computed. */
@@ -72,7 +72,7 @@ public final class ColumnWriter {
         if (lacksDefault()) {
             context.getStatement().reportInvalidData(ErrorCode.NO_DEFAULT_FOR_FIELD, column.name());
         }
-        return column.isHidden() ? HiddenRowId.generate() : constantDefault;
+        return column.isRowId() ? HiddenRowId.generate() : constantDefault;
     }
 
     /** Returns the value of ON UPDATE CURRENT_TIMESTAMP, which the column must have. */
