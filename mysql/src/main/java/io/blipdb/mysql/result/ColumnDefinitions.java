@@ -24,6 +24,7 @@ record ColumnDefinitions(CharacterSet characterSet, byte[] packets, SqlType[] ty
     private static final int MULTIPLE_KEY_FLAG = 1 << 3;
     private static final int BLOB_FLAG = 1 << 4;
     private static final int UNSIGNED_FLAG = 1 << 5;
+    private static final int ZEROFILL_FLAG = 1 << 6;
     private static final int BINARY_FLAG = 1 << 7;
     private static final int ENUM_FLAG = 1 << 8;
     private static final int AUTO_INCREMENT_FLAG = 1 << 9;
@@ -64,7 +65,8 @@ record ColumnDefinitions(CharacterSet characterSet, byte[] packets, SqlType[] ty
         }
         SqlType type = column.type();
         boolean isText = type.family() == TypeFamily.STRING;
-        long lengthBytes = type.getDisplayLength() * (isText ? characterSet.getMaxBytesPerCharacter() : 1);
+        long lengthBytes = (type.zerofillWidth() == null ? type.getDisplayLength() : type.zerofillWidth())
+                * (isText ? characterSet.getMaxBytesPerCharacter() : 1);
         writer.writeByte(FIXED_FIELDS_BYTES);
         writer.writeInteger((isText ? characterSet.getDefaultCollation() : Collation.BINARY).getId(), 2);
         writer.writeInteger(Math.min(lengthBytes, SqlType.LONG_LOB_BYTES), 4);
@@ -113,6 +115,7 @@ record ColumnDefinitions(CharacterSet characterSet, byte[] packets, SqlType[] ty
         return kindFlags
                 | (column.nullable() ? 0 : NOT_NULL_FLAG)
                 | (type.unsigned() ? UNSIGNED_FLAG : 0)
+                | (type.zerofillWidth() == null ? 0 : ZEROFILL_FLAG)
                 | (isBinary ? BINARY_FLAG : 0);
     }
 

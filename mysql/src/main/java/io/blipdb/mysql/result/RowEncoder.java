@@ -43,7 +43,7 @@ record RowEncoder(PacketWriter writer, RowFormat format, ColumnDefinitions colum
     }
 
     private void writeText(SqlType type, Object value) {
-        if (value instanceof Long number && number >= 0 && type.isInteger()) {
+        if (value instanceof Long number && number >= 0 && type.isInteger() && type.zerofillWidth() == null) {
             writer.writeLengthEncodedDigits(number, 0);
         } else if (value instanceof BigDecimal decimal
                 && decimal.scale() == type.scale()

@@ -12,6 +12,7 @@ import io.blipdb.sql.function.numeric.RoundingFunctions;
 import io.blipdb.sql.function.string.AddressFunctions;
 import io.blipdb.sql.function.string.DigestFunctions;
 import io.blipdb.sql.function.string.EncodingFunctions;
+import io.blipdb.sql.function.string.EncryptionFunctions;
 import io.blipdb.sql.function.string.RegularExpressionFunctions;
 import io.blipdb.sql.function.string.StringAssembly;
 import io.blipdb.sql.function.string.StringInspection;
@@ -48,6 +49,7 @@ final class BuiltInFunctions {
         EncodingFunctions.registerAll(registry);
         RegularExpressionFunctions.registerAll(registry);
         DigestFunctions.registerAll(registry);
+        EncryptionFunctions.registerAll(registry);
         UuidFunctions.registerAll(registry);
         AddressFunctions.registerAll(registry);
         JsonConstruction.registerAll(registry);

@@ -30,10 +30,13 @@ public final class DataTypes {
 
     /** Returns the type of the column {@code columnName}; {@code defaultCollation} is that of its table. */
     public static SqlType resolve(DataType syntax, Collation defaultCollation, String columnName) {
-        if (syntax.zerofill()) {
-            throw SqlException.unsupported("ZEROFILL");
+        SqlType type = new DataTypes(syntax, columnName).resolveType(getCollation(syntax, defaultCollation));
+        if (!syntax.zerofill() || type.kind() == TypeKind.YEAR) {
+            return type;
         }
-        return new DataTypes(syntax, columnName).resolveType(getCollation(syntax, defaultCollation));
+        Long width = syntax.length();
+        return type.withZerofillWidth(
+                (int) (type.isInteger() && width != null && width > 0 ? width : type.getDisplayLength()));
     }
 
     /** Returns the collation that optional CHARACTER SET and COLLATE clauses select. */

@@ -100,6 +100,10 @@ public enum ErrorCode {
             "42000",
             "All parts of a PRIMARY KEY must be NOT NULL; if you need NULL in a key, use UNIQUE instead"),
     TOO_MANY_ROWS(1172, "42000", "Result consisted of more than one row"),
+    UPDATE_WITHOUT_KEY_IN_SAFE_MODE(
+            1175,
+            "HY000",
+            "You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column."),
     KEY_DOES_NOT_EXITS(1176, "42000", "Key '%s' doesn't exist in table '%s'"),
     UNKNOWN_SYSTEM_VARIABLE(1193, "HY000", "Unknown system variable '%s'"),
     TRANS_CACHE_FULL(1197, "HY000", "Transaction size exceeds the limit of %s bytes"),

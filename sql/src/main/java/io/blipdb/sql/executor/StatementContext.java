@@ -40,6 +40,11 @@ public interface StatementContext extends EvaluationContext {
 
     AutoIncrementAllocator getAutoIncrementAllocator();
 
+    /** Returns {@code auto_increment_increment}. */
+    long getAutoIncrementStep();
+
+    long getAutoIncrementOffset();
+
     boolean isWorkerThread();
 
     /** Makes invalid data a warning for the rest of this execution, as IGNORE does. */

@@ -76,7 +76,6 @@ final class TableOptionParser {
         tokens.rejectUnsupported(
                 "the table option ",
                 "PARTITION",
-                "TABLESPACE",
                 "DATA",
                 "INDEX",
                 "UNION",
@@ -102,6 +101,8 @@ final class TableOptionParser {
     private boolean acceptTuningOption() {
         if (acceptOption(tokens, "ROW_FORMAT")) {
             tokens.expectAny("DEFAULT", "DYNAMIC", "FIXED", "COMPRESSED", "REDUNDANT", "COMPACT");
+        } else if (acceptOption(tokens, "TABLESPACE")) {
+            NameParser.parseIdentifier(tokens);
         } else if (acceptOption(tokens, "COMPRESSION")) {
             LiteralParser.parseString(tokens);
         } else if (NUMERIC_TUNING_OPTIONS.contains(tokens.peekKeyword())) {

@@ -111,7 +111,9 @@ final class TableReferenceParser {
     }
 
     private static TableReference parseFactor(TokenCursor tokens) {
-        tokens.rejectUnsupported("", "JSON_TABLE");
+        if (tokens.accept("JSON_TABLE")) {
+            return JsonTableParser.parseJsonTable(tokens);
+        }
         if (tokens.accept("LATERAL")) {
             return parseDerivedTable(tokens, QueryParser.parseSubquery(tokens), true);
         }

@@ -206,6 +206,16 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
+    public long getAutoIncrementStep() {
+        return state.getVariables().getInteger(SystemVariable.AUTO_INCREMENT_INCREMENT);
+    }
+
+    @Override
+    public long getAutoIncrementOffset() {
+        return state.getVariables().getInteger(SystemVariable.AUTO_INCREMENT_OFFSET);
+    }
+
+    @Override
     public InputStream openLocalFile(String name) {
         control.requireWorkerThread();
         if (localFileChunks == null) {

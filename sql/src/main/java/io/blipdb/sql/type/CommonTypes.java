@@ -11,7 +11,9 @@ public final class CommonTypes {
     public static SqlType unify(SqlType left, SqlType right) {
         if (left.kind() == TypeKind.NULL || right.kind() == TypeKind.NULL || left.equals(right)) {
             SqlType type = left.kind() == TypeKind.NULL ? right : left;
-            return type.hasMembers() ? SqlType.ofVarchar(type.length(), type.collation()) : type;
+            return type.hasMembers()
+                    ? SqlType.ofVarchar(type.length(), type.collation())
+                    : type.withZerofillWidth(null);
         }
         if (left.isNumeric() && right.isNumeric()) {
             return left.kind().compareTo(right.kind()) <= 0

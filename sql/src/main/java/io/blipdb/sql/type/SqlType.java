@@ -3,6 +3,7 @@ package io.blipdb.sql.type;
 import com.google.common.base.Ascii;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The static type of a column or expression. {@link TypeFamily} lists the Java class of its values.
@@ -13,9 +14,16 @@ import java.util.stream.Collectors;
  * @param unsigned on VARBINARY, marks a hexadecimal or bit literal, whose bytes are an integer in a numeric context
  * @param collation {@link Collation#BINARY} unless the family is STRING
  * @param members the values of an ENUM or SET
+ * @param zerofillWidth the width to which the text of a ZEROFILL number is padded
  */
 public record SqlType(
-        TypeKind kind, long length, int scale, boolean unsigned, Collation collation, List<String> members) {
+        TypeKind kind,
+        long length,
+        int scale,
+        boolean unsigned,
+        Collation collation,
+        List<String> members,
+        @Nullable Integer zerofillWidth) {
     public static final int FLOATING_SCALE = 31;
     public static final int MAX_DECIMAL_PRECISION = 65;
     public static final int MAX_DECIMAL_SCALE = 30;
@@ -53,7 +61,7 @@ public record SqlType(
 
     /** Returns a signed type that has no collation. */
     public static SqlType of(TypeKind kind, long length, int scale) {
-        return new SqlType(kind, length, scale, false, Collation.BINARY, List.of());
+        return new SqlType(kind, length, scale, false, Collation.BINARY, List.of(), null);
     }
 
     public static SqlType ofInteger(TypeKind kind, boolean unsigned) {
@@ -118,11 +126,11 @@ public record SqlType(
 
     public static SqlType ofEnum(List<String> members, Collation collation) {
         int length = members.stream().mapToInt(String::length).max().orElse(0);
-        return new SqlType(TypeKind.ENUM, length, 0, false, collation, members);
+        return new SqlType(TypeKind.ENUM, length, 0, false, collation, members, null);
     }
 
     public static SqlType ofSet(List<String> members, Collation collation) {
-        return new SqlType(TypeKind.SET, String.join(",", members).length(), 0, false, collation, members);
+        return new SqlType(TypeKind.SET, String.join(",", members).length(), 0, false, collation, members, null);
     }
 
     public static SqlType ofTime(int scale) {
@@ -138,15 +146,19 @@ public record SqlType(
     }
 
     private static SqlType ofCollated(TypeKind kind, long length, Collation collation) {
-        return new SqlType(kind, length, 0, false, collation, List.of());
+        return new SqlType(kind, length, 0, false, collation, List.of(), null);
     }
 
     public SqlType withUnsigned(boolean isUnsigned) {
-        return new SqlType(kind, length, scale, isUnsigned, collation, members);
+        return new SqlType(kind, length, scale, isUnsigned, collation, members, null);
+    }
+
+    public SqlType withZerofillWidth(@Nullable Integer width) {
+        return new SqlType(kind, length, scale, unsigned, collation, members, width);
     }
 
     public SqlType withLength(long newLength) {
-        return new SqlType(kind, newLength, scale, unsigned, collation, members);
+        return new SqlType(kind, newLength, scale, unsigned, collation, members, null);
     }
 
     /** Returns this string type under {@code newCollation}; the binary collation selects the binary kinds. */
@@ -155,7 +167,7 @@ public record SqlType(
             case CHAR, BINARY -> ofChar(length, newCollation);
             case VARCHAR, VARBINARY -> ofVarchar(length, newCollation);
             case TEXT, BLOB -> ofText(length, newCollation);
-            case ENUM, SET -> new SqlType(kind, length, scale, unsigned, newCollation, members);
+            case ENUM, SET -> new SqlType(kind, length, scale, unsigned, newCollation, members, null);
             default -> this;
         };
     }
@@ -201,6 +213,9 @@ public record SqlType(
 
     /** Returns the maximum number of characters in the text form of a value. */
     public long getDisplayLength() {
+        if (zerofillWidth != null) {
+            return Math.max(zerofillWidth, withZerofillWidth(null).getDisplayLength());
+        }
         int signLength = unsigned ? 0 : 1;
         int fractionLength = scale > 0 ? scale + 1 : 0;
         return switch (kind) {
@@ -226,6 +241,11 @@ public record SqlType(
     /** Returns the type as SHOW CREATE TABLE prints it, without the collation. */
     @Override
     public String toString() {
+        if (zerofillWidth != null) {
+            return (isInteger()
+                            ? getName() + "(" + zerofillWidth + ") unsigned"
+                            : withZerofillWidth(null).toString()) + " zerofill";
+        }
         String parameters = switch (kind) {
             case TINYINT -> length == 1 && !unsigned ? "(1)" : "";
             case BIT, CHAR, VARCHAR, BINARY, VARBINARY -> "(" + length + ")";

@@ -11,6 +11,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.StrictEvaluationContext;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.StoredExpression;
 import io.blipdb.sql.parser.tree.TableElement.ColumnDefinition;
@@ -72,7 +73,11 @@ final class ColumnFactory {
             return ValueSource.NONE;
         }
         if (type.isLargeObject() || type.kind() == TypeKind.JSON) {
-            throw new SqlException(ErrorCode.BLOB_CANT_HAVE_DEFAULT, column.name());
+            if (context.isStrict()) {
+                throw new SqlException(ErrorCode.BLOB_CANT_HAVE_DEFAULT, column.name());
+            }
+            // MariaDB allows such a default, and dumps are restored without strict mode.
+            return ValueSource.ofExpression(ValueSource.Kind.EXPRESSION, value.text());
         }
         try {
             var strictContext =

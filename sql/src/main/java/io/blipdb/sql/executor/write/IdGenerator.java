@@ -41,10 +41,12 @@ final class IdGenerator {
                 && (column.getValue(row) != 0 || context.hasSqlMode("NO_AUTO_VALUE_ON_ZERO"))) {
             return 0;
         }
+        long step = context.getAutoIncrementStep();
+        unused = unused.alignTo(step, context.getAutoIncrementOffset());
         if (unused.getSize() == 0) {
             publishExplicitValues();
-            awaitSequence(() -> allocated = sequence.allocateValues(remainingRowCount, column.maxValue()));
-            unused = allocated;
+            awaitSequence(() -> allocated = sequence.allocateValues(remainingRowCount * step, column.maxValue()));
+            unused = allocated.alignTo(step, context.getAutoIncrementOffset());
         }
         if (unused.getSize() == 0 || Long.compareUnsigned(unused.start(), column.maxValue()) > 0) {
             throw new SqlException(ErrorCode.AUTOINC_READ_FAILED);

@@ -2,7 +2,6 @@ package io.blipdb.sql.function.temporal;
 
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.EvaluationContext;
@@ -35,6 +34,9 @@ public final class FormattedDateParser {
     private int month;
     private int day;
     private int dayOfYear;
+    private int dayOfWeek;
+    private int week = -1;
+    private int weekMode;
     private int hour;
     private int minute;
     private int second;
@@ -85,6 +87,9 @@ public final class FormattedDateParser {
     }
 
     private LocalDate createDate() {
+        if (week >= 0 && dayOfWeek > 0) {
+            return Weeks.getDate(year, week, DayOfWeek.of(dayOfWeek), weekMode);
+        }
         return dayOfYear > 0 ? LocalDate.ofYearDay(year, dayOfYear) : LocalDate.of(year, month, day);
     }
 
@@ -110,7 +115,7 @@ public final class FormattedDateParser {
             }
             case 'm', 'c' -> month = readNumber(2);
             case 'M', 'b' -> month = readName(Month.values(), specifier == 'b');
-            case 'W', 'a' -> readName(DayOfWeek.values(), specifier == 'a');
+            case 'W', 'a' -> dayOfWeek = readName(DayOfWeek.values(), specifier == 'a');
             case 'd', 'e' -> day = readNumber(2);
             case 'D' -> readFields("%d%@");
             case 'j' -> dayOfYear = readNumber(3);
@@ -132,7 +137,17 @@ public final class FormattedDateParser {
             case '@' -> readWhile(Character::isLetter, text.length());
             case '#' -> readWhile(Character::isDigit, text.length());
             case '.' -> readWhile(character -> !Character.isLetterOrDigit(character), text.length());
-            case 'U', 'u', 'V', 'v', 'w', 'X', 'x' -> throw SqlException.unsupported("STR_TO_DATE with %" + specifier);
+            case 'X', 'x' -> year = readNumber(4);
+            case 'w' -> {
+                int number = readNumber(1);
+                checkMatch(number < 7);
+                dayOfWeek = DayOfWeek.SUNDAY.plus(number).getValue();
+            }
+            case 'U', 'u', 'V', 'v' -> {
+                weekMode = "UuVv".indexOf(specifier);
+                week = readNumber(2);
+                checkMatch(week <= 53 && (week > 0 || weekMode < 2));
+            }
             default -> checkMatch(false);
         }
     }

@@ -2,6 +2,7 @@ package io.blipdb.sql.function.temporal;
 
 import java.time.DayOfWeek;
 import java.time.LocalDate;
+import java.time.temporal.TemporalAdjusters;
 import java.time.temporal.WeekFields;
 
 /** Week numbers under the eight modes of MySQL's WEEK(). */
@@ -28,6 +29,13 @@ final class Weeks {
 
     static long getYearAndWeek(LocalDate date, long mode) {
         return getYear(date, mode) * 100L + getWeek(date, mode | SPANS_YEARS);
+    }
+
+    static LocalDate getDate(int year, int week, DayOfWeek day, long mode) {
+        WeekFields fields = getFields(mode);
+        LocalDate firstWeekStart =
+                LocalDate.of(year, 1, fields.getMinimalDaysInFirstWeek()).with(fields.dayOfWeek(), 1);
+        return firstWeekStart.plusWeeks(week - 1L).with(TemporalAdjusters.nextOrSame(day));
     }
 
     private static WeekFields getFields(long mode) {

@@ -11,6 +11,18 @@ public sealed interface TableReference {
     record DerivedTable(Query query, String alias, List<String> columnNames, boolean lateral)
             implements TableReference {}
 
+    record JsonTable(ExpressionNode document, String rowPath, List<JsonColumn> columns, String alias)
+            implements TableReference {}
+
+    enum JsonColumnKind {
+        ORDINALITY,
+        EXISTS,
+        VALUE
+    }
+
+    /** {@code onEmpty} and {@code onError} are JSON texts; {@code null} as a text stands for SQL NULL. */
+    record JsonColumn(String name, JsonColumnKind kind, DataType type, String path, String onEmpty, String onError) {}
+
     /** CROSS JOIN and a comma inside parentheses are INNER; STRAIGHT is an inner join that reads its left side first. */
     enum JoinType {
         INNER,

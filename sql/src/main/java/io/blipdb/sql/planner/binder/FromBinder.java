@@ -92,6 +92,7 @@ final class FromBinder {
         return switch (reference) {
             case TableReference.NamedTable named -> bindTable(() -> tableBinder.bindNamedTable(named));
             case TableReference.DerivedTable derived -> bindTable(() -> tableBinder.bindDerivedTable(derived));
+            case TableReference.JsonTable json -> bindTable(() -> tableBinder.bindJsonTable(json));
             case TableReference.Join join -> bindJoin(join, preceding);
         };
     }

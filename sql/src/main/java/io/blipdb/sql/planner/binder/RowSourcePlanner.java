@@ -158,6 +158,10 @@ public final class RowSourcePlanner {
         Relation rows = new QueryBlock(
                 state, block, from.getJoins(), null, List.of(), List.of(), List.of(), null, false, order, rowLimit);
         RowSource source = rows.planAccess(List.of()).buildSource();
-        return new PlannedRows(source, state.getFrameSize());
+        boolean isSafe = limit != null
+                || targets.stream()
+                        .allMatch(target ->
+                                SafeUpdateCheck.restrictsKey(from.getJoins().conjuncts(), target));
+        return new PlannedRows(isSafe ? source : new SafeUpdateCheck(source), state.getFrameSize());
     }
 }

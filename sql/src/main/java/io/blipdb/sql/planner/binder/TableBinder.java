@@ -3,6 +3,7 @@ package io.blipdb.sql.planner.binder;
 import com.google.common.collect.Lists;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
+import io.blipdb.sql.binder.DataTypes;
 import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
@@ -13,6 +14,9 @@ import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.operator.FrameSlots;
 import io.blipdb.sql.executor.operator.HashLookup;
+import io.blipdb.sql.executor.operator.JsonTableRows;
+import io.blipdb.sql.expression.JsonOperands;
+import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.metadata.VirtualTable;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.LockingClause;
@@ -30,6 +34,9 @@ import io.blipdb.sql.planner.optimizer.PlanningState;
 import io.blipdb.sql.planner.optimizer.Relation;
 import io.blipdb.sql.planner.optimizer.RelationColumn;
 import io.blipdb.sql.planner.optimizer.StoredRelation;
+import io.blipdb.sql.type.convert.ColumnAssigner;
+import io.blipdb.sql.type.json.JsonPathParser;
+import io.blipdb.sql.type.json.JsonReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -40,6 +47,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds one table of a FROM clause: a base table, system table, view, common table expression or derived table. */
 final class TableBinder {
+    private static final String JSON_TABLE = "json_table";
+    private static final double JSON_TABLE_ROW_COUNT = 10;
     private static final Set<ErrorCode> INVALID_VIEW_CAUSES =
             Set.of(ErrorCode.NO_SUCH_TABLE, ErrorCode.BAD_DB_ERROR, ErrorCode.BAD_FIELD_ERROR);
 
@@ -65,6 +74,30 @@ final class TableBinder {
         return new NamedRelation(
                 new TableName(null, table.alias()),
                 renameColumns(bindQuery(table.query(), inner), table.columnNames()));
+    }
+
+    NamedRelation bindJsonTable(TableReference.JsonTable table) {
+        List<RelationColumn> columns = new ArrayList<>();
+        List<JsonTableRows.Field> fields = new ArrayList<>();
+        for (TableReference.JsonColumn column : table.columns()) {
+            RowValue value = state.allocateValue(
+                    DataTypes.resolve(column.type(), context.getConnectionCollation(), column.name()), true);
+            columns.add(new RelationColumn(column.name(), value));
+            fields.add(new JsonTableRows.Field(
+                    value.index(),
+                    column.kind(),
+                    new ColumnAssigner(column.name(), value.type()),
+                    JsonPathParser.parsePath(column.path()),
+                    JsonReader.parseArgument(column.onEmpty(), 1, JSON_TABLE),
+                    JsonReader.parseArgument(column.onError(), 1, JSON_TABLE)));
+        }
+        RowSource rows = new JsonTableRows(
+                JsonOperands.asDocument(scope.bindExpression(table.document()), 1, JSON_TABLE),
+                JsonPathParser.parsePath(table.rowPath()),
+                fields);
+        return new NamedRelation(
+                new TableName(null, table.alias()),
+                renameColumns(new ComputedRelation(columns, JSON_TABLE_ROW_COUNT, () -> rows), List.of()));
     }
 
     NamedRelation bindNamedTable(TableReference.NamedTable table) {

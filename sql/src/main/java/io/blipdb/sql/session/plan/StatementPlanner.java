@@ -19,6 +19,7 @@ import io.blipdb.sql.planner.PlanningContext;
 import io.blipdb.sql.planner.QueryPlanner;
 import io.blipdb.sql.session.ResultDescription;
 import io.blipdb.sql.session.command.SessionCommandPlanner;
+import io.blipdb.sql.session.command.SystemSchemaRestore;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.type.SqlType;
 import java.util.List;
@@ -67,6 +68,9 @@ public final class StatementPlanner {
     }
 
     private ExecutableStatement createExecutable(Statement syntax, PlanningContext context) {
+        if (SystemSchemaRestore.replacesStatement(syntax, context.getDefaultDatabase())) {
+            return SystemSchemaRestore.COMMAND;
+        }
         return switch (syntax) {
             case Query query -> QueryPlanner.planSelect(query, context);
             case Statement.SelectInto selectInto -> QueryPlanner.planSelectInto(selectInto, context);

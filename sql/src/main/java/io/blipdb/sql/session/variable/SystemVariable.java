@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ImmutableEnumChecker") // Every VariableType is immutable.
 public enum SystemVariable {
     // Variables that change behaviour.
+    AUTO_INCREMENT_INCREMENT(BOTH, ofInteger(1, 1, 65_535)),
+    AUTO_INCREMENT_OFFSET(BOTH, ofInteger(1, 1, 65_535)),
     AUTOCOMMIT(BOTH, ofFlag(true)),
     CHARACTER_SET_CLIENT(BOTH, ofCharacterSet()),
     CHARACTER_SET_CONNECTION(BOTH, ofCharacterSet()),
@@ -59,6 +61,7 @@ public enum SystemVariable {
                             + "ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION",
                     SqlMode::parse)),
     SQL_NOTES(BOTH, ofFlag(true)),
+    SQL_SAFE_UPDATES(BOTH, ofFlag(false)),
     SQL_SELECT_LIMIT(BOTH, ofInteger(Long.MAX_VALUE)),
     SUPER_READ_ONLY(GLOBAL, ofFlag(false)),
     TIME_ZONE(BOTH, ofText("SYSTEM", TimeZoneSetting::parse)),
@@ -71,8 +74,6 @@ public enum SystemVariable {
     WSREP_RETRY_AUTOCOMMIT(BOTH, ofInteger(1000, 0, 10_000)),
 
     // Variables of which only the default is implemented.
-    AUTO_INCREMENT_INCREMENT(FIXED, ofInteger(1)),
-    AUTO_INCREMENT_OFFSET(FIXED, ofInteger(1)),
     CHARACTER_SET_FILESYSTEM(FIXED, ofText("binary", CharacterSet::forName)),
     CHARACTER_SET_SERVER(FIXED, ofCharacterSet()),
     COLLATION_SERVER(FIXED, ofCollation()),
@@ -92,7 +93,6 @@ public enum SystemVariable {
     SQL_AUTO_IS_NULL(FIXED, ofFlag(false)),
     SQL_GENERATE_INVISIBLE_PRIMARY_KEY(FIXED, ofFlag(false)),
     SQL_REQUIRE_PRIMARY_KEY(FIXED, ofFlag(false)),
-    SQL_SAFE_UPDATES(FIXED, ofFlag(false)),
     WSREP_DESYNC(FIXED, ofFlag(false)),
     WSREP_ON(FIXED, ofFlag(true)),
     WSREP_REJECT_QUERIES(FIXED, ofChoice("NONE", "NONE", "ALL", "ALL_KILL")),

@@ -1,6 +1,7 @@
 package io.blipdb.sql.type.convert;
 
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeKind;
@@ -11,9 +12,12 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.util.regex.Pattern;
 
 /** Assignment to temporal columns. Outside strict mode, an invalid value becomes the zero value. */
 final class TemporalAssignment {
+    private static final Pattern PARTIAL_DATE = Pattern.compile("\\d{4}-(00-\\d\\d|\\d\\d-00)");
+
     private TemporalAssignment() {}
 
     /** Converts for a DATE, DATETIME or TIMESTAMP column. */
@@ -21,6 +25,13 @@ final class TemporalAssignment {
         SqlType target = assigned.target();
         TemporalParser.Result<LocalDateTime> parsed =
                 TemporalConversions.parseDateTime(assigned.value(), assigned.source(), assigned.context());
+        if (parsed == null
+                && target.kind() != TypeKind.TIMESTAMP
+                && !assigned.context().hasSqlMode("NO_ZERO_IN_DATE")
+                && PARTIAL_DATE.matcher(assigned.getText()).lookingAt()) {
+            // MySQL stores this value, so the zero date in its place would lose data of a restored dump.
+            throw SqlException.unsupported("a date with a zero month or day in column " + assigned.columnName());
+        }
         if (parsed == null || parsed.isTruncated()) {
             reportInvalid(assigned, ErrorCode.WARN_DATA_TRUNCATED);
         }

@@ -2,6 +2,7 @@ package io.blipdb.sql.type.convert;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.DoubleFormat;
@@ -27,6 +28,12 @@ public final class TextFormat {
     private TextFormat() {}
 
     public static String formatValue(SqlType type, Object value, ZoneId timeZone) {
+        String text = formatUnpadded(type, value, timeZone);
+        Integer width = type.zerofillWidth();
+        return width == null ? text : Strings.padStart(text, width, '0');
+    }
+
+    private static String formatUnpadded(SqlType type, Object value, ZoneId timeZone) {
         return switch (type.family()) {
             case NULL, STRING -> (String) value;
             case INTEGER -> formatInteger(type, (Long) value);

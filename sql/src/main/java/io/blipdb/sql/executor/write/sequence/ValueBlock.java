@@ -25,4 +25,12 @@ public record ValueBlock(long start, long end) {
     public ValueBlock skipTo(long minimum) {
         return new ValueBlock(UnsignedLongs.min(UnsignedLongs.max(start, minimum), end), end);
     }
+
+    /** Returns this block from its first value that is congruent to {@code offset} modulo {@code step}. */
+    public ValueBlock alignTo(long step, long offset) {
+        return step == 1
+                ? this
+                : skipTo(ofSize(start, Math.floorMod(offset - Long.remainderUnsigned(start, step), step))
+                        .end());
+    }
 }

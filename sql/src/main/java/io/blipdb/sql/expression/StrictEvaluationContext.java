@@ -1,9 +1,7 @@
-package io.blipdb.sql.ddl.table;
+package io.blipdb.sql.expression;
 
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.expression.EvaluationContext;
-import io.blipdb.sql.expression.SessionAccess;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.HashMap;

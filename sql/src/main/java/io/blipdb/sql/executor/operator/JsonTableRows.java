@@ -1,0 +1,80 @@
+package io.blipdb.sql.executor.operator;
+
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.RowConsumer;
+import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.StrictEvaluationContext;
+import io.blipdb.sql.parser.tree.TableReference.JsonColumnKind;
+import io.blipdb.sql.type.ConversionContext;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.convert.ColumnAssigner;
+import io.blipdb.sql.type.json.JsonPath;
+import io.blipdb.sql.type.json.JsonValue;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** JSON_TABLE: one row for each value that {@code rowPath} selects in {@code document}. */
+public record JsonTableRows(Operand<JsonValue> document, JsonPath rowPath, List<Field> fields) implements RowSource {
+    /** A column, whose value goes to the frame at {@code slot}. */
+    public record Field(
+            int slot,
+            JsonColumnKind kind,
+            ColumnAssigner assigner,
+            JsonPath path,
+            JsonValue onEmpty,
+            JsonValue onError) {
+        private @Nullable Object computeValue(JsonValue row, long rowNumber, ConversionContext context) {
+            List<JsonValue> matches = path.selectValues(row);
+            return switch (kind) {
+                case ORDINALITY -> rowNumber;
+                case EXISTS -> assigner.assign(matches.isEmpty() ? 0L : 1L, SqlType.BIGINT, rowNumber, context);
+                case VALUE ->
+                    matches.isEmpty()
+                            ? convertValue(onEmpty, context)
+                            : convertMatch(
+                                    matches.size() == 1 ? matches.getFirst() : new JsonValue.Array(matches), context);
+            };
+        }
+
+        private @Nullable Object convertMatch(JsonValue match, ConversionContext context) {
+            boolean isStorable = assigner.type().kind() == TypeKind.JSON
+                    || !(match instanceof JsonValue.Array || match instanceof JsonValue.Mapping);
+            try {
+                return convertValue(isStorable ? match : onError, context);
+            } catch (SqlException _) {
+                return convertValue(onError, context);
+            }
+        }
+
+        private @Nullable Object convertValue(JsonValue value, ConversionContext context) {
+            if (value == JsonValue.Literal.NULL) {
+                return null;
+            }
+            return value instanceof JsonValue.Text text && assigner.type().kind() != TypeKind.JSON
+                    ? assigner.assign(text.value(), SqlType.LONGTEXT, 1, context)
+                    : assigner.assign(value, SqlType.JSON, 1, context);
+        }
+    }
+
+    @Override
+    public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+        JsonValue root = document.evaluate(frame, context);
+        var strictContext =
+                new StrictEvaluationContext(context.getTimeZone(), context.getStatementTime(), context::hasSqlMode);
+        long rowNumber = 0;
+        for (JsonValue row : root == null ? List.<JsonValue>of() : rowPath.selectValues(root)) {
+            context.countExaminedRow();
+            rowNumber++;
+            for (Field field : fields) {
+                frame[field.slot] = field.computeValue(row, rowNumber, strictContext);
+            }
+            if (!consumer.acceptRow()) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

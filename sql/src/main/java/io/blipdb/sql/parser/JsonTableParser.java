@@ -1,0 +1,65 @@
+package io.blipdb.sql.parser;
+
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.DataType;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.TableReference.JsonColumn;
+import io.blipdb.sql.parser.tree.TableReference.JsonColumnKind;
+import io.blipdb.sql.parser.tree.TableReference.JsonTable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Parses what follows the keyword JSON_TABLE. */
+final class JsonTableParser {
+    private static final String JSON_NULL = "null";
+
+    private JsonTableParser() {}
+
+    static JsonTable parseJsonTable(TokenCursor tokens) {
+        ExpressionNode document = ExpressionParser.parseAfter(tokens, "(");
+        tokens.expect(",");
+        String rowPath = LiteralParser.parseString(tokens);
+        tokens.expect("COLUMNS");
+        List<JsonColumn> columns = tokens.parseParenthesizedList(JsonTableParser::parseColumn);
+        tokens.expect(")");
+        tokens.accept("AS");
+        return new JsonTable(document, rowPath, columns, NameParser.parseIdentifier(tokens));
+    }
+
+    private static JsonColumn parseColumn(TokenCursor tokens) {
+        if (tokens.acceptSequence("NESTED", "PATH")) {
+            throw SqlException.unsupported("NESTED PATH in JSON_TABLE");
+        }
+        String name = NameParser.parseIdentifier(tokens);
+        if (tokens.acceptSequence("FOR", "ORDINALITY")) {
+            return new JsonColumn(
+                    name,
+                    JsonColumnKind.ORDINALITY,
+                    DataType.of(DataType.Name.BIGINT, null),
+                    "$",
+                    JSON_NULL,
+                    JSON_NULL);
+        }
+        DataType type = DataTypeParser.parseColumnType(tokens);
+        String collation = NameParser.parseOptionalCollation(tokens);
+        JsonColumnKind kind = tokens.accept("EXISTS") ? JsonColumnKind.EXISTS : JsonColumnKind.VALUE;
+        tokens.expect("PATH");
+        String path = LiteralParser.parseString(tokens);
+        Map<String, String> defaultsByEvent = new HashMap<>();
+        while (!tokens.isAt(",") && !tokens.isAt(")")) {
+            tokens.rejectUnsupported("JSON_TABLE with ", "ERROR");
+            String value =
+                    tokens.expectAny("NULL", "DEFAULT").equals("NULL") ? JSON_NULL : LiteralParser.parseString(tokens);
+            tokens.expect("ON");
+            defaultsByEvent.put(tokens.expectAny("EMPTY", "ERROR"), value);
+        }
+        return new JsonColumn(
+                name,
+                kind,
+                collation == null ? type : type.withCollation(collation),
+                path,
+                defaultsByEvent.getOrDefault("EMPTY", JSON_NULL),
+                defaultsByEvent.getOrDefault("ERROR", JSON_NULL));
+    }
+}
