@@ -275,3 +275,4 @@ SELECT id FROM many WHERE k = 3 OR id < 4 OR word LIKE 'e00%'
 SELECT id, SUM(k) OVER w, COUNT(word) OVER w, MIN(k) OVER w FROM many WINDOW w AS (PARTITION BY day ORDER BY id ROWS BETWEEN 70 PRECEDING AND 3 FOLLOWING)
 SELECT e.id, g.n FROM events e LEFT JOIN (SELECT DAY(day) d, COUNT(*) n FROM many GROUP BY d) g ON g.d = e.id
 SELECT e.id, g.n FROM events e LEFT JOIN (SELECT quantity, COUNT(*) n FROM orders GROUP BY quantity) g ON g.quantity = e.id
+SELECT YEAR(starts) + 0 AS y, COUNT(*) FROM events GROUP BY y ORDER BY y

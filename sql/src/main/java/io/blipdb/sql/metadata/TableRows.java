@@ -24,11 +24,10 @@ final class TableRows {
 
     private TableRows() {}
 
-    /** Omits mysql, whose tables a dump of all databases would otherwise try to copy. */
+    /** mysqldump --all-databases silently omits the databases that precede mysql unless that is listed too. */
     static void addDatabases(MetadataSource source, RowList rows) {
         for (Database database : source.catalog().getDatabases()) {
-            if (!database.name().equals(Database.MYSQL)
-                    && Database.isAccessible(database.name(), source.getAccount())) {
+            if (Database.isAccessible(database.name(), source.getAccount())) {
                 Collation collation = database.collation();
                 rows.addRow(
                         CATALOG_NAME,
@@ -49,7 +48,9 @@ final class TableRows {
         source.getViews()
                 .forEach(view ->
                         additionsByName.put(getSortKey(view.name()), () -> addView(view.name(), "VIEW", "VIEW", rows)));
-        source.getSystemTableNames()
+        // A dump would try to copy the tables of mysql.
+        source.getSystemTableNames().stream()
+                .filter(name -> !name.database().equals(Database.MYSQL))
                 .forEach(name -> additionsByName.put(getSortKey(name), () -> addView(name, "SYSTEM VIEW", "", rows)));
         additionsByName.values().forEach(Runnable::run);
     }

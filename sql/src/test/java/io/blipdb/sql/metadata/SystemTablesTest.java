@@ -57,4 +57,14 @@ class SystemTablesTest {
         assertThat(connection.queryRow("SELECT * FROM performance_schema.blipdb_hot_keys"))
                 .isEqualTo("test|seat|PRIMARY|Balcony, 7|1");
     }
+
+    @Test
+    void onlyDumpMaySkipStatementsOnMySqlDatabase() {
+        assertThat(connection.getErrorNumber("USE mysql; INSERT INTO user VALUES ('a')"))
+                .isEqualTo(1235);
+        connection.execute("""
+                SET unique_checks = 0; DROP TABLE IF EXISTS user; CREATE TABLE user (name TEXT) TABLESPACE `mysql`;
+                LOCK TABLES user WRITE; ALTER TABLE user DISABLE KEYS; INSERT INTO user VALUES ('a')""");
+        assertThat(connection.queryRow("SHOW WARNINGS")).contains("CREATE USER");
+    }
 }

@@ -69,6 +69,17 @@ class PlanChoiceTest extends SeatFixture {
         assertThat(explainAccesses("SELECT * FROM revenue WHERE event_id = 3")).contains("seats ref by_status");
     }
 
+    @Test
+    void functionalIndexServesItsExpressionExceptOnNullExtendedRows() {
+        first.execute("CREATE INDEX by_price ON seats ((ISNULL(price)))");
+        assertThat(explainAccesses("SELECT * FROM seats s WHERE isnull(s.price) = 1"))
+                .containsExactly("s ref by_price");
+        assertThat(first.query(
+                        "SELECT e.id FROM events e LEFT JOIN seats s ON s.event_id = e.id WHERE ISNULL(price) = 1"))
+                .isEqualTo(first.query(
+                        "SELECT e.id FROM events e LEFT JOIN seats s ON s.event_id = e.id WHERE price IS NULL"));
+    }
+
     private List<String> explainAccesses(String statement) {
         return first.execute("EXPLAIN " + statement).rows().stream()
                 .map(row -> row.get(2) + " " + row.get(4) + " " + row.get(6))

@@ -26,7 +26,7 @@ class SessionVariablesTest {
             SET time_zone = 'Mars/Olympus'          | 1298
             SET sql_mode = 'LENIENT'                | 1231
             SET sql_mode = 'HIGH_NOT_PRECEDENCE'    | 1235
-            SET auto_increment_increment = 5        | 1235
+            SET div_precision_increment = 10        | 1235
             SET NAMES latin1 COLLATE utf8mb4_bin    | 1253
             EXECUTE missing                         | 1243
             ;                                       | 1065
@@ -112,5 +112,12 @@ class SessionVariablesTest {
                 WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 900)
                 SELECT SUM(a.i + b.i + c.i + d.i) FROM n a, n b, n c, n d
                 """)).isEqualTo(3024);
+    }
+
+    @Test
+    void realIsFloatOnlyInRealAsFloatMode() {
+        connection.execute("CREATE TABLE a (r REAL); SET sql_mode = 'ANSI'; CREATE TABLE b (r REAL)");
+        assertThat(connection.queryRow("DESCRIBE a")).startsWith("r|double|");
+        assertThat(connection.queryRow("DESCRIBE b")).startsWith("r|float|");
     }
 }

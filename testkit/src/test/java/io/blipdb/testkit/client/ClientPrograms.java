@@ -1,5 +1,6 @@
 package io.blipdb.testkit.client;
 
+import com.google.common.collect.ObjectArrays;
 import io.blipdb.testkit.fault.host.SystemCommands;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,6 +27,15 @@ final class ClientPrograms {
 
     static String runClientWithInput(String program, ClientDatabase database, Path input, Object... arguments)
             throws IOException {
+        return runProgram(program, database, input, ObjectArrays.concat(database.getName(), arguments));
+    }
+
+    static String runWithoutDatabase(String program, ClientDatabase database, Object... arguments) throws IOException {
+        return runProgram(program, database, Path.of("/dev/null"), arguments);
+    }
+
+    private static String runProgram(String program, ClientDatabase database, Path input, Object[] arguments)
+            throws IOException {
         List<Object> command = new ArrayList<>(List.of("sh", "-c", "exec \"$@\" < \"$0\"", input));
         Collections.addAll(command, "env", "MYSQL_PWD=" + database.getPassword());
         command.add(
@@ -33,12 +43,7 @@ final class ClientPrograms {
                         ? TOOLS_DIRECTORY.resolve("mysql/bin").resolve(program)
                         : program);
         Collections.addAll(
-                command,
-                "--no-defaults",
-                "--host=127.0.0.1",
-                "--port=" + database.getPort(0),
-                "--user=root",
-                database.getName());
+                command, "--no-defaults", "--host=127.0.0.1", "--port=" + database.getPort(0), "--user=root");
         Collections.addAll(command, arguments);
         return SystemCommands.runCommand(command.toArray());
     }

@@ -60,6 +60,15 @@ class CommandLineClientTest {
         assertEqualResults(copy, database, DATA_QUERIES);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"mysqldump", "mariadb-dump"})
+    void dumpOfAllDatabasesContainsThoseThatSortBeforeMySql(String dumper) throws Exception {
+        database.execute("CREATE DATABASE IF NOT EXISTS a_first");
+        assertThat(ClientPrograms.runWithoutDatabase(
+                        dumper, database, "--all-databases", "--no-data", "--single-transaction"))
+                .contains("USE `a_first`", "USE `" + database.getName() + "`");
+    }
+
     /** MySQL 8.4 and MariaDB 10.11 produced these dumps after they had loaded shop.sql. */
     @ParameterizedTest
     @ValueSource(strings = {"mysql", "mariadb"})

@@ -26,6 +26,7 @@ record IndexedExpressions(BlockScope scope) {
                     position < table.getColumns().size();
                     position++) {
                 if (holdsValue(source, table.getColumns().get(position), node)) {
+                    source.getRelation().markColumnRead(position);
                     return new TableColumn(source, position);
                 }
             }

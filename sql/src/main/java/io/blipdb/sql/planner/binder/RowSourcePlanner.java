@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.binder;
 
+import io.blipdb.sql.catalog.CatalogKeys;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
@@ -89,7 +90,7 @@ public final class RowSourcePlanner {
     /** Makes later expressions see the only table as {@code view}. */
     public void presentAsView(UpdatableView view, String alias) {
         SourceTable table = Iterables.getOnlyElement(from.getTables());
-        table.presentAsView(view, alias);
+        table.presentAsView(view, alias); state.getContext().recordDescriptorRead(CatalogKeys.encodeViewKey(view.view().name()));
         scope.setNamespace(Namespace.of(table));
     }
 

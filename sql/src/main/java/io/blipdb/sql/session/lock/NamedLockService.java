@@ -107,7 +107,7 @@ public final class NamedLockService implements AutoCloseable {
         byte[] key = encodeKey(name);
         // Unlike a locking point read, a locking scan takes no row lock, which would delay the next holder.
         try (Cursor cursor =
-                transaction.scan(key, Arrays.copyOf(key, key.length + 1), false, ColumnMask.ALL, LockMode.SHARED)) {
+                transaction.scan(key, Keys.getSuccessor(key), false, ColumnMask.ALL, LockMode.SHARED)) {
             while (cursor.next()) {
                 // The snapshot moves when the cursor is exhausted.
             }
