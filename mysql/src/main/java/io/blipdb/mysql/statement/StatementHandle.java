@@ -84,18 +84,21 @@ public final class StatementHandle {
         byte[] nullBitmap = reader.readBytes(Math.ceilDiv(values.length, Byte.SIZE));
         if (reader.readByte() != 0) {
             parameterTypes = reader.readBytes(2L * values.length);
-        } else if (parameterTypes.length == 0) {
-            throw new SqlException(ErrorCode.WRONG_ARGUMENTS, "mysqld_stmt_execute");
         }
         for (int i = 0; i < values.length; i++) {
-            FieldType type = FieldType.forCode(Byte.toUnsignedInt(parameterTypes[2 * i]));
             ByteArrayOutputStream longValue = longData.isEmpty() ? null : longData.get(i);
-            if (longValue != null) {
-                values[i] = ParameterDecoder.decodeString(longValue.toByteArray(), type, characterSet);
-            } else if ((nullBitmap[i / Byte.SIZE] & (1 << (i % Byte.SIZE))) == 0) {
-                boolean unsigned = (parameterTypes[2 * i + 1] & UNSIGNED_FLAG) != 0;
-                values[i] = ParameterDecoder.readValue(reader, type, unsigned, characterSet);
+            if (longValue == null && (nullBitmap[i / Byte.SIZE] & (1 << (i % Byte.SIZE))) != 0) {
+                continue;
             }
+            // Connector/J sends no types as long as every parameter has been NULL.
+            if (parameterTypes.length == 0) {
+                throw new SqlException(ErrorCode.WRONG_ARGUMENTS, "mysqld_stmt_execute");
+            }
+            FieldType type = FieldType.forCode(Byte.toUnsignedInt(parameterTypes[2 * i]));
+            boolean unsigned = (parameterTypes[2 * i + 1] & UNSIGNED_FLAG) != 0;
+            values[i] = longValue == null
+                    ? ParameterDecoder.readValue(reader, type, unsigned, characterSet)
+                    : ParameterDecoder.decodeString(longValue.toByteArray(), type, characterSet);
         }
     }
 }
