@@ -1,8 +1,7 @@
 package io.blipdb.sql.executor.write;
 
-import io.blipdb.replication.Keys;
+import io.blipdb.replication.RowKey;
 import io.blipdb.sql.planner.SourceTable;
-import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -10,11 +9,10 @@ import java.util.Set;
 final class MatchedRows {
     private final Set<MatchedRow> rows = new HashSet<>();
 
-    /** {@code keyHash} spreads the keys, for which {@link ByteBuffer#hashCode()} collides often. */
-    private record MatchedRow(SourceTable source, int keyHash, ByteBuffer key) {}
+    private record MatchedRow(SourceTable source, RowKey key) {}
 
     /** Returns false if {@code source} has already matched the row with {@code key}. */
     boolean addRow(SourceTable source, byte[] key) {
-        return rows.add(new MatchedRow(source, Keys.hashKey(key), ByteBuffer.wrap(key)));
+        return rows.add(new MatchedRow(source, new RowKey(key)));
     }
 }
