@@ -40,7 +40,7 @@ final class InsertExecution {
 
     void insertRows(ResultSink sink) {
         StatementContext statement = context.getStatement();
-        plan.defaults().reportMissingDefaults(statement);
+
         writer.requireCurrentSchema(context);
         InsertSource.Rows rows = plan.source().openRows(frame, context);
         for (long rowNumber = 1; rowNumber <= rows.rowCount(); rowNumber++) {
@@ -61,6 +61,9 @@ final class InsertExecution {
 
     private void insertNextRow(InsertSource.Rows rows) {
         @Nullable Object[] row = plan.defaults().buildRow(rows.reader(), context);
+        if (context.getRowNumber() == 1) {
+            plan.defaults().reportMissingDefaults(context.getStatement());
+        }
         writer.getRules().completeRow(row, context);
         long generatedId = ids == null ? 0 : ids.fillRow(row, rows.rowCount() - context.getRowNumber() + 1);
         RowUpdate update = plan.duplicateUpdate();

@@ -12,6 +12,7 @@ import io.blipdb.sql.expression.Variability;
 import io.blipdb.sql.expression.operator.Logic;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
+import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.planner.SourceTable;
 import io.blipdb.sql.planner.TableColumn;
 import io.blipdb.sql.planner.optimizer.Conjunct;
@@ -120,6 +121,9 @@ class BlockScope implements Scope {
         // A node is bound more than once when a condition is analyzed, but each subquery is planned only once.
         Conjunct.Operand bound = boundSubqueries.get(node);
         if (bound == null) {
+            if (node instanceof ExpressionNode.ScalarSubquery(Query query)) {
+                getState().disableRounding(query);
+            }
             Tracked<Expression> tracked = trackDependencies(() -> subqueries.bindSubquery(node));
             bound = new Conjunct.Operand(tracked.value, tracked.dependencies);
             boundSubqueries.put(node, bound);

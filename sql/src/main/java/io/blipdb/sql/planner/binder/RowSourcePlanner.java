@@ -1,6 +1,5 @@
 package io.blipdb.sql.planner.binder;
 
-import io.blipdb.sql.catalog.CatalogKeys;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
@@ -8,6 +7,7 @@ import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.binder.Scope;
+import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.operator.RowLimit;
@@ -90,7 +90,9 @@ public final class RowSourcePlanner {
     /** Makes later expressions see the only table as {@code view}. */
     public void presentAsView(UpdatableView view, String alias) {
         SourceTable table = Iterables.getOnlyElement(from.getTables());
-        table.presentAsView(view, alias); state.getContext().recordDescriptorRead(CatalogKeys.encodeViewKey(view.view().name()));
+        table.presentAsView(view, alias);
+        state.getContext()
+                .recordDescriptorRead(CatalogKeys.encodeViewKey(view.view().name()));
         scope.setNamespace(Namespace.of(table));
     }
 

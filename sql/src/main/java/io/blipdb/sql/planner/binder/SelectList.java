@@ -21,12 +21,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The select items of a query block with {@code *} expanded, and their lookup by name and by position. */
 final class SelectList {
     private static final int MAXIMUM_ITEM_COUNT = 4096;
+    private static final Pattern TABLES_WITH_WRITTEN_LABELS =
+            Pattern.compile("ENGINES|PLUGINS|PROCESSLIST|\\w+_PRIVILEGES", Pattern.CASE_INSENSITIVE);
 
     private final BlockScope scope;
     private final List<ExpressionNode> nodes = new ArrayList<>();
@@ -44,12 +47,15 @@ final class SelectList {
         }
     }
 
-    /** MySQL labels the columns of information_schema in upper case, however they are written. */
+    /** MySQL labels the columns of most information_schema tables in upper case, however they are written. */
     private String getLabel(SelectItem.SingleColumn item) {
         TableColumn column = item.alias() == null ? scope.findColumn(item.expression()) : null;
         return column != null
                         && Database.INFORMATION_SCHEMA.equalsIgnoreCase(
                                 column.table().getDatabaseName())
+                        && !TABLES_WITH_WRITTEN_LABELS
+                                .matcher(column.table().getAlias())
+                                .matches()
                 ? column.getName()
                 : item.label();
     }

@@ -5,10 +5,8 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.expression.RowValue;
-import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.QueryBody;
-import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.planner.PlanningContext;
 import io.blipdb.sql.type.SqlType;
 import java.util.Set;
@@ -80,16 +78,10 @@ public final class PlanningState {
         return readsData ? ExecutableStatement.Kind.READ : ExecutableStatement.Kind.LOCAL;
     }
 
-    /** Lets the DECIMAL results of {@code query} keep the digits beyond their types, as user variables receive them. */
+    /** Lets the DECIMAL results of {@code query} keep the digits beyond their types, for a variable or an expression. */
     public void disableRounding(Query query) {
         if (query.body() instanceof QueryBody.Select select && !select.distinct()) {
             unroundedBlocks.add(select);
-            for (SelectItem item : select.items()) {
-                if (item instanceof SelectItem.SingleColumn column
-                        && column.expression() instanceof ExpressionNode.ScalarSubquery(Query subquery)) {
-                    disableRounding(subquery);
-                }
-            }
         }
     }
 

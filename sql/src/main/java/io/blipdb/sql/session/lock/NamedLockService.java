@@ -13,7 +13,6 @@ import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -106,8 +105,7 @@ public final class NamedLockService implements AutoCloseable {
     void refreshSnapshot(Transaction transaction, String name) {
         byte[] key = encodeKey(name);
         // Unlike a locking point read, a locking scan takes no row lock, which would delay the next holder.
-        try (Cursor cursor =
-                transaction.scan(key, Keys.getSuccessor(key), false, ColumnMask.ALL, LockMode.SHARED)) {
+        try (Cursor cursor = transaction.scan(key, Keys.getSuccessor(key), false, ColumnMask.ALL, LockMode.SHARED)) {
             while (cursor.next()) {
                 // The snapshot moves when the cursor is exhausted.
             }
