@@ -61,11 +61,11 @@ class CommandLineClientTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"mysqldump", "mariadb-dump"})
-    void dumpOfAllDatabasesContainsThoseThatSortBeforeMySql(String dumper) throws Exception {
+    @CsvSource({"mysqldump, --routines", "mariadb-dump, --ignore-database=mysql"})
+    void dumpOfAllDatabasesContainsThoseThatSortBeforeMySql(String dumper, String option) throws Exception {
         database.execute("CREATE DATABASE IF NOT EXISTS a_first");
         assertThat(ClientPrograms.runWithoutDatabase(
-                        dumper, database, "--all-databases", "--no-data", "--single-transaction"))
+                        dumper, database, "--all-databases", "--no-data", "--single-transaction", option))
                 .contains("USE `a_first`", "USE `" + database.getName() + "`");
     }
 

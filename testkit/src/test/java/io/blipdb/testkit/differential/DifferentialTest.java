@@ -1,5 +1,7 @@
 package io.blipdb.testkit.differential;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.testkit.differential.Outcome.Detail;
 import java.io.IOException;
@@ -82,13 +84,14 @@ class DifferentialTest {
         createDatabase("assignments_" + seed);
         for (int tableIndex = 0; tableIndex < 25; tableIndex++) {
             String table = "t" + tableIndex;
-            servers.compareStatement(
-                    grammar.expandTemplate("CREATE TABLE " + table + " (id INT PRIMARY KEY, c <any_type>)"),
-                    Detail.TYPES);
+            String type = grammar.expandTemplate("<any_type>");
+            servers.compareStatement("CREATE TABLE " + table + " (id INT PRIMARY KEY, c " + type + ")", Detail.TYPES);
             for (int id = 0; id < 20; id++) {
                 if (servers.compareStatement(
                         grammar.expandTemplate("<insert_verb> " + table + " VALUES (" + id + ", <any_value>)"),
-                        Detail.TYPES_AND_WARNINGS)) {
+                        type.matches("(DATE|TIME).*")
+                                ? Detail.TYPES_AND_TEMPORAL_WARNINGS
+                                : Detail.TYPES_AND_WARNINGS)) {
                     servers.compareStatement("SELECT c FROM " + table + " WHERE id = " + id, Detail.TYPES);
                 }
             }
@@ -99,19 +102,35 @@ class DifferentialTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void expressionsHaveTheSameValuesAndTypes(long seed) throws IOException {
-        compareReads(createTables("expressions", seed), "SELECT <expression> FROM <table> a", 2500, Detail.TYPES);
+        compareReads(
+                createTables("expressions", seed, Protocol.TEXT),
+                "SELECT <expression> FROM <table> a",
+                2500,
+                Detail.TYPES);
     }
 
     @ParameterizedTest
     @MethodSource("listSeeds")
     void queriesReturnTheSameRows(long seed) throws IOException {
-        compareReads(createTables("queries", seed), "<query>", 1500, Detail.TYPE_FAMILIES);
+        compareReads(createTables("queries", seed, Protocol.TEXT), "<query>", 1500, Detail.TYPE_FAMILIES);
     }
 
     @ParameterizedTest
     @MethodSource("listSeeds")
     void writesLeaveTheSameRows(long seed) throws IOException {
-        compareWrites(createTables("writes", seed), Detail.TYPES);
+        compareWrites(createTables("writes", seed, Protocol.TEXT), Detail.TYPES);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void preparedQueriesReturnTheSameRows(long seed) throws IOException {
+        compareReads(createTables("queries", seed, Protocol.BINARY), "<query>", 700, Detail.TYPE_FAMILIES);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void preparedWritesLeaveTheSameRows(long seed) throws IOException {
+        compareWrites(createTables("writes", seed, Protocol.BINARY), Detail.TYPES);
     }
 
     @ParameterizedTest
@@ -122,7 +141,7 @@ class DifferentialTest {
         for (String definition : List.of("t1 <first_definition>", "t2 <second_definition>", "t3 <third_definition>")) {
             servers.compareStatement(grammar.expandTemplate("CREATE TABLE " + definition), Detail.TYPES);
         }
-        compareWrites(grammar, Detail.ANY_VIOLATION);
+        compareWrites(grammar, Detail.ANY_KEY_VIOLATION);
     }
 
     @ParameterizedTest
@@ -146,6 +165,7 @@ class DifferentialTest {
             servers.compareStatement(grammar.expandTemplate(template), detail);
         }
         assertNoDifference();
+        assertThat(servers.getErrorRate()).isLessThan(0.1);
     }
 
     private void compareWrites(Grammar grammar, Detail detail) throws IOException {
@@ -159,9 +179,9 @@ class DifferentialTest {
         assertNoDifference();
     }
 
-    private Grammar createTables(String topic, long seed) throws IOException {
+    private Grammar createTables(String topic, long seed, Protocol protocol) throws IOException {
         Grammar grammar = new Grammar(seed, "schema.grammar", "filters.grammar", topic + ".grammar");
-        createDatabase(topic + "_" + seed);
+        createDatabase(topic + "_" + protocol + "_" + seed);
         for (String table : TABLES) {
             servers.compareStatement(
                     grammar.expandTemplate("CREATE TABLE " + table + " <table_definition>"), Detail.TYPES);
@@ -177,6 +197,7 @@ class DifferentialTest {
             servers.compareStatement("SELECT * FROM " + table, Detail.TYPES);
         }
         assertNoDifference();
+        servers.setProtocol(protocol);
         return grammar;
     }
 

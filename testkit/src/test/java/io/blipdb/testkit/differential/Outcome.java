@@ -7,57 +7,71 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.sql.Connection;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** What a client observes of one statement: an error code, an update count, or column types and rows. */
-record Outcome(int errorCode, long updateCount, List<String> columnTypes, List<String> rows, boolean hasWarnings) {
+/** What a client observes of one statement: an error code, an update count, or columns and rows. */
+record Outcome(int errorCode, long updateCount, List<String> columns, List<String> rows, Set<Integer> warningCodes) {
     /** How much of an outcome is compared. Values and error codes always are. */
     enum Detail {
         /** Ignores the width of types, which in MySQL depends on whether the plan uses a temporary table. */
         TYPE_FAMILIES,
         TYPES,
         TYPES_AND_WARNINGS,
-        /** Like {@link #TYPES}, but ignores which constraint is reported for a row that violates several. */
-        ANY_VIOLATION
+        /** Like {@link #TYPES_AND_WARNINGS}, but an invalid date may be out of range (1264) or truncated (1265). */
+        TYPES_AND_TEMPORAL_WARNINGS,
+        /** Like {@link #TYPES}, but ignores which key is reported for a row that violates several. */
+        ANY_KEY_VIOLATION
     }
 
-    private static final List<Integer> VIOLATION_CODES =
-            List.of(1048, 1062, 1138, 1265, 1364, 1366, 1406, 1451, 1452, 1761, 3819);
+    /** InnoDB checks unique and foreign keys index by index, so its choice among them follows its index order. */
+    private static final List<Integer> KEY_VIOLATION_CODES = List.of(1062, 1451, 1452, 1761);
+
+    /** MySQL's code for data that does not fit an altered column depends on its ALTER TABLE algorithm. */
+    private static final List<Integer> CONVERSION_CODES = List.of(1265, 1138, 1406);
+
+    private static final Pattern SUPPLEMENTARY_CHARACTER = Pattern.compile("[^\\x{0}-\\x{FFFF}]");
+    private static final Pattern PARENTHESES = Pattern.compile("\\([^()]*\\)");
 
     /** The last digits of a double depend on the order of summation and on the mathematical library. */
     private static final MathContext DOUBLE_PRECISION = new MathContext(12);
 
-    static Outcome ofError(SQLException error, Detail detail) {
-        boolean isViolation = detail == Detail.ANY_VIOLATION && VIOLATION_CODES.contains(error.getErrorCode());
-        return new Outcome(
-                isViolation ? VIOLATION_CODES.getFirst() : error.getErrorCode(), -1, List.of(), List.of(), false);
+    static Outcome ofError(SQLException error, String sql, Detail detail) {
+        int code = error.getErrorCode();
+        if (code == 0) {
+            throw new AssertionError("The driver or the connection failed: " + sql, error);
+        }
+        List<Integer> equivalentCodes = sql.startsWith("ALTER") ? CONVERSION_CODES : KEY_VIOLATION_CODES;
+        boolean hasEquivalents = detail == Detail.ANY_KEY_VIOLATION && equivalentCodes.contains(code);
+        return new Outcome(hasEquivalents ? equivalentCodes.getFirst() : code, -1, List.of(), List.of(), Set.of());
     }
 
-    static Outcome executeStatement(Connection connection, String sql, Detail detail) throws SQLException {
-        try (Statement statement = connection.createStatement()) {
-            statement.setEscapeProcessing(false);
-            List<String> types = new ArrayList<>();
-            List<String> rows = new ArrayList<>();
-            if (statement.execute(sql)) {
-                readResult(statement.getResultSet(), types, rows);
-            }
-            if (!sql.matches(".* ORDER BY [^()]*")) {
+    static Outcome executeStatement(Connection connection, Protocol protocol, String sql, Detail detail)
+            throws SQLException {
+        try (Statement statement = protocol.executeStatement(connection, sql)) {
+            ResultSet result = statement.getResultSet();
+            List<String> columns = result == null ? List.of() : describeColumns(result.getMetaData(), sql, detail);
+            List<String> rows = result == null ? new ArrayList<>() : readRows(result, protocol);
+            if (!isOrdered(sql)) {
                 Collections.sort(rows);
             }
-            types.replaceAll(type -> normalizeType(type, detail));
             // The count of ALTER TABLE only tells whether MySQL copied the table.
             return new Outcome(
                     0,
                     sql.startsWith("ALTER") ? 0 : statement.getUpdateCount(),
-                    types,
+                    columns,
                     rows,
-                    detail == Detail.TYPES_AND_WARNINGS && hasDataWarning(statement));
+                    readWarningCodes(connection, detail));
         }
     }
 
@@ -70,30 +84,63 @@ record Outcome(int errorCode, long updateCount, List<String> columnTypes, List<S
         other.rows.forEach(ownRows::remove);
         String result = updateCount >= 0
                 ? updateCount + " affected"
-                : columnTypes + " " + rows.size() + " rows " + Ascii.truncate(ownRows.toString(), 300, "...");
-        return hasWarnings ? result + " with warnings" : result;
+                : columns + " " + rows.size() + " rows " + Ascii.truncate(ownRows.toString(), 300, "...");
+        return warningCodes.isEmpty() ? result : result + " with warnings " + warningCodes;
     }
 
-    private static void readResult(ResultSet result, List<String> types, List<String> rows) throws SQLException {
-        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-            types.add(result.getMetaData().getColumnTypeName(column));
+    private static boolean isOrdered(String sql) {
+        Matcher innermost = PARENTHESES.matcher(sql);
+        return innermost.find() ? isOrdered(innermost.replaceAll("")) : sql.contains(" ORDER BY ");
+    }
+
+    /** The types of a table's own columns must match exactly. */
+    private static List<String> describeColumns(ResultSetMetaData metadata, String sql, Detail detail)
+            throws SQLException {
+        boolean selectsTableColumns = sql.matches("SELECT (\\*|c) FROM t\\d+( WHERE.*)?");
+        List<String> columns = new ArrayList<>();
+        for (int column = 1; column <= metadata.getColumnCount(); column++) {
+            String type = metadata.getColumnTypeName(column);
+            // MySQL's identifiers are utf8mb3.
+            String label = SUPPLEMENTARY_CHARACTER
+                    .matcher(metadata.getColumnLabel(column))
+                    .replaceAll("?");
+            columns.add(label + " "
+                    + (selectsTableColumns
+                            ? type
+                                    + List.of(
+                                            metadata.getPrecision(column),
+                                            metadata.getScale(column),
+                                            metadata.isNullable(column))
+                            : normalizeType(type, detail)));
         }
+        return columns;
+    }
+
+    private static List<String> readRows(ResultSet result, Protocol protocol) throws SQLException {
+        ResultSetMetaData metadata = result.getMetaData();
+        List<String> rows = new ArrayList<>();
         while (result.next()) {
             StringJoiner row = new StringJoiner("|");
-            for (int index = 0; index < types.size(); index++) {
-                byte[] cell = result.getBytes(index + 1);
-                row.add(cell == null ? "NULL" : formatCell(cell, types.get(index)));
+            for (int column = 1; column <= metadata.getColumnCount(); column++) {
+                row.add(formatCell(result, column, metadata.getColumnTypeName(column), protocol));
             }
             rows.add(row.toString());
         }
+        return rows;
     }
 
-    private static String formatCell(byte[] cell, String type) {
-        String text = new String(cell, UTF_8);
-        if (type.startsWith("DOUBLE")) {
-            return String.valueOf(new BigDecimal(text, DOUBLE_PRECISION).doubleValue());
+    private static String formatCell(ResultSet result, int column, String type, Protocol protocol) throws SQLException {
+        byte[] cell = result.getBytes(column);
+        if (cell == null) {
+            return "NULL";
         }
-        return type.matches("BIT|.*BINARY|.*BLOB") ? "0x" + HexFormat.of().formatHex(cell) : "'" + text + "'";
+        if (type.startsWith("DOUBLE")) {
+            return String.valueOf(new BigDecimal(result.getDouble(column), DOUBLE_PRECISION).doubleValue());
+        }
+        if (type.equals("BIT") || type.endsWith("BINARY") || type.endsWith("BLOB")) {
+            return "0x" + HexFormat.of().formatHex(cell);
+        }
+        return "'" + (protocol == Protocol.TEXT ? new String(cell, UTF_8) : result.getString(column)) + "'";
     }
 
     /** MySQL picks between VARCHAR and the TEXT sizes by a length estimate that BlipDB does not reproduce exactly. */
@@ -105,14 +152,21 @@ record Outcome(int errorCode, long updateCount, List<String> columnTypes, List<S
     }
 
     /** Ignores notes, and MySQL's warnings about deprecated date delimiters. */
-    private static boolean hasDataWarning(Statement statement) throws SQLException {
-        boolean isFound = false;
-        try (ResultSet warnings = statement.executeQuery("SHOW WARNINGS")) {
+    private static Set<Integer> readWarningCodes(Connection connection, Detail detail) throws SQLException {
+        if (detail != Detail.TYPES_AND_WARNINGS && detail != Detail.TYPES_AND_TEMPORAL_WARNINGS) {
+            return Set.of();
+        }
+        Set<Integer> codes = new TreeSet<>();
+        try (Statement statement = connection.createStatement();
+                ResultSet warnings = statement.executeQuery("SHOW WARNINGS")) {
             while (warnings.next()) {
-                isFound |= warnings.getString("Level").equals("Warning")
-                        && !warnings.getString("Message").contains("deprecated");
+                if (warnings.getString("Level").equals("Warning")
+                        && !warnings.getString("Message").contains("deprecated")) {
+                    int code = warnings.getInt("Code");
+                    codes.add(code == 1264 && detail == Detail.TYPES_AND_TEMPORAL_WARNINGS ? 1265 : code);
+                }
             }
         }
-        return isFound;
+        return codes;
     }
 }

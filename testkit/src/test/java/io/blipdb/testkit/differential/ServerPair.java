@@ -18,9 +18,22 @@ final class ServerPair implements AutoCloseable {
     private final List<String> differences = new ArrayList<>();
     private final List<String> transcript = new ArrayList<>();
 
+    private Protocol protocol = Protocol.TEXT;
+    private int statementCount;
+    private int errorCount;
+
     ServerPair(int mysqlPort, int blipdbPort, String blipdbPassword) throws SQLException {
         mysql = openConnection(mysqlPort, "");
         blipdb = openConnection(blipdbPort, blipdbPassword);
+    }
+
+    void setProtocol(Protocol newProtocol) {
+        protocol = newProtocol;
+    }
+
+    /** Returns the fraction of statements that MySQL rejected. Equal errors say little about a result. */
+    double getErrorRate() {
+        return (double) errorCount / statementCount;
     }
 
     /** Returns whether both servers gave the same outcome. */
@@ -29,6 +42,8 @@ final class ServerPair implements AutoCloseable {
         Outcome expected = executeStatement(mysql, sql, detail, errorMessages);
         Outcome actual = executeStatement(blipdb, sql, detail, errorMessages);
         transcript.add(sql + ";");
+        statementCount++;
+        errorCount += expected.errorCode() == 0 ? 0 : 1;
         if (!expected.equals(actual)) {
             String difference = "# MySQL:  " + expected.describeAgainst(actual) + "\n# BlipDB: "
                     + actual.describeAgainst(expected) + " " + String.join(" / ", errorMessages);
@@ -61,13 +76,13 @@ final class ServerPair implements AutoCloseable {
         }
     }
 
-    private static Outcome executeStatement(
+    private Outcome executeStatement(
             Connection connection, String sql, Outcome.Detail detail, List<String> errorMessages) {
         try {
-            return Outcome.executeStatement(connection, sql, detail);
+            return Outcome.executeStatement(connection, protocol, sql, detail);
         } catch (SQLException e) {
             errorMessages.add(e.getMessage());
-            return Outcome.ofError(e, detail);
+            return Outcome.ofError(e, sql, detail);
         }
     }
 
@@ -75,6 +90,7 @@ final class ServerPair implements AutoCloseable {
         return DriverManager.getConnection(
                 "jdbc:mysql://127.0.0.1:" + port
                         + "/?sslMode=DISABLED&allowPublicKeyRetrieval=true&useAffectedRows=true&allowLoadLocalInfile=true"
+                        + "&useServerPrepStmts=true&emulateUnsupportedPstmts=false&processEscapeCodesForPrepStmts=false"
                         + "&jdbcCompliantTruncation=false&tinyInt1isBit=false&characterSetResults=UTF-8&socketTimeout=120000",
                 "root",
                 password);
