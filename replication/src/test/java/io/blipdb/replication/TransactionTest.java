@@ -142,7 +142,20 @@ class TransactionTest extends ClusterFixture {
     }
 
     @Test
-    void readsBeyondTheMemoryBoundAreStillCertified() {
+void readsBeyondTheMemoryBudgetAreCertifiedAsRangesAndLeaveMemoryForWrites() {
+List<Transaction> readers = IntStream.range(0, 10).mapToObj(readerId -> executeOn(0, transaction -> {
+  IntStream.range(0, 50_000).forEach(index -> readValue(transaction, 2 * index));
+  transaction.put(createKey(OTHER_TABLE, readerId), createRow(1), ColumnMask.ALL);
+})).toList();
+int unreadId = 1235;
+cluster.commitOn(0, writer -> writer.put(createKey(unreadId), new byte[4 << 20], ColumnMask.ALL));
+
+assertCommits(readers.getFirst());
+assertConflicts(readers.getLast());
+}
+
+@Test
+void readsBeyondTheMemoryBoundAreStillCertified() {
         Transaction reader = executeOn(0, transaction -> {
             IntStream.range(0, 300_000).forEach(id -> readValue(transaction, id));
             transaction.put(createKey(OTHER_TABLE, 1), createRow(1), ColumnMask.ALL);
@@ -150,7 +163,7 @@ class TransactionTest extends ClusterFixture {
         insertRows(1234);
 
         assertConflicts(reader);
-    }
+}
 
     @Test
     void transactionMemoryIsBoundedAndReturnedOnClose() {

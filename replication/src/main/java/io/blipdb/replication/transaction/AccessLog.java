@@ -23,7 +23,7 @@ final class AccessLog {
 
     private AccessSet accesses = new AccessSet(new ArrayList<>());
     private int statementStartIndex;
-    private long weightBytes;
+    private long weightBytes; private int newPlainReadCount;
     private long compactionThresholdBytes = 2 * MAX_READ_WEIGHT_BYTES;
 
     AccessSet getAccessSet() {
@@ -37,10 +37,11 @@ final class AccessLog {
     void addAccess(Access access) {
         accesses.addAccess(access);
         weightBytes += access.getWeightBytes();
-        if (weightBytes > compactionThresholdBytes) {
-            compactAccesses();
-        }
-    }
+        if (isPlainRead(access)) { newPlainReadCount++; }
+if (weightBytes > compactionThresholdBytes) { compactAccesses(MAX_READ_WEIGHT_BYTES); } }
+
+/** Covers the plain reads by ranges now, unless too few are new to pay for a pass over the log. */
+void shrinkReads() { if (newPlainReadCount > accesses.getAccesses().size() / 4) { compactAccesses(0); } }
 
     void beginStatement() {
         statementStartIndex = accesses.getAccesses().size();
@@ -53,10 +54,10 @@ final class AccessLog {
         accesses.truncateTo(statementStartIndex);
     }
 
-    private void compactAccesses() {
+    private void compactAccesses(long maxReadWeightBytes) { newPlainReadCount = 0;
         List<Access> all = accesses.getAccesses();
-        List<Access> compacted = compactPart(all.subList(0, statementStartIndex));
-        List<Access> statement = compactPart(all.subList(statementStartIndex, all.size()));
+        List<Access> compacted = compactPart(all.subList(0, statementStartIndex), maxReadWeightBytes);
+        List<Access> statement = compactPart(all.subList(statementStartIndex, all.size()), maxReadWeightBytes);
         statementStartIndex = compacted.size();
         compacted.addAll(statement);
         accesses = new AccessSet(compacted);
@@ -64,14 +65,16 @@ final class AccessLog {
         compactionThresholdBytes = 2 * Math.max(weightBytes, MAX_READ_WEIGHT_BYTES);
     }
 
-    private static List<Access> compactPart(List<Access> part) {
+    /** Catalog reads are few, and a range over them would conflict with schema changes of unrelated tables. */
+private static boolean isPlainRead(Access access) { return (access.kind() == AccessKind.READ || access.kind() == AccessKind.SNAPSHOT_READ) && Keys.getKeyspaceId(access.key()) != Keys.CATALOG_KEYSPACE_ID; }
+
+private static List<Access> compactPart(List<Access> part, long maxReadWeightBytes) {
         List<Access> reads = new ArrayList<>();
         List<Access> result = new ArrayList<>();
         for (Access access : new LinkedHashSet<>(part)) {
-            boolean plain = access.kind() == AccessKind.READ || access.kind() == AccessKind.SNAPSHOT_READ;
-            (plain ? reads : result).add(access);
+            (isPlainRead(access) ? reads : result).add(access);
         }
-        result.addAll(sumWeights(reads) > MAX_READ_WEIGHT_BYTES ? coverByRanges(reads) : reads);
+        result.addAll(sumWeights(reads) > maxReadWeightBytes ? coverByRanges(reads) : reads);
         return result;
     }
 

@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Bounds the heap that the large transactions of one node hold together, so that they cannot exhaust it. */
 public final class MemoryBudget {
     /** Each transaction may use one unit without a reservation, so small ones never touch the shared counter. */
-    private static final long UNIT_BYTES = 256 << 10;
+    static final long UNIT_BYTES = 256 << 10;
 
     private final long limitBytes;
     private final AtomicLong reservedBytes = new AtomicLong();
@@ -15,7 +15,10 @@ public final class MemoryBudget {
         this.limitBytes = limitBytes;
     }
 
-    /** Grows a reservation of {@code heldBytes} to cover {@code usedBytes}, and returns its new size. */
+    /** Plain reads can be held less precisely, so they leave half of the budget to writes, which cannot. */
+boolean hasCapacityForReads() { return reservedBytes.get() < limitBytes / 2; }
+
+/** Grows a reservation of {@code heldBytes} to cover {@code usedBytes}, and returns its new size. */
     long growReservation(long heldBytes, long usedBytes) {
         long missingBytes = usedBytes - heldBytes;
         if (missingBytes <= UNIT_BYTES) {

@@ -63,8 +63,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public CompletableFuture<@Nullable Void> beginStatement() {
-        checkState(!ended, "The transaction has ended");
-        snapshot.cancelAdvance();
+        checkState(!ended, "The transaction has ended"); cancelStatement();
         data.endStatement();
         data.getLocks().beginStatement();
         if (!localRead && !services.appliedState().isPrimary()) {
@@ -82,8 +81,9 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         data.discardStatement();
     }
 
-    @Override
-    public void disableStatementRestart() {
+    @Override public void cancelStatement() { snapshot.cancelAdvance(); data.getLocks().cancelWait(); }
+
+@Override public void disableStatementRestart() {
         data.getLocks().disableRestart();
     }
 
@@ -121,7 +121,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     public byte @Nullable [] get(byte[] key, long columnMask, LockMode mode, LockWaitPolicy waitPolicy) {
         AccessKind kind = getAccessKind(mode);
         if (kind != null && kind.isColumnRead()) {
-            data.recordAccess(Access.ofKey(kind, key, columnMask | ColumnMask.EXISTENCE));
+            data.recordRead(Access.ofKey(kind, key, columnMask | ColumnMask.EXISTENCE));
         } else if (kind != null && !data.lockAndRecord(kind, key, waitPolicy)) {
             return null;
         }
@@ -152,7 +152,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public void requireUnchanged(byte[] key, long columnMask) {
-        data.recordAccess(Access.ofKey(AccessKind.READ, key, columnMask | ColumnMask.EXISTENCE));
+        data.recordRead(Access.ofKey(AccessKind.READ, key, columnMask | ColumnMask.EXISTENCE));
     }
 
     @Override
@@ -224,8 +224,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
             return hasWrites ? createNotPrimaryFuture() : CompletableFuture.<@Nullable Void>completedFuture(null);
         }
         checkState(!localRead && !singleQuery, "A read-only transaction has writes");
-        ended = true;
-        snapshot.cancelAdvance();
+        ended = true; cancelStatement();
         data.endStatement();
         return services.committer().submitCommit(this, requireNonNull(snapshot.detach()), executor);
     }

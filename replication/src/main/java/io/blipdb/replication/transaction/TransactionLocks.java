@@ -64,13 +64,12 @@ final class TransactionLocks {
         restartAllowed = false;
     }
 
-    void beginStatement() {
-        if (restarted) {
+    void cancelWait() { if (restarted) {
             try (var completions = new CompletionBatch()) {
                 getManager().resetStatement(getOwner(), completions);
-            }
-        }
-        restartAllowed = true;
+            } } }
+
+void beginStatement() { restartAllowed = true;
         restarted = false;
         advanceCount = 0;
         statementStartSeqno = services.appliedState().getAppliedSeqno();
