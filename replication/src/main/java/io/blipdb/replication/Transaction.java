@@ -27,8 +27,8 @@ public interface Transaction extends AutoCloseable {
      */
     void restartStatement();
 
-/** Cancels the wait for a lock or snapshot, if any, of a statement that has failed. The transaction stays open. */
-void cancelStatement();
+    /** Cancels the wait for a lock or snapshot, if any, of a statement that has failed. The transaction stays open. */
+    void cancelStatement();
 
     /**
      * Declares that the current statement has sent output and cannot be executed again. Until the next statement, lock

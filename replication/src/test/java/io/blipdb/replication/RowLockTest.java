@@ -60,12 +60,18 @@ class RowLockTest extends ClusterFixture {
         assertCommits(waiter);
     }
 
-    @ParameterizedTest(name = "explicitly: {0}") @ValueSource(booleans = {false, true}) void abandonedWaitIsCancelled(boolean explicitly) {
+    @ParameterizedTest(name = "explicitly: {0}")
+    @ValueSource(booleans = {false, true})
+    void abandonedWaitIsCancelled(boolean explicitly) {
         Transaction holder = executeOn(0, incrementRow(1));
         Transaction waiter = cluster.beginTransaction(0, IsolationLevel.SERIALIZABLE);
         assertThatThrownBy(() -> incrementRow(1).accept(waiter)).isInstanceOf(RestartStatementException.class);
 
-        if (explicitly) { waiter.cancelStatement(); } else { cluster.executeStatement(waiter, incrementRow(2)); }
+        if (explicitly) {
+            waiter.cancelStatement();
+        } else {
+            cluster.executeStatement(waiter, incrementRow(2));
+        }
         holder.close();
 
         assertCommits(executeOn(0, incrementRow(1)));

@@ -142,20 +142,22 @@ class TransactionTest extends ClusterFixture {
     }
 
     @Test
-void readsBeyondTheMemoryBudgetAreCertifiedAsRangesAndLeaveMemoryForWrites() {
-List<Transaction> readers = IntStream.range(0, 10).mapToObj(readerId -> executeOn(0, transaction -> {
-  IntStream.range(0, 50_000).forEach(index -> readValue(transaction, 2 * index));
-  transaction.put(createKey(OTHER_TABLE, readerId), createRow(1), ColumnMask.ALL);
-})).toList();
-int unreadId = 1235;
-cluster.commitOn(0, writer -> writer.put(createKey(unreadId), new byte[4 << 20], ColumnMask.ALL));
+    void readsBeyondTheMemoryBudgetAreCertifiedAsRangesAndLeaveMemoryForWrites() {
+        List<Transaction> readers = IntStream.range(0, 10)
+                .mapToObj(readerId -> executeOn(0, transaction -> {
+                    IntStream.range(0, 50_000).forEach(index -> readValue(transaction, 2 * index));
+                    transaction.put(createKey(OTHER_TABLE, readerId), createRow(1), ColumnMask.ALL);
+                }))
+                .toList();
+        int unreadId = 1235;
+        cluster.commitOn(0, writer -> writer.put(createKey(unreadId), new byte[4 << 20], ColumnMask.ALL));
 
-assertCommits(readers.getFirst());
-assertConflicts(readers.getLast());
-}
+        assertCommits(readers.getFirst());
+        assertConflicts(readers.getLast());
+    }
 
-@Test
-void readsBeyondTheMemoryBoundAreStillCertified() {
+    @Test
+    void readsBeyondTheMemoryBoundAreStillCertified() {
         Transaction reader = executeOn(0, transaction -> {
             IntStream.range(0, 300_000).forEach(id -> readValue(transaction, id));
             transaction.put(createKey(OTHER_TABLE, 1), createRow(1), ColumnMask.ALL);
@@ -163,7 +165,7 @@ void readsBeyondTheMemoryBoundAreStillCertified() {
         insertRows(1234);
 
         assertConflicts(reader);
-}
+    }
 
     @Test
     void transactionMemoryIsBoundedAndReturnedOnClose() {

@@ -23,7 +23,8 @@ final class AccessLog {
 
     private AccessSet accesses = new AccessSet(new ArrayList<>());
     private int statementStartIndex;
-    private long weightBytes; private int newPlainReadCount;
+    private long weightBytes;
+    private int newPlainReadCount;
     private long compactionThresholdBytes = 2 * MAX_READ_WEIGHT_BYTES;
 
     AccessSet getAccessSet() {
@@ -37,11 +38,20 @@ final class AccessLog {
     void addAccess(Access access) {
         accesses.addAccess(access);
         weightBytes += access.getWeightBytes();
-        if (isPlainRead(access)) { newPlainReadCount++; }
-if (weightBytes > compactionThresholdBytes) { compactAccesses(MAX_READ_WEIGHT_BYTES); } }
+        if (isPlainRead(access)) {
+            newPlainReadCount++;
+        }
+        if (weightBytes > compactionThresholdBytes) {
+            compactAccesses(MAX_READ_WEIGHT_BYTES);
+        }
+    }
 
-/** Covers the plain reads by ranges now, unless too few are new to pay for a pass over the log. */
-void shrinkReads() { if (newPlainReadCount > accesses.getAccesses().size() / 4) { compactAccesses(0); } }
+    /** Covers the plain reads by ranges now, unless too few are new to pay for a pass over the log. */
+    void shrinkReads() {
+        if (newPlainReadCount > accesses.getAccesses().size() / 4) {
+            compactAccesses(0);
+        }
+    }
 
     void beginStatement() {
         statementStartIndex = accesses.getAccesses().size();
@@ -54,7 +64,8 @@ void shrinkReads() { if (newPlainReadCount > accesses.getAccesses().size() / 4) 
         accesses.truncateTo(statementStartIndex);
     }
 
-    private void compactAccesses(long maxReadWeightBytes) { newPlainReadCount = 0;
+    private void compactAccesses(long maxReadWeightBytes) {
+        newPlainReadCount = 0;
         List<Access> all = accesses.getAccesses();
         List<Access> compacted = compactPart(all.subList(0, statementStartIndex), maxReadWeightBytes);
         List<Access> statement = compactPart(all.subList(statementStartIndex, all.size()), maxReadWeightBytes);
@@ -66,9 +77,12 @@ void shrinkReads() { if (newPlainReadCount > accesses.getAccesses().size() / 4) 
     }
 
     /** Catalog reads are few, and a range over them would conflict with schema changes of unrelated tables. */
-private static boolean isPlainRead(Access access) { return (access.kind() == AccessKind.READ || access.kind() == AccessKind.SNAPSHOT_READ) && Keys.getKeyspaceId(access.key()) != Keys.CATALOG_KEYSPACE_ID; }
+    private static boolean isPlainRead(Access access) {
+        return (access.kind() == AccessKind.READ || access.kind() == AccessKind.SNAPSHOT_READ)
+                && Keys.getKeyspaceId(access.key()) != Keys.CATALOG_KEYSPACE_ID;
+    }
 
-private static List<Access> compactPart(List<Access> part, long maxReadWeightBytes) {
+    private static List<Access> compactPart(List<Access> part, long maxReadWeightBytes) {
         List<Access> reads = new ArrayList<>();
         List<Access> result = new ArrayList<>();
         for (Access access : new LinkedHashSet<>(part)) {

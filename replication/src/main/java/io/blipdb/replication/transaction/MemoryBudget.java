@@ -16,9 +16,11 @@ public final class MemoryBudget {
     }
 
     /** Plain reads can be held less precisely, so they leave half of the budget to writes, which cannot. */
-boolean hasCapacityForReads() { return reservedBytes.get() < limitBytes / 2; }
+    boolean hasCapacityForReads() {
+        return reservedBytes.get() < limitBytes / 2;
+    }
 
-/** Grows a reservation of {@code heldBytes} to cover {@code usedBytes}, and returns its new size. */
+    /** Grows a reservation of {@code heldBytes} to cover {@code usedBytes}, and returns its new size. */
     long growReservation(long heldBytes, long usedBytes) {
         long missingBytes = usedBytes - heldBytes;
         if (missingBytes <= UNIT_BYTES) {

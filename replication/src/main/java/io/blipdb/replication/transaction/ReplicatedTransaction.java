@@ -63,7 +63,8 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public CompletableFuture<@Nullable Void> beginStatement() {
-        checkState(!ended, "The transaction has ended"); cancelStatement();
+        checkState(!ended, "The transaction has ended");
+        cancelStatement();
         data.endStatement();
         data.getLocks().beginStatement();
         if (!localRead && !services.appliedState().isPrimary()) {
@@ -81,9 +82,14 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         data.discardStatement();
     }
 
-    @Override public void cancelStatement() { snapshot.cancelAdvance(); data.getLocks().cancelWait(); }
+    @Override
+    public void cancelStatement() {
+        snapshot.cancelAdvance();
+        data.getLocks().cancelWait();
+    }
 
-@Override public void disableStatementRestart() {
+    @Override
+    public void disableStatementRestart() {
         data.getLocks().disableRestart();
     }
 
@@ -224,7 +230,8 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
             return hasWrites ? createNotPrimaryFuture() : CompletableFuture.<@Nullable Void>completedFuture(null);
         }
         checkState(!localRead && !singleQuery, "A read-only transaction has writes");
-        ended = true; cancelStatement();
+        ended = true;
+        cancelStatement();
         data.endStatement();
         return services.committer().submitCommit(this, requireNonNull(snapshot.detach()), executor);
     }

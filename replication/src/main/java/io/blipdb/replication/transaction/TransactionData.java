@@ -62,7 +62,8 @@ final class TransactionData {
     /** Opens a cursor whose traversed range is recorded as {@code kind}, or not at all if that is null. */
     Cursor openCursor(
             MergingCursor.Range range, WriteBuffer visibleWrites, long columnMask, @Nullable AccessKind kind) {
-        reserveReadMemory(); Cursor opened = new MergingCursor(range, snapshot, visibleWrites, new MergingCursor.Listener() {
+        reserveReadMemory();
+        Cursor opened = new MergingCursor(range, snapshot, visibleWrites, new MergingCursor.Listener() {
             @Override
             public byte @Nullable [] resolveWrite(Write write) {
                 return TransactionData.this.resolveWrite(write, columnMask);
@@ -100,9 +101,12 @@ final class TransactionData {
         return true;
     }
 
-    void recordRead(Access access) { recordAccess(access); reserveReadMemory(); }
+    void recordRead(Access access) {
+        recordAccess(access);
+        reserveReadMemory();
+    }
 
-private void recordAccess(Access access) {
+    private void recordAccess(Access access) {
         checkArgument(Keys.getKeyspaceId(access.key()) >= 0, "Negative keyspace ids are reserved");
         accessLog.addAccess(access);
     }
@@ -187,16 +191,23 @@ private void recordAccess(Access access) {
         services.memoryBudget().releaseReservation(reservedBytes);
     }
 
-private void reserveReadMemory() {
-if (estimateHeapBytes() - reservedBytes > MemoryBudget.UNIT_BYTES) {
- if (!services.memoryBudget().hasCapacityForReads()) { accessLog.shrinkReads(); }
- reserveMemory();
-} }
+    private void reserveReadMemory() {
+        if (estimateHeapBytes() - reservedBytes > MemoryBudget.UNIT_BYTES) {
+            if (!services.memoryBudget().hasCapacityForReads()) {
+                accessLog.shrinkReads();
+            }
+            reserveMemory();
+        }
+    }
 
-private void reserveMemory() { reservedBytes = services.memoryBudget().growReservation(reservedBytes, estimateHeapBytes()); }
+    private void reserveMemory() {
+        reservedBytes = services.memoryBudget().growReservation(reservedBytes, estimateHeapBytes());
+    }
 
-/** Counts half of the nominal weight, because accesses share their keys with the writes and are not indexed. */
-private long estimateHeapBytes() { return writes.estimateHeapBytes() + accessLog.getWeightBytes() / 2; }
+    /** Counts half of the nominal weight, because accesses share their keys with the writes and are not indexed. */
+    private long estimateHeapBytes() {
+        return writes.estimateHeapBytes() + accessLog.getWeightBytes() / 2;
+    }
 
     private RestartStatementException restartAtSeqno(long seqno) {
         // The cursors must be closed before the snapshot under them is.

@@ -64,12 +64,16 @@ final class TransactionLocks {
         restartAllowed = false;
     }
 
-    void cancelWait() { if (restarted) {
+    void cancelWait() {
+        if (restarted) {
             try (var completions = new CompletionBatch()) {
                 getManager().resetStatement(getOwner(), completions);
-            } } }
+            }
+        }
+    }
 
-void beginStatement() { restartAllowed = true;
+    void beginStatement() {
+        restartAllowed = true;
         restarted = false;
         advanceCount = 0;
         statementStartSeqno = services.appliedState().getAppliedSeqno();

@@ -279,7 +279,11 @@ final class StatementExecution {
     private void sendError(Throwable cause) {
         if (Failures.isConflict(cause) || (transaction.isOpen() && transaction.isAutocommitted())) {
             transaction.rollback();
-        } else if (!transaction.hasSnapshot()) { transaction.discardSnapshot(); } else { transaction.getTransaction().cancelStatement(); }
+        } else if (!transaction.hasSnapshot()) {
+            transaction.discardSnapshot();
+        } else {
+            transaction.getTransaction().cancelStatement();
+        }
         attempt.restoreAutocommit();
         SqlException error = Failures.toSqlException(cause);
         session.getState().setRowCount(-1);

@@ -1,0 +1,61 @@
+# Row locks
+
+## Problem
+
+Certification admits one winner per hot row and commit round. With 160 buyers on one row, 98.7% of attempts aborted.
+
+## Each mechanism by itself
+
+`./blipdb bench hot-event`, five processes on one 32-core machine with a load average of 29 to 51 from other work, 160
+connections, three alternating rounds of 3 s. One mechanism at a time was disabled by a temporary switch. Every run
+passed the benchmark's verification. Galera is one run of `./blipdb compare` on the same machine.
+
+| Pattern | Configuration | Per second | Aborts | Worst p99 |
+|---|---|---|---|---|
+| General admission | All mechanisms | 8,959 / 15,151 / 11,581 | 0% | 47 ms |
+| | No guarded deltas | 231 / 251 / 190 | 0% | 933 ms |
+| | Galera | 493 | 96.5% | 2,529 ms |
+| Best available | All mechanisms | 6,413 / 5,631 / 8,270 | 0.2% | 62 ms |
+| | No locks at the sequencer | 4,690 / 3,694 / 2,555 | 78% | 314 ms |
+| | One request per row instead of a batch | 468 / 427 / 444 | 0% | 6,537 ms |
+| | Scans start at the head of the range | 2,588 / 1,748 / 2,011 | 0.2% | 184 ms |
+| | Galera | 448 | 52% | 2,456 ms |
+| Lock and count | All mechanisms | 153 / 187 / 208 | 0% | 1,204 ms |
+| | No locks at the sequencer | 208 / 229 / 251 | 80% | 2,824 ms |
+| | No locks or snapshot advance | 155 / 152 / 159 | 98.7% | 3,979 ms |
+| | Galera | 702 | 97.4% | 1,014 ms |
+| Chosen seat | All mechanisms | 30,461 / 39,474 / 26,465 | 0% | 15 ms |
+| | No locks or snapshot advance | 38,641 / 24,369 / 40,633 | 0% | 15 ms |
+| | Galera | 22,498 | 0% | 21 ms |
+| Foreign key | All mechanisms, one run | 21,292 | 0% | 18 ms |
+| | Galera | 10,095 | 0% | 48 ms |
+
+## What the numbers say
+
+- **Locks buy fairness, not rate.** On one row they remove the aborts and give each node its fifth, at a cost of about 20% of the rate for
+  two more hops per handoff. For the chosen seat, the server's retry of autocommit statements does all the work.
+- **Lock and count misses its target** of Galera's rate, by 3 to 5 times. The next holder must see the previous commit,
+  so each sale takes a whole commit (2.5 ms measured here) plus the count (2.9 ms for 2,269 rows). Galera's cycle is 1.4 ms.
+  Releasing at broadcast would save two hops of that; only letting the next holder read uncommitted writes would remove
+  the commit, and it would show clients data that may be rolled back. Neither was built.
+- **SKIP LOCKED needs batches.** All nodes see the same first free row. With a request per row the sequencer's own clients
+  win nearly every race, and the smallest node got 1.5% of the sales. A request now lists spare candidates, and the
+  server grants the first free ones.
+- **Wrong guess:** that locking would limit best available. The first version ran at 1,448/s because each scan stepped over
+  the index tombstones of all seats sold so far. Remembering the first live key gave only 2,073/s: a statement restarts on
+  its earlier snapshot after the lock reply, for which the remembered key was too new. Keeping it per version gave 7,165/s.
+
+## A holder that pauses
+
+20 connections increment one row under `FOR UPDATE`. A node gets SIGSTOP for 1.9 s while it holds the lock. The longest
+interval without a commit on the other nodes was 122, 138 and 125 ms for a member, and 118, 107 and 104 ms for the
+sequencer. The counter equalled the 9,478 acknowledged commits.
+
+Each paused member cost 68 to 94 aborts: it took its own pause for a silent server and bypassed the locks for 250 ms. With
+that timer restarted after a pause, the same six faults cost 4 aborts in all, with gaps of 115 to 134 ms.
+
+## Deadlocks across the two tables
+
+A cycle with one local and one cluster-wide wait is visible in neither table. Sending all local waits to the sequencer would
+cost every transaction. Since locks are advisory, a transaction that has waited locally for 100 ms releases its
+cluster-wide locks instead, which leaves a purely local cycle or an ordinary conflict.
