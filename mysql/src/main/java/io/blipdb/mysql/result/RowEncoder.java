@@ -48,6 +48,7 @@ record RowEncoder(PacketWriter writer, RowFormat format, ColumnDefinitions colum
         } else if (value instanceof BigDecimal decimal
                 && decimal.scale() == type.scale()
                 && decimal.signum() >= 0
+                && type.zerofillWidth() == null
                 && decimal.precision() <= MAX_LONG_DIGIT_COUNT) {
             writer.writeLengthEncodedDigits(
                     decimal.scaleByPowerOfTen(type.scale()).longValue(), type.scale());
