@@ -45,5 +45,7 @@ second back.
 - With the full 2 MiB window, a 128 MiB message delayed other origins by 65 ms on 100 MB/s links. A fragmented message now gets 1 MiB.
 - Fragmenting was not enough for large messages: on real processes, 128 MiB commits still caused handovers. The group's thread
   joined the fragments into one array, so the consumer's thread now does that.
+- Backing off the silence timeout up to 16-fold seemed safe. On machines whose processes pause for 100 to 300 ms by themselves, one
+  warm-up had nine epochs, so a real blip soon afterwards could have gone undetected for 1.6 s. That timeout now at most doubles.
 - Review found two holes that no seed had reached. A member could not form a quorum with members that were added while it was away.
   A backup from before other members were added could elect itself "unanimously". Both now have scripted tests.

@@ -1,6 +1,7 @@
 package io.blipdb.group.order;
 
 import io.blipdb.group.format.Epochs;
+import io.blipdb.group.format.Role;
 import io.blipdb.group.format.Status;
 import io.blipdb.group.state.ConditionTimer;
 import io.blipdb.group.state.IntervalTimer;
@@ -82,8 +83,15 @@ public final class SequencerMonitor {
             // An echo, not just a heartbeat: a sequencer that sends but cannot receive is useless too.
             confirmedNanos = Math.max(confirmedNanos, owner.getEchoNanos());
         }
-        return clock.hasElapsed(confirmedNanos, getTimeoutNanos())
+        return clock.hasElapsed(confirmedNanos, getSilenceTimeoutNanos(status))
                 || outbox.getUnorderedAgeNanos() >= 2 * getTimeoutNanos();
+    }
+
+    /** A needless handover costs milliseconds and a late one its whole delay, so this timeout at most doubles. */
+    private long getSilenceTimeoutNanos(Status ownerStatus) {
+        return ownerStatus.role() == Role.SEQUENCER
+                ? Math.min(getTimeoutNanos(), 2 * context.timeouts().handoverNanos())
+                : getTimeoutNanos();
     }
 
     private boolean shouldResign() {

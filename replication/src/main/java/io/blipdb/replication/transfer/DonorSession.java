@@ -5,7 +5,8 @@ import io.blipdb.group.GroupStatus;
 import io.blipdb.group.LogPin;
 import io.blipdb.replication.metrics.Counter;
 import io.blipdb.storage.Directories;
-import java.io.File;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -112,8 +113,12 @@ final class DonorSession implements AutoCloseable {
     }
 
     private boolean isDiskNearlyFull() {
-        File volume = context.directory().toFile();
-        return volume.getUsableSpace() < Math.min(MIN_FREE_BYTES, volume.getTotalSpace() / 20);
+        Path directory = context.directory();
+        return Files.exists(directory)
+                && Directories.executeUnchecked(() -> {
+                    FileStore volume = Files.getFileStore(directory);
+                    return volume.getUsableSpace() < Math.min(MIN_FREE_BYTES, volume.getTotalSpace() / 20);
+                });
     }
 
     @Override

@@ -105,6 +105,21 @@ class SimulatedBlipTest {
         }
     }
 
+    @Test
+    void recentHandoversDelayTheNextOneByAtMostOneTimeout() {
+        try (var test = new ScriptedCluster(3)) {
+            for (int cycle = 0; cycle < 6; cycle++) {
+                SimulatedNode target = test.getSequencer();
+                Runnable repair = ProcessFaults.pauseNode(target);
+                test.runForMillis(240);
+                assertThat(test.getSequencer()).isNotEqualTo(target);
+                repair.run();
+                test.runForMillis(200);
+            }
+            test.verifyRecovery();
+        }
+    }
+
     /** Lets the blip pass, checks that it caused no error and no view change, and returns the number of handovers. */
     private static long countHandovers(ScriptedCluster test, Runnable repair) {
         GroupStatus before = test.getStatus();
