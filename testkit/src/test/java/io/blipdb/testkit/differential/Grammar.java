@@ -25,7 +25,7 @@ import java.util.regex.Pattern;
  * breaks. {@code <name>} expands to a random alternative, or to the first one if the expansion is already deep.
  * {@code <name:ab>} also makes each {@code <alias>} within it one of the table aliases {@code a} and {@code b}.
  */
-final class Grammar {
+public final class Grammar {
     private static final Pattern RULE_LINE = Pattern.compile("(?:([a-z_]+):)?(.*)");
     private static final Pattern REFERENCE = Pattern.compile("<([a-z_]+)(?::([a-z]+))?>");
     private static final Splitter ALTERNATIVE_SPLITTER =
@@ -36,7 +36,7 @@ final class Grammar {
     private final List<String> activeRules = new ArrayList<>();
     private final Random random;
 
-    Grammar(long seed, String... resourceNames) throws IOException {
+    public Grammar(long seed, String... resourceNames) throws IOException {
         random = new Random(new SplittableRandom(seed).nextLong());
         List<String> alternatives = new ArrayList<>();
         for (String resourceName : resourceNames) {
@@ -58,7 +58,7 @@ final class Grammar {
                 .toList();
     }
 
-    String expandTemplate(String template) {
+    public String expandTemplate(String template) {
         return expandTemplate(template, "a");
     }
 

@@ -2,20 +2,12 @@ package io.blipdb.testkit.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Splitter;
 import io.blipdb.testkit.client.ClientDatabase;
 import io.blipdb.testkit.client.SharedCluster;
 import io.blipdb.testkit.history.client.Isolation;
-import io.blipdb.testkit.history.client.Operation;
 import io.blipdb.testkit.history.client.Session;
 import io.blipdb.testkit.history.client.SqlConnection;
-import io.blipdb.testkit.history.client.SqlConnection.Reply;
-import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -23,8 +15,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** The anomalies that a weaker level permits must occur, which shows that their scripts can detect them. */
 @ExtendWith(SharedCluster.class)
 class IsolationAnomalyTest {
-    private static final long LOCK_WAIT_MILLIS = 50;
-
     @ParameterizedTest
     @EnumSource
     void anomalyOccursAcrossTwoNodesExactlyAtTheLevelsThatPermitIt(Anomaly anomaly, ClientDatabase database)
@@ -48,38 +38,29 @@ class IsolationAnomalyTest {
     }
 
     private static boolean runSteps(Anomaly anomaly, List<SqlConnection> connections) {
-        List<CompletableFuture<Boolean>> matches =
-                new ArrayList<>(Collections.nCopies(connections.size(), CompletableFuture.completedFuture(true)));
+        Interleaving interleaving = new Interleaving(connections);
         for (String step : anomaly.getSteps()) {
-            int nodeIndex = step.charAt(0) - '1';
-            if (nodeIndex == connections.size() - 1) {
-                matches.forEach(CompletableFuture::join);
+            if (getNodeIndex(step) == connections.size() - 1) {
+                interleaving.waitForAnswers();
             }
-            CompletableFuture<Boolean> match = matches.get(nodeIndex)
-                    .thenApplyAsync(
-                            previous -> runStep(connections.get(nodeIndex), step.substring(3)) && previous,
-                            Thread::startVirtualThread);
-            matches.set(nodeIndex, match);
-            if (step.charAt(1) == '&') {
-                match.copy()
-                        .completeOnTimeout(false, LOCK_WAIT_MILLIS, TimeUnit.MILLISECONDS)
-                        .join();
-            } else {
-                match.join();
+            interleaving.runStatement(
+                    getNodeIndex(step), step.substring(3).replaceAll(" => .*", ""), step.charAt(1) == '&');
+        }
+        List<List<String>> answers = interleaving.waitForAnswers();
+        boolean occurred = true;
+        for (String step : anomaly.getSteps()) {
+            String answer = answers.get(getNodeIndex(step)).removeFirst();
+            if (answer.startsWith("error")) {
+                assertThat(answer).as("%s", step).isEqualTo(Interleaving.CONFLICT);
+                occurred = false;
+            } else if (step.contains(" => ")) {
+                occurred &= answer.equals(step.replaceAll(".* => (.*)", "[[$1]]"));
             }
         }
-        matches.forEach(CompletableFuture::join);
-        return matches.stream().allMatch(CompletableFuture::join);
+        return occurred;
     }
 
-    private static boolean runStep(SqlConnection connection, String step) {
-        List<String> parts = Splitter.on(" => ").splitToList(step);
-        try {
-            Reply reply = connection.executeSql(parts.getFirst());
-            return parts.size() == 1 || reply.getNumber() == Long.parseLong(parts.getLast());
-        } catch (SQLException failure) {
-            assertThat(failure.getErrorCode()).as("%s: %s", step, failure).isEqualTo(Operation.CONFLICT);
-            return false;
-        }
+    private static int getNodeIndex(String step) {
+        return step.charAt(0) - '1';
     }
 }

@@ -19,6 +19,8 @@ public enum Scenario {
     GRACEFUL_RESTART,
     /** Any number of nodes are killed during random cuts, when their logs differ. */
     KILL_DURING_CUTS,
+    /** A minority is killed while its commits wait for the stalled disks of all other nodes. */
+    KILL_DURING_DISK_STALL,
     /** All nodes lose their unsynced writes, and a bare quorum has to resume before the others start. */
     POWER_LOSS,
     /** A minority restarts with empty data directories. */

@@ -3,6 +3,7 @@ package io.blipdb.testkit.history.fault;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import com.google.common.io.Closer;
 import io.blipdb.testkit.fault.FaultType;
 import io.blipdb.testkit.fault.host.Link;
 import io.blipdb.testkit.fault.host.TestNetwork;
@@ -94,6 +95,7 @@ public final class ScenarioRunner {
                 cutRandomLinks();
                 killNodes(subset);
             }
+            case KILL_DURING_DISK_STALL -> killDuringDiskStall(minority, nodes.subList(minority.size(), nodeCount));
             case POWER_LOSS -> cutPower(nodes);
             case WIPED_DISK -> replaceDisks(minority, nodeIndex -> () -> disks.wipeDisk(nodeIndex));
             case RESTORED_DISK -> replaceDisks(minority, disks::saveFiles);
@@ -154,6 +156,18 @@ public final class ScenarioRunner {
         cluster.killNodes(nodes);
         boolean evicted = nodes.size() < nodeCount && random.nextInt(4) == 0;
         recordInterval("kill of " + formatNodes(nodes), evicted ? 11_000 : random.nextInt(1000), nodes, false);
+    }
+
+    private void killDuringDiskStall(List<Integer> victims, List<Integer> others)
+            throws IOException, InterruptedException {
+        try (Closer stalls = Closer.create()) {
+            for (int nodeIndex : others) {
+                stalls.register(cluster.getHosts().stallDisk(nodeIndex));
+            }
+            Thread.sleep(random.nextInt(500));
+            cluster.killNodes(victims);
+            recordInterval("kill of " + formatNodes(victims) + " and disk stall", 2000, others, false);
+        }
     }
 
     private void cutPower(List<Integer> nodes) throws IOException, InterruptedException {
