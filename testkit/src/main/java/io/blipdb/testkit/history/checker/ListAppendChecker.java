@@ -8,7 +8,6 @@ import io.blipdb.testkit.history.checker.Violations.Kind;
 import io.blipdb.testkit.history.client.Event;
 import io.blipdb.testkit.history.client.Isolation;
 import io.blipdb.testkit.history.client.Operation;
-import io.blipdb.testkit.history.client.Operation.Outcome;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -112,9 +111,6 @@ public final class ListAppendChecker {
         Operation next = version < finalList.size() ? writers.get(finalList.get(version)) : null;
         if (next != null) {
             graph.addAntiDependency(reader, next, read.key());
-            if (next.outcome() == Outcome.UNKNOWN && next.endNanos() < reader.startNanos()) {
-                violations.add(Kind.LATE_COMMIT, next + "\n  committed after " + reader);
-            }
         }
     }
 }

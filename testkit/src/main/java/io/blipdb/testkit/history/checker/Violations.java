@@ -16,7 +16,7 @@ public final class Violations {
         UNEXPECTED_WRITE,
         /** Only some writes of a transaction are present. */
         PARTIAL_COMMIT,
-        /** A write appeared after its connection had closed and a later read had found it absent. */
+        /** A failed write appeared although a read had found it absent after the eviction timeout. */
         LATE_COMMIT,
         /** A read returned a value that no prefix of the committed writes and its own writes explains. */
         INVALID_READ,

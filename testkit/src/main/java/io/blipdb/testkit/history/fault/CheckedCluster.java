@@ -22,9 +22,11 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 
 /** The nodes of a history check, each on a host and a volume of its own. */
 public final class CheckedCluster {
+    private static final int LOG_RETENTION_MEBIBYTES = 32;
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
 
     private final TestHosts hosts;
@@ -32,14 +34,15 @@ public final class CheckedCluster {
     private final Target target;
     private final Set<Integer> stoppedNodes = new LinkedHashSet<>();
 
-    /** Starts the nodes, with a log so small that a wiped node soon needs a full copy. */
+    /** Starts the nodes, with a log small enough for {@link #overflowLog}. */
     public CheckedCluster(TestHosts hosts, Path logDirectory) throws IOException, SQLException {
         this.hosts = hosts;
-        cluster = new BlipDbLauncher(logDirectory).startNodes(hosts, true, "256MiB");
+        cluster = new BlipDbLauncher(logDirectory).startNodes(hosts, true, LOG_RETENTION_MEBIBYTES + "MiB");
         Target root = BlipDbLauncher.describeCluster(cluster).target();
         target = new Target(root.endpoints(), root.user(), root.password(), "probe", null);
         target.createDatabase();
         executeSql(0, "CREATE TABLE probe (id INT PRIMARY KEY)");
+        executeSql(0, "CREATE TABLE filler (id INT PRIMARY KEY, content LONGBLOB)");
     }
 
     public int getNodeCount() {
@@ -91,6 +94,17 @@ public final class CheckedCluster {
 
     Closeable startFault(FaultType type, int victim) throws IOException {
         return FaultRun.startFault(hosts, BlipDbLauncher.describeCluster(cluster), type, victim);
+    }
+
+    /** Writes more incompressible data than the log retains, into one row. */
+    void overflowLog(int nodeIndex, RandomGenerator random) throws SQLException {
+        byte[] content = new byte[1 << 20];
+        try (SqlConnection connection = getConnections(target.database()).openConnection(nodeIndex)) {
+            for (int index = 0; index < 3 * LOG_RETENTION_MEBIBYTES; index++) {
+                random.nextBytes(content);
+                connection.executeSql("REPLACE INTO filler VALUES (?, ?)", 1, content);
+            }
+        }
     }
 
     /** Signals all the nodes before it waits for any. Fails if one has exited by itself. */

@@ -12,6 +12,8 @@ public enum Scenario {
     LONG_FAULT,
     /** A minority is isolated beyond the eviction timeout. */
     LONG_PARTITION,
+    /** An isolated minority misses more than the log retains. Sometimes a node is killed while it takes a full copy. */
+    FULL_COPY,
     /** Any number of nodes get SIGKILL. */
     KILL,
     KILL_ALL,

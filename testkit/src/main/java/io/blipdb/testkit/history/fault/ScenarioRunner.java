@@ -84,7 +84,8 @@ public final class ScenarioRunner {
                 }
             }
             case RANDOM_CUTS -> cutRandomLinks();
-            case LONG_PARTITION -> isolateNodes(minority, random.nextInt(11_000, 14_000));
+            case LONG_PARTITION -> isolateNodes(minority, random.nextInt(11_500, 14_000));
+            case FULL_COPY -> forceFullCopy(minority, nodes.getLast());
             case KILL -> killNodes(subset);
             case KILL_ALL -> killNodes(nodes);
             case GRACEFUL_RESTART -> {
@@ -105,7 +106,7 @@ public final class ScenarioRunner {
         network.healLinks();
         cluster.startStoppedNodes();
         cluster.waitForRecovery(nodes);
-        log.accept("  recovered");
+        log.accept("  recovered: " + cluster.queryStatus());
         return List.copyOf(intervals);
     }
 
@@ -143,6 +144,17 @@ public final class ScenarioRunner {
         recordInterval("isolation of " + formatNodes(nodes), durationMillis, nodes, true);
     }
 
+    private void forceFullCopy(List<Integer> joiners, int writer)
+            throws IOException, SQLException, InterruptedException {
+        isolateNodes(joiners, random.nextBoolean() ? 500 : 11_000);
+        cluster.overflowLog(writer, random);
+        network.healLinks();
+        if (random.nextInt(3) == 0) {
+            Thread.sleep(random.nextInt(1500));
+            killNodes(List.of(random.nextInt(nodeCount)));
+        }
+    }
+
     private void cutRandomLinks() throws IOException, InterruptedException {
         List<Link> links = new ArrayList<>(Link.selectLinks(nodeCount, _ -> true));
         for (int index = 0; index < REPETITION_COUNT; index++) {
@@ -155,7 +167,7 @@ public final class ScenarioRunner {
     private void killNodes(List<Integer> nodes) throws IOException, InterruptedException {
         cluster.killNodes(nodes);
         boolean evicted = nodes.size() < nodeCount && random.nextInt(4) == 0;
-        recordInterval("kill of " + formatNodes(nodes), evicted ? 11_000 : random.nextInt(1000), nodes, false);
+        recordInterval("kill of " + formatNodes(nodes), evicted ? 12_000 : random.nextInt(1000), nodes, false);
     }
 
     private void killDuringDiskStall(List<Integer> victims, List<Integer> others)

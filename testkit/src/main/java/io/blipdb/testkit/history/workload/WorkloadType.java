@@ -18,6 +18,7 @@ public enum WorkloadType {
     UNIQUE_KEY,
     FOREIGN_KEY,
     AUTO_INCREMENT,
+    UNKNOWN_OUTCOME,
     /** Last, because it alters the tables of the others. */
     SCHEMA_CHANGE;
 
@@ -38,6 +39,7 @@ public enum WorkloadType {
                         case UNIQUE_KEY -> new UniqueKeyWorkload();
                         case FOREIGN_KEY -> new ForeignKeyWorkload();
                         case AUTO_INCREMENT -> new AutoIncrementWorkload();
+                        case UNKNOWN_OUTCOME -> new UnknownOutcomeWorkload(UnknownOutcomeWorkload.DECISION_TIMEOUT);
                         case SCHEMA_CHANGE -> new SchemaChangeWorkload(workloads.values());
                     });
         }

@@ -111,13 +111,6 @@ class SyntheticHistoryTest {
         assertRejectedAtBothLevels(ImmutableListMultimap.of(1, 10), Kind.PARTIAL_COMMIT);
     }
 
-    @Test
-    void unknownCommitMustNotAppearAfterALaterReadMissedIt() {
-        addOperation(0, 1, Outcome.UNKNOWN, new Event.Append(1, 10));
-        addOperation(2, 3, Outcome.COMMITTED, createRead(1));
-        assertRejectedAtBothLevels(ImmutableListMultimap.of(1, 10), Kind.LATE_COMMIT);
-    }
-
     @ParameterizedTest
     @CsvSource(textBlock = """
             1213, BEGIN;UPDATE, true,  true
