@@ -164,8 +164,10 @@ public final class ScenarioRunner {
         }
     }
 
+    /** Also heals all links, so that the survivors have to commit if they are a quorum. */
     private void killNodes(List<Integer> nodes) throws IOException, InterruptedException {
         cluster.killNodes(nodes);
+        network.healLinks();
         boolean evicted = nodes.size() < nodeCount && random.nextInt(4) == 0;
         recordInterval("kill of " + formatNodes(nodes), evicted ? 12_000 : random.nextInt(1000), nodes, false);
     }
@@ -206,7 +208,6 @@ public final class ScenarioRunner {
     private void wipeQuorumMember(List<Integer> nodes) throws IOException, InterruptedException {
         isolateNodes(nodes.subList(quorumSize, nodeCount), 2000);
         killNodes(nodes);
-        network.healLinks();
         List<Integer> outdated = nodes.subList(quorumSize - 1, nodeCount);
         disks.wipeDisk(outdated.getFirst());
         cluster.startNodes(outdated);
