@@ -21,6 +21,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
@@ -38,6 +39,11 @@ public final class CheckedCluster {
     public CheckedCluster(TestHosts hosts, Path logDirectory) throws IOException, SQLException {
         this.hosts = hosts;
         cluster = new BlipDbLauncher(logDirectory).startNodes(hosts, true, LOG_RETENTION_MEBIBYTES + "MiB");
+        if (hosts.getCores().getAllCores().size() < 2 * hosts.getNodeCount()) {
+            // With so few cores, the optimizing compilers of restarted nodes would take most of the run's time.
+            cluster.getNodes()
+                    .forEach(node -> node.setEnvironment(Map.of("JDK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1")));
+        }
         Target root = BlipDbLauncher.describeCluster(cluster).target();
         target = new Target(root.endpoints(), root.user(), root.password(), "probe", null);
         target.createDatabase();
