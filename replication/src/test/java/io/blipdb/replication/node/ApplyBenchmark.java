@@ -14,6 +14,7 @@ import io.blipdb.replication.snapshot.SharedSnapshot;
 import io.blipdb.replication.testing.Rows;
 import io.blipdb.storage.Store;
 import io.blipdb.storage.buffer.BufferedStore;
+import io.blipdb.storage.rocks.Compression;
 import io.blipdb.storage.rocks.RocksSettings;
 import io.blipdb.storage.rocks.RocksStore;
 import java.nio.file.Path;
@@ -31,8 +32,8 @@ import java.util.stream.Stream;
 
 /**
  * Measures one of five nodes below SQL: a bulk load, then 30,000 writesets/s with a fifth of their reads, then catch-up
- * and a restart. The arguments are an empty directory, the gigabytes of history, the seconds of load, and the node's
- * memory in MiB. Its results are in {@code journal/storage-engine.md}.
+ * and a restart. The arguments are an empty directory, the gigabytes of history, the seconds of load, the node's
+ * memory in MiB, and LZ4 or ZSTD. Its results are in {@code journal/storage-engine.md}.
  */
 final class ApplyBenchmark {
     private static final int BATCH_WRITESET_COUNT = 30;
@@ -64,19 +65,20 @@ final class ApplyBenchmark {
         long historyBytes = (long) (Double.parseDouble(arguments[1]) * 1e9);
         int loadSeconds = Integer.parseInt(arguments[2]);
         long memoryBytes = Long.parseLong(arguments[3]) << 20;
-        try (Store store = openStore(directory, memoryBytes)) {
+        Compression compression = Compression.valueOf(arguments[4]);
+        try (Store store = openStore(directory, memoryBytes, compression)) {
             new ApplyBenchmark(store).runPhases(historyBytes, loadSeconds);
         }
         Stopwatch stopwatch = Stopwatch.createStarted();
-        try (Store store = openStore(directory, memoryBytes)) {
+        try (Store store = openStore(directory, memoryBytes, compression)) {
             new ApplyBenchmark(store).applier.getAppliedState().close();
             System.out.println("restart: " + stopwatch);
         }
     }
 
-    private static Store openStore(Path directory, long memoryBytes) {
+    private static Store openStore(Path directory, long memoryBytes, Compression compression) {
         var settings =
-                new RocksSettings(memoryBytes * 2 / 5, Runtime.getRuntime().availableProcessors());
+                new RocksSettings(memoryBytes * 2 / 5, Runtime.getRuntime().availableProcessors(), compression);
         return new BufferedStore(RocksStore.open(directory, settings), memoryBytes / 9);
     }
 

@@ -9,6 +9,7 @@ import io.blipdb.group.Member;
 import io.blipdb.server.config.MemberConfig.Ports;
 import io.blipdb.server.config.NodeConfig.ResourceLimits;
 import io.blipdb.server.config.NodeConfig.SqlSettings;
+import io.blipdb.storage.rocks.Compression;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ public final class ConfigReader {
     static final List<String> KEYS = List.of(
             "name",
             "data_dir",
+            "compression",
             "bind_address",
             "require_tls",
             "tls_certificate",
@@ -110,6 +112,7 @@ public final class ConfigReader {
                 local,
                 members,
                 file.resolveSibling(table.getString("data_dir", "data")),
+                parseCompression(table.getString("compression", "lz4")),
                 table.getString("bind_address", local.host()),
                 handoverTimeout,
                 evictionTimeout,
@@ -119,6 +122,15 @@ public final class ConfigReader {
                         table.getSizeBytes("memory", "512MiB"),
                         table.getSizeBytes("log_retention", "1MiB"),
                         table.getSizeBytes("snapshot_rate", "1MiB")));
+    }
+
+    private static Compression parseCompression(String name) {
+        return switch (name) {
+            case "lz4" -> Compression.LZ4;
+            case "zstd" -> Compression.ZSTD;
+            default ->
+                throw new IllegalArgumentException("compression must be \"lz4\" or \"zstd\", but is '" + name + "'");
+        };
     }
 
     private static SqlSettings parseSqlSettings(Path file, TomlTable table) {

@@ -1,6 +1,7 @@
 package io.blipdb.server.config;
 
 import io.blipdb.group.GroupConfig;
+import io.blipdb.storage.rocks.Compression;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +15,7 @@ public record NodeConfig(
         MemberConfig local,
         List<MemberConfig> members,
         Path dataDirectory,
+        Compression compression,
         String bindAddress,
         Duration handoverTimeout,
         Duration evictionTimeout,

@@ -70,7 +70,8 @@ final class DataLayers implements Closeable {
     /** Opens the store and starts the group at its position. */
     Replica startReplica(GroupRuntime runtime) {
         RocksStore diskStore = RocksStore.open(
-                storeDirectory, new RocksSettings(resources.getStoreMemoryBytes(), resources.coreCount()));
+                storeDirectory,
+                new RocksSettings(resources.getStoreMemoryBytes(), resources.coreCount(), config.compression()));
         var store = new BufferedStore(diskStore, resources.getStoreHeapBytes());
         ReplicaOptions options = new ReplicaOptions(
                 config.dataDirectory().resolve("transfer"),

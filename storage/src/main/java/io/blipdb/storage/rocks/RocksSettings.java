@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
-import org.rocksdb.CompressionType;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
@@ -16,7 +16,7 @@ import org.rocksdb.Options;
  * @param memoryBytes native memory for the block cache and the write buffers together
  * @param coreCount the cores available to the node, which size the compaction pool
  */
-public record RocksSettings(long memoryBytes, int coreCount) {
+public record RocksSettings(long memoryBytes, int coreCount, Compression compression) {
     private static final long MIB = 1 << 20;
     private static final int WRITE_BUFFER_COUNT = 4;
 
@@ -26,6 +26,10 @@ public record RocksSettings(long memoryBytes, int coreCount) {
     public RocksSettings {
         checkArgument(memoryBytes >= 16 * MIB, "memoryBytes must be at least 16 MiB, but is %s", memoryBytes);
         checkArgument(coreCount > 0, "coreCount must be positive, but is %s", coreCount);
+    }
+
+    public RocksSettings(long memoryBytes, int coreCount) {
+        this(memoryBytes, coreCount, Compression.LZ4);
     }
 
     long getWriteBufferBytes() {
@@ -39,6 +43,7 @@ public record RocksSettings(long memoryBytes, int coreCount) {
     Options createOptions() {
         // The options keep their own native references to the cache and the filter.
         try (var blockCache = new HyperClockCache(getBlockCacheBytes(), 0, -1, false);
+                var compressionOptions = new CompressionOptions().setLevel(1);
                 var filter = new BloomFilter(10)) {
             var tableConfig = new BlockBasedTableConfig()
                     .setBlockCache(blockCache)
@@ -51,7 +56,8 @@ public record RocksSettings(long memoryBytes, int coreCount) {
                     .setPinL0FilterAndIndexBlocksInCache(true);
             return new Options()
                     .setTableFormatConfig(tableConfig)
-                    .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                    .setCompressionType(compression.getRocksType())
+                    .setCompressionOptions(compressionOptions)
                     .setWriteBufferSize(AUTOMATIC_FLUSH_BYTES)
                     .setArenaBlockSize(MIB)
                     .setMaxWriteBufferNumber(WRITE_BUFFER_COUNT)
@@ -60,10 +66,16 @@ public record RocksSettings(long memoryBytes, int coreCount) {
                     // A single writer continues from its last position, so sorted keys need no search.
                     .setAllowConcurrentMemtableWrite(false)
                     .setAvoidUnnecessaryBlockingIO(true)
-                    .setMaxBackgroundJobs(Math.clamp(coreCount / 2, 2, 8))
+                    .setMaxBackgroundJobs(Math.clamp(coreCount / 2, 3, 8))
+                    .setMaxSubcompactions(Math.clamp(coreCount / 4, 1, 4))
                     .setMaxBytesForLevelBase(4 * getWriteBufferBytes())
-                    .setLevel0SlowdownWritesTrigger(32)
-                    .setLevel0StopWritesTrigger(48)
+                    // Each compaction of level 0 rewrites the whole next level, so it waits for many files.
+                    .setLevel0FileNumCompactionTrigger(12)
+                    .setLevel0SlowdownWritesTrigger(26)
+                    .setLevel0StopWritesTrigger(36)
+                    .setDelayedWriteRate(64 * MIB)
+                    // Larger merges within level 0 would let it, and the space to compact it, grow without a bound.
+                    .setMaxCompactionBytes(256 * MIB)
                     // Spreads write-back, so that a flush does not delay the fsync of the group log.
                     .setBytesPerSync(MIB)
                     .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
