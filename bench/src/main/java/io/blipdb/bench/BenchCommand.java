@@ -59,7 +59,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--warmup",
             paramLabel = "SECONDS",
-            description = "Time before measuring (default: ${DEFAULT-VALUE}).")
+            description = "Time before measuring, in which the rate rises (default: ${DEFAULT-VALUE}).")
     private int warmupSeconds = 10;
 
     @Option(
@@ -94,7 +94,7 @@ public final class BenchCommand implements Callable<Integer> {
                 totalDuration,
                 (long) (historyGigabytes * 1e9),
                 output)) {
-            LoadGenerator generator = onSale.startLoad();
+            LoadGenerator generator = onSale.startLoad(Duration.ofSeconds(warmupSeconds));
             LiveReporter.reportSeconds(generator, warmupSeconds, "warm-up", output);
             Latencies latencies = LiveReporter.reportSeconds(generator, durationSeconds, "", output);
             OnSaleResult result = onSale.verifyNodes(generator.stop());

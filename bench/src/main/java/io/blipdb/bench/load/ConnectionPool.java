@@ -36,6 +36,10 @@ final class ConnectionPool<T> {
         return openCount > 0;
     }
 
+    boolean hasBacklog() {
+        return !backlog.isEmpty();
+    }
+
     void submit(T work) {
         AsyncConnection connection = idleConnections.pollLast();
         if (connection == null) {

@@ -1,6 +1,7 @@
 package io.blipdb.bench.load;
 
 import io.blipdb.bench.client.Target;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -16,19 +17,25 @@ public final class LoadGenerator implements AutoCloseable {
     private long startNanos;
 
     /** Opens all connections, then starts the arrivals. {@code workloads} has one element per thread. */
-    public void start(Target target, LoadOptions options, List<? extends Workload> workloads) throws SSLException {
+    public void start(Target target, LoadOptions options, Duration ramp, List<? extends Workload> workloads)
+            throws SSLException {
         SplittableRandom random = new SplittableRandom(~options.seed());
         for (Workload workload : workloads) {
             threads.add(new LoadThread(target, options, workload, random.split()));
         }
         threads.parallelStream().forEach(LoadThread::openConnections);
         startNanos = System.nanoTime();
-        threads.forEach(thread -> thread.startArrivals(startNanos));
+        threads.forEach(thread -> thread.startArrivals(startNanos, ramp));
     }
 
     /** Returns the current time on the scale of {@link WriteSample#arrivalMillis}. */
     public long getElapsedMillis() {
         return (System.nanoTime() - startNanos) / 1_000_000;
+    }
+
+    /** Returns whether any request is waiting for a connection. */
+    public boolean hasBacklog() {
+        return threads.stream().anyMatch(LoadThread::hasBacklog);
     }
 
     /** Returns the latencies recorded since the previous call. */

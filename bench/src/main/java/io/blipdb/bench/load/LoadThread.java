@@ -3,6 +3,7 @@ package io.blipdb.bench.load;
 import io.blipdb.bench.client.AsyncConnection;
 import io.blipdb.bench.client.Connector;
 import io.blipdb.bench.client.Target;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Generates one thread's share of the Poisson arrivals and runs them. All state belongs to the event loop. */
 final class LoadThread implements AutoCloseable {
     private static final long MINIMUM_TICK_NANOS = 200_000;
+    private static final double INITIAL_RATE_FRACTION = 0.02;
 
     private final Connector connector;
     private final LoadOptions options;
@@ -24,6 +26,7 @@ final class LoadThread implements AutoCloseable {
     private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
     private long startNanos;
     private long nextArrivalNanos;
+    private long rampNanos;
     private long outstandingCount;
     private boolean stopping;
 
@@ -44,9 +47,10 @@ final class LoadThread implements AutoCloseable {
         }
     }
 
-    void startArrivals(long runStartNanos) {
+    void startArrivals(long runStartNanos, Duration ramp) {
         connector.getEventLoop().execute(() -> {
             startNanos = runStartNanos;
+            rampNanos = ramp.toNanos();
             nextArrivalNanos = runStartNanos;
             if (options.closedLoop()) {
                 for (int index = 0; index < getPoolSize() * pools.size(); index++) {
@@ -65,6 +69,12 @@ final class LoadThread implements AutoCloseable {
             signalIfDrained();
         });
         return drained;
+    }
+
+    boolean hasBacklog() {
+        return CompletableFuture.supplyAsync(
+                        () -> pools.stream().anyMatch(ConnectionPool::hasBacklog), connector.getEventLoop())
+                .join();
     }
 
     LatencyRecorder getRecorder() {
@@ -91,8 +101,10 @@ final class LoadThread implements AutoCloseable {
                 pool.drainBacklog(execution -> execution.submitTo(random.nextInt(pools.size())));
             }
         }
-        double meanGapNanos = 1e9 * options.threadCount() / (options.writeRate() * (1 + options.readsPerWrite()));
         long nowNanos = System.nanoTime();
+        double writeRate =
+                options.writeRate() * Math.clamp((nowNanos - startNanos) / (rampNanos + 1.0), INITIAL_RATE_FRACTION, 1);
+        double meanGapNanos = 1e9 * options.threadCount() / (writeRate * (1 + options.readsPerWrite()));
         while (!stopping && nextArrivalNanos <= nowNanos) {
             recorder.recordDispatchLag(System.nanoTime() - nextArrivalNanos);
             dispatchRequest(nextArrivalNanos, random.nextInt(pools.size()));

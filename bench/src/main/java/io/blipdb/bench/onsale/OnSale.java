@@ -54,9 +54,9 @@ public final class OnSale implements AutoCloseable {
         return new OnSale(target, options, new DataLoader(target, output).loadRun(historyBytes, writeCount));
     }
 
-    /** Starts the traffic. {@link LoadGenerator#stop} on the returned generator ends it. */
-    public LoadGenerator startLoad() throws SSLException {
-        generator.start(target, options, workloads);
+    /** Starts the traffic, whose rate rises linearly during {@code ramp}. {@link LoadGenerator#stop} on the returned generator ends it. */
+    public LoadGenerator startLoad(Duration ramp) throws SSLException {
+        generator.start(target, options, ramp, workloads);
         return generator;
     }
 

@@ -78,7 +78,7 @@ final class WorkloadRunner {
                 1);
         try (OnSale onSale =
                 OnSale.loadData(cluster.target(), options, duration.multipliedBy(2), 20_000_000, discard)) {
-            LoadGenerator generator = onSale.startLoad();
+            LoadGenerator generator = onSale.startLoad(duration);
             Thread.sleep(duration);
             ServerCpuMeter meter = new ServerCpuMeter(cluster);
             Latencies latencies = LiveReporter.reportSeconds(generator, duration.toSeconds(), "", discard);

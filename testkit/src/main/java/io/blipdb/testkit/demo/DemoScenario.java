@@ -49,7 +49,7 @@ final class DemoScenario {
     /** Returns whether every request succeeded and every node passed verification. */
     boolean runOnSale(LoadOptions load) throws IOException, SQLException, InterruptedException {
         try (OnSale onSale = OnSale.loadData(target, load, Duration.ofMinutes(1), 5_000_000, output)) {
-            LoadGenerator generator = onSale.startLoad();
+            LoadGenerator generator = onSale.startLoad(Duration.ofSeconds(WARMUP_SECONDS));
             output.println("On sale. Each line covers the clients of all nodes; those of a paused node wait for it.");
             LiveReporter.reportSeconds(generator, WARMUP_SECONDS, "warm-up", output);
             List<InjectedBlip> injected = new ArrayList<>();

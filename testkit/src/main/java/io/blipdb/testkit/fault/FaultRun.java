@@ -18,7 +18,7 @@ import java.util.SplittableRandom;
 /**
  * One on-sale on a new cluster, through a sequence of blips.
  *
- * @param warmup load before the first blip
+ * @param warmup load before the first blip; the rate rises during its first three quarters
  * @param observation time after each blip whose arrivals count toward it
  */
 public record FaultRun(
@@ -32,13 +32,13 @@ public record FaultRun(
     /** The observation with which blip p99 is defined. */
     public static final Duration STANDARD_OBSERVATION = Duration.ofSeconds(10);
 
-    /** Seats are loaded for this much more time per blip, in case recovery outlasts the observation. */
-    private static final Duration RECOVERY_ALLOWANCE = Duration.ofSeconds(3);
+    /** How long a blip is delayed while requests from before it are still queued, which would count toward it. */
+    private static final Duration BACKLOG_TIMEOUT = Duration.ofSeconds(20);
 
     public FaultRunResult runBlips(String title, List<Blip> blips, PrintStream output)
             throws IOException, SQLException, InterruptedException {
         Duration duration = blips.stream()
-                .map(blip -> observation.plus(RECOVERY_ALLOWANCE).plusMillis(blip.durationMillis()))
+                .map(blip -> observation.plus(BACKLOG_TIMEOUT).plusMillis(blip.durationMillis()))
                 .reduce(warmup, Duration::plus);
         try (TestHosts hosts = new TestHosts(nodeCount, workDirectory)) {
             ClusterUnderTest cluster =
@@ -46,7 +46,7 @@ public record FaultRun(
             hosts.pinLoadGenerator();
             OnSale onSale = OnSale.loadData(cluster.target(), load, duration, historyBytes, output);
             hosts.registerTeardown(onSale::close);
-            LoadGenerator generator = onSale.startLoad();
+            LoadGenerator generator = onSale.startLoad(warmup.multipliedBy(3).dividedBy(4));
             Thread.sleep(warmup);
             BlipInjector injector = new BlipInjector(
                     cluster.target(),
@@ -55,7 +55,9 @@ public record FaultRun(
                     new SplittableRandom(load.seed()));
             List<InjectedBlip> injected = new ArrayList<>();
             for (Blip blip : blips) {
-                output.println("Injecting " + blip.formatLabel());
+                long waitedMillis = waitForEmptyBacklog(generator);
+                output.println("Injecting " + blip.formatLabel() + " after waiting " + waitedMillis
+                        + " ms for queued requests");
                 injected.add(injector.injectBlip(blip, observation.toMillis()));
             }
             long endMillis = generator.getElapsedMillis();
@@ -88,5 +90,13 @@ public record FaultRun(
                 yield hosts.getNetwork()::healLinks;
             }
         };
+    }
+
+    private static long waitForEmptyBacklog(LoadGenerator generator) throws InterruptedException {
+        long startMillis = generator.getElapsedMillis();
+        while (generator.hasBacklog() && generator.getElapsedMillis() - startMillis < BACKLOG_TIMEOUT.toMillis()) {
+            Thread.sleep(100);
+        }
+        return generator.getElapsedMillis() - startMillis;
     }
 }

@@ -66,7 +66,7 @@ public final class FaultsCommand implements Callable<Integer> {
             names = "--warmup",
             paramLabel = "SECONDS",
             description = "Load before the first blip (default: ${DEFAULT-VALUE}).")
-    private int warmupSeconds = 20;
+    private int warmupSeconds = 30;
 
     @Option(names = "--history-gb", description = "Past bookings to load (default: ${DEFAULT-VALUE}).")
     private double historyGigabytes = 0.02;

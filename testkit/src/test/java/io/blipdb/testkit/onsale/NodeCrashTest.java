@@ -28,7 +28,7 @@ class NodeCrashTest {
                     LoadOptions.forRate(Math.min(600, 40 * Runtime.getRuntime().availableProcessors()), 1);
             PrintStream output = System.out;
             try (OnSale onSale = OnSale.loadData(target, load, Duration.ofMinutes(2), 0, output)) {
-                LoadGenerator generator = onSale.startLoad();
+                LoadGenerator generator = onSale.startLoad(Duration.ZERO);
                 for (int offset = 0; offset < 2; offset++) {
                     waitForCommits(generator);
                     LocalNode victim =

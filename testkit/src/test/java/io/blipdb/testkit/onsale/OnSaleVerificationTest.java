@@ -60,7 +60,7 @@ class OnSaleVerificationTest {
             """)
     void tamperedRowsAreReported(Findings.Kind expected, String sql) throws Exception {
         try (OnSale onSale = loadOnSale()) {
-            LoadGenerator generator = onSale.startLoad();
+            LoadGenerator generator = onSale.startLoad(Duration.ZERO);
             for (int round = 0; round < 4; round++) {
                 NodeCrashTest.waitForCommits(generator);
             }
@@ -77,7 +77,7 @@ class OnSaleVerificationTest {
     void readThatMissesAnAcknowledgedRowIsReportedAsStale() throws Exception {
         try (OnSale onSale = loadOnSale()) {
             executeUpdate("DELETE FROM bookings");
-            LoadGenerator generator = onSale.startLoad();
+            LoadGenerator generator = onSale.startLoad(Duration.ZERO);
             NodeCrashTest.waitForCommits(generator);
 
             assertThat(onSale.verifyNodes(generator.stop()).findingCounts()).containsOnlyKeys(Findings.Kind.STALE_READ);
