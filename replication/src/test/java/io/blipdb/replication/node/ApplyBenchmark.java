@@ -77,8 +77,7 @@ final class ApplyBenchmark {
     }
 
     private static Store openStore(Path directory, long memoryBytes, Compression compression) {
-        var settings =
-                new RocksSettings(memoryBytes * 2 / 5, Runtime.getRuntime().availableProcessors(), compression);
+        var settings = new RocksSettings(memoryBytes / 4, Runtime.getRuntime().availableProcessors(), compression);
         return new BufferedStore(RocksStore.open(directory, settings), memoryBytes / 9);
     }
 

@@ -33,12 +33,12 @@ public record NodeResources(int coreCount, long memoryBytes, long logRetentionBy
 
     /** The heap size that the garbage collector aims to stay below. Large transactions may exceed it. */
     public long getHeapTargetBytes() {
-        return Math.min(memoryBytes / 4, Runtime.getRuntime().maxMemory() * 3 / 4);
+        return Math.min(memoryBytes / 3, Runtime.getRuntime().maxMemory() * 3 / 4);
     }
 
-    /** Native memory for the store's block cache and write buffers. */
+    /** Native memory for the store's block cache and memtables. */
     public long getStoreMemoryBytes() {
-        return memoryBytes >= 2L << 30 ? memoryBytes * 2 / 5 : memoryBytes / 5;
+        return memoryBytes >= 2L << 30 ? memoryBytes / 4 : memoryBytes / 8;
     }
 
     /** Heap for the store's write buffers and range cache. */
