@@ -106,6 +106,23 @@ final class WriteBuffer {
         return write;
     }
 
+    /**
+     * Returns a write of kind WRITE that covers {@code key}, or null. A bulk statement writes its rows in the order in
+     * which it read them, so the successor of {@code previousResult} is tried before the hash table.
+     */
+    @Nullable
+    Write findPlainWrite(byte[] key, @Nullable Write previousResult) {
+        int nextIndex = previousResult == null ? 0 : previousResult.index() + 1;
+        if (nextIndex < history.size()) {
+            Access next = history.get(nextIndex).access();
+            if (next.kind() == AccessKind.WRITE && next.end() == null && Arrays.equals(next.key(), key)) {
+                return history.get(nextIndex);
+            }
+        }
+        Write write = findWrite(key);
+        return write != null && write.access().kind() == AccessKind.WRITE ? write : null;
+    }
+
     /** Returns a set that contains at least the keys written so far. */
     NavigableSet<byte[]> sortKeys() {
         for (; sortedCount < history.size(); sortedCount++) {

@@ -29,8 +29,15 @@ final class WritesetBuilder {
             }
         }
         Set<Access> reads = new HashSet<>();
+        Write lastWrite = null;
         for (Access access : accessLog) {
-            if (!isRedundant(access, writes)) {
+            if (!isCertifiedAsRead(access.kind())) {
+                continue;
+            }
+            Write write = access.end() == null ? writes.findPlainWrite(access.key(), lastWrite) : null;
+            if (write != null) {
+                lastWrite = write;
+            } else {
                 Access read = convertToRead(access);
                 if (reads.add(read)) {
                     accesses.add(read);
@@ -41,13 +48,10 @@ final class WritesetBuilder {
         return new CommitRequest.Encoded(encoder.toByteArray(), new AccessSet(accesses));
     }
 
-    private static boolean isRedundant(Access access, WriteBuffer writes) {
-        return switch (access.kind()) {
-            case SNAPSHOT_READ, UNCERTIFIED_WRITE, DELTA -> true;
-            case READ, REFERENCE, SHARED, EXCLUSIVE, WRITE -> {
-                Write write = access.end() == null ? writes.findWrite(access.key()) : null;
-                yield write != null && write.access().kind() == AccessKind.WRITE;
-            }
+    private static boolean isCertifiedAsRead(AccessKind kind) {
+        return switch (kind) {
+            case SNAPSHOT_READ, UNCERTIFIED_WRITE, DELTA -> false;
+            case READ, REFERENCE, SHARED, EXCLUSIVE, WRITE -> true;
         };
     }
 
