@@ -32,3 +32,36 @@ client sees. Filters cannot fail, because an overflow in WHERE would depend on t
 Seeds 101 to 110 ran 25,000 expressions, 15,000 queries, 5,000 assignments and up to 6,000 writes. Eleven statements differed: four by defects of MySQL
 (a folded `-0.5`, an unchanged row counted as changed), three in the type of `- -128` (since fixed), two in a warning for `'1e+2'` as a TIME, one in
 fractional digits, and one in deleting a row that references itself.
+
+## Independent review
+
+Somebody who wrote neither the SQL layer nor the test judged each relaxation.
+
+| Relaxation | Judgement |
+|---|---|
+| Any warning equals any other | Too wide. With exact codes, 11 of 1,000 assignments differed, all 1264 against 1265 for dates. Only that pair is now equal, for temporal columns. |
+| Eleven error codes equal in the constraint test | Too wide: it equated NOT NULL, CHECK and data errors with key errors, and hid that 1364 wrongly preceded 1048. Now four key errors are equal in DML, and three conversion errors in ALTER TABLE. |
+| Type widths ignored | Kept for computed values. The columns of generated tables now match in type, precision, scale and nullability. |
+| An ORDER BY that contained parentheses compared unordered | An oversight, now fixed. It hid nothing. |
+| Labels not compared; two driver failures equal; no bound on failing statements | Now checked. The labels of `information_schema.ENGINES` differed. |
+| Indexes on BlipDB only; no row comparisons above outer joins; `MAX` of an indexed ENUM removed | Kept: these are documented answers of MySQL that depend on its plan. |
+| `GROUP BY YEAR()` changed to `MONTH()` | Restored as `YEAR() + 0`, which checks the values but not the type. |
+| `'-0'` and `'1.5e-1'` removed from the assignments | Not restored or run again. Negative zero is a documented difference. |
+
+Prepared statements found a defect at once: a first execution whose parameters were all NULL failed with 1210. They have one new
+relaxation: values compared with a TIME column stay literals, because BlipDB rounds a parameter as it does a literal.
+
+Fresh seeds were 101 to 107 before the changes, 201 to 204 (prepared queries and constraints) during them, and 301 to 303 after.
+Eight cases differed. Five are MySQL's: three unchanged upserts counted as changed, the folded `-0.5`, and `unsigned >= ?` with a negative
+parameter, where MySQL contradicts its own text protocol. FIND_IN_SET ignored trailing spaces, and is fixed. Two are documented: ALTER TABLE
+refuses 0 for an ENUM, and a quotient as a string has fewer digits.
+
+Hand-written application SQL found worse defects than the seeds did, because the grammars have no session state and run no tools:
+
+- `SET @t = 0; SELECT @t := @t + price` rounded the running total to an integer at each row.
+- `mysqldump --all-databases` succeeded with an empty dump, because `mysql` was not listed after the application's database.
+- A restored `1990-00-00` became the zero date. It is now refused.
+- `(SELECT 1/3) * 3` was 0.9999.
+
+MySQL gave two wrong, empty answers through functional indexes: `YEAR(d) BETWEEN 1991 AND 3000`, and `IFNULL(b.x, 0) = 0` above an outer
+join. The script uses 2100, and `PlanChoiceTest` has the outer join.

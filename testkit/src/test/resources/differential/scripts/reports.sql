@@ -20,3 +20,4 @@ SELECT o.id FROM JSON_TABLE('[3, 1]', '$[*]' COLUMNS (id INT PATH '$')) j JOIN o
 SELECT id, (SELECT SUM(n) FROM JSON_TABLE(items, '$[*]' COLUMNS (n DECIMAL(4,1) PATH '$.n')) j) FROM orders WHERE id != 2
 SELECT a.id, b.id FROM orders a, JSON_TABLE(a.items, '$[*].n' COLUMNS (n INT PATH '$')) j, orders b WHERE b.id = j.n
 SELECT (SELECT 1 / 3) * 3, (SELECT total / 3 FROM orders WHERE id = 3) * 3, (SELECT 2 / 3), CONCAT((SELECT 2 / 3))
+SELECT FIND_IN_SET('a' COLLATE utf8mb4_bin, 'a ,a'), FIND_IN_SET('a ' COLLATE utf8mb4_bin, 'a')

@@ -9,7 +9,9 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs each statement on MySQL and on BlipDB, and collects the differences. */
 final class ServerPair implements AutoCloseable {
@@ -38,9 +40,11 @@ final class ServerPair implements AutoCloseable {
 
     /** Returns whether both servers gave the same outcome. */
     boolean compareStatement(String sql, Outcome.Detail detail) {
-        List<String> errorMessages = new ArrayList<>();
-        Outcome expected = executeStatement(mysql, sql, detail, errorMessages);
+        List<String> errorMessages = Collections.synchronizedList(new ArrayList<>());
+        CompletableFuture<Outcome> reference =
+                CompletableFuture.supplyAsync(() -> executeStatement(mysql, sql, detail, errorMessages));
         Outcome actual = executeStatement(blipdb, sql, detail, errorMessages);
+        Outcome expected = reference.join();
         transcript.add(sql + ";");
         statementCount++;
         errorCount += expected.errorCode() == 0 ? 0 : 1;
