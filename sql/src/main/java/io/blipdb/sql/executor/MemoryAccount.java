@@ -13,11 +13,15 @@ public final class MemoryAccount {
     public static final long PROCESS_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
     private static final long CHUNK_BYTES = 256 * 1024;
+    /** A row is held as stored, as decoded, and in an output buffer that grows by doubling. */
+    private static final int ROW_COPY_COUNT = 4;
+
     private static final AtomicLong PROCESS_AVAILABLE_BYTES = new AtomicLong(PROCESS_LIMIT_BYTES);
 
     private final AtomicLong availableBytes;
     private long usedBytes;
     private long borrowedBytes;
+    private long largestRowBytes = CHUNK_BYTES / ROW_COPY_COUNT;
 
     /** Creates an account that draws on a third of the heap, shared with every other such account. */
     public MemoryAccount() {
@@ -33,6 +37,14 @@ public final class MemoryAccount {
         usedBytes += sizeBytes;
         if (usedBytes > borrowedBytes + CHUNK_BYTES) {
             borrow(usedBytes - borrowedBytes);
+        }
+    }
+
+    /** Reserves for the largest row read so far, which a client that stops reading keeps in the heap. */
+    public void reserveForStoredRow(int sizeBytes) {
+        if (sizeBytes > largestRowBytes) {
+            reserve(ROW_COPY_COUNT * (sizeBytes - largestRowBytes));
+            largestRowBytes = sizeBytes;
         }
     }
 
@@ -52,6 +64,7 @@ public final class MemoryAccount {
     /** Releases everything. The session calls it after each execution, whether or not that succeeded. */
     public void reset() {
         release(usedBytes);
+        largestRowBytes = CHUNK_BYTES / ROW_COPY_COUNT;
     }
 
     private void borrow(long sizeBytes) {
@@ -60,7 +73,7 @@ public final class MemoryAccount {
             throw SqlException.withMessage(
                     ErrorCode.OUT_OF_SORTMEMORY,
                     "Out of query memory: this statement buffers " + (usedBytes >> 20)
-                            + " MiB for sorts, groups and joins, and all statements together may use a third of the heap."
+                            + " MiB for sorts, groups, joins and large rows, and all statements together may use a third of the heap."
                             + " Add an index or a LIMIT, or increase the heap size");
         }
     }

@@ -89,4 +89,15 @@ class MemoryAccountTest {
         source.produceRows(frame, context, () -> numbers.add(frame[0]));
         return numbers;
     }
+
+    @Test
+    void onlyTheLargestRowOfAStatementIsCharged() {
+        AtomicLong sharedBytes = new AtomicLong(6 << 20);
+        MemoryAccount stalledReader = new MemoryAccount(sharedBytes);
+        for (int rowCount = 0; rowCount < 100; rowCount++) {
+            stalledReader.reserveForStoredRow(1 << 20);
+        }
+        assertThatThrownBy(() -> new MemoryAccount(sharedBytes).reserveForStoredRow(1 << 20))
+                .hasMessageContaining("large rows");
+    }
 }

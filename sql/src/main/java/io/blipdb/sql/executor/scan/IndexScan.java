@@ -53,7 +53,7 @@ public record IndexScan(
     private boolean readPoint(byte[] key, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         Transaction transaction = context.getTransaction();
         byte[] value = transaction.get(key, getEntryMask(), access.lockMode(), access.waitPolicy());
-        return value == null || !loadRow(key, value, true, transaction, frame) || consumer.acceptRow();
+        return value == null || !loadRow(key, value, true, context, frame) || consumer.acceptRow();
     }
 
     private boolean readRange(
@@ -67,7 +67,7 @@ public record IndexScan(
             while (cursor.next()) {
                 context.countWork(fetchesRow ? RowWork.KEYED : RowWork.SCANNED);
                 byte[] value = hasValue ? cursor.getValue() : EMPTY_VALUE;
-                if (loadRow(cursor.getKey(), value, false, transaction, frame) && !consumer.acceptRow()) {
+                if (loadRow(cursor.getKey(), value, false, context, frame) && !consumer.acceptRow()) {
                     return false;
                 }
             }
@@ -92,12 +92,13 @@ public record IndexScan(
 
     /** Writes the row of an index entry to {@code frame}. Returns false if SKIP LOCKED skips the row. */
     private boolean loadRow(
-            byte[] entryKey, byte[] entryValue, boolean isPoint, Transaction transaction, @Nullable Object[] frame) {
+            byte[] entryKey, byte[] entryValue, boolean isPoint, StatementContext context, @Nullable Object[] frame) {
         byte[] key = fetchesRow ? layout.getPrimaryKey(entryKey, entryValue) : entryKey;
-        byte[] value = fetchesRow ? fetchRow(key, isPoint, transaction) : entryValue;
+        byte[] value = fetchesRow ? fetchRow(key, isPoint, context.getTransaction()) : entryValue;
         if (value == null) {
             return false;
         }
+        context.getMemoryAccount().reserveForStoredRow(value.length);
         decoder.decode(key, value, frame, frameOffset);
         if (access.keySlot() != RowAccess.NO_SLOT) {
             frame[access.keySlot()] = fetchesRow ? key : layout.getPrimaryKey(key, value);
