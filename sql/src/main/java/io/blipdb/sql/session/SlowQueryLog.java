@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,7 +14,9 @@ final class SlowQueryLog {
     private static final Logger LOG = LoggerFactory.getLogger(SlowQueryLog.class);
     private static final double NANOS_PER_SECOND = 1e9;
     /** A blip makes thousands of statements slow at once. All are counted, but the log must stay readable. */
-    private static final RateLimiter LINES_PER_SECOND = RateLimiter.create(20);
+    private static final RateLimiter LINES_PER_SECOND = RateLimiter.create(1);
+
+    private static final AtomicLong SUPPRESSED_COUNT = new AtomicLong();
 
     private SlowQueryLog() {}
 
@@ -23,9 +26,16 @@ final class SlowQueryLog {
             return;
         }
         session.getEngine().getCounter(StatusCounter.SLOW_STATEMENTS).increment();
-        if (variables.isEnabled(SystemVariable.SLOW_QUERY_LOG) && LINES_PER_SECOND.tryAcquire()) {
+        if (!variables.isEnabled(SystemVariable.SLOW_QUERY_LOG)) {
+            return;
+        }
+        if (!LINES_PER_SECOND.tryAcquire()) {
+            SUPPRESSED_COUNT.incrementAndGet();
+        } else {
+            long suppressedCount = SUPPRESSED_COUNT.getAndSet(0);
             LOG.info(
-                    "Slow statement: {} ms, connection {}, user {}, database {}: {}",
+                    "Slow statement{}: {} ms, connection {}, user {}, database {}: {}",
+                    suppressedCount == 0 ? "" : " (%d earlier ones not logged)".formatted(suppressedCount),
                     TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
                     session.getId(),
                     session.getUserName(),
