@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -50,7 +51,9 @@ final class Checkpoints {
 
     private static void copyLiveFiles(RocksDB.LiveFiles liveFiles, Path source, Path target) throws IOException {
         MoreFiles.createParentDirectories(target);
-        Files.createDirectory(target);
+        // A backup lies outside the private data directory, and holds every row and password digest.
+        Files.createDirectory(
+                target, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         for (String file : liveFiles.files) {
             String name = Path.of(file).getFileName().toString();
             if (name.endsWith(".sst")) {

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import io.blipdb.storage.Directories;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +33,8 @@ class DisasterRecoveryTest {
                 runBlipDb(0, "backup", "create", formatConfigOption(node), backup);
                 assertThat(runBlipDb(1, "backup", "create", formatConfigOption(node), backup))
                         .contains("already exists");
+                assertThat(Files.getPosixFilePermissions(backup))
+                        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
                 writer.assertNothingLost(node);
             }
         }
