@@ -37,4 +37,15 @@ class ClusterCommandTest {
                     .doesNotContain(Operator.ROOT_PASSWORD, "ERROR");
         }
     }
+
+    @Test
+    void nonAsciiPasswordIsKeptUnderThePosixLocale(@TempDir Path directory) throws Exception {
+        String script = """
+                LC_ALL=POSIX BLIPDB_ROOT_PASSWORD=$'Zo\\xc3\\xab' "$0" config generate --output-dir "$1" --member a=127.0.0.1""";
+        Operator.runProcess(
+                0,
+                new ProcessBuilder(
+                        "bash", "-c", script, Operator.HOME.resolve("blipdb").toString(), directory.toString()));
+        assertThat(Files.readString(directory.resolve("a/root-password"))).isEqualTo("Zoë\n");
+    }
 }
