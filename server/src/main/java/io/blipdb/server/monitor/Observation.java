@@ -54,7 +54,7 @@ public record Observation(
                         .formatted(
                                 replication.counters().getOrDefault("snapshot_received_bytes", 0L) >> 20,
                                 replication.counters().getOrDefault("snapshot_total_bytes", 0L) >> 20);
-            case CATCHING_UP -> "catching up";
+            case CATCHING_UP -> group.waitingReason().isEmpty() ? "catching up" : group.waitingReason();
             case STOPPED -> "stopped";
             case NON_PRIMARY, SYNCED -> group.waitingReason();
         };

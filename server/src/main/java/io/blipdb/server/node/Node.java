@@ -41,6 +41,7 @@ public final class Node {
         this.config = config;
         layers = closer.register(new DataLayers(config));
         NodeResources resources = layers.getResources();
+        NativeMemoryTrimmer.startThread(resources.memoryBytes());
         HeapSizer.setTargetBytes(resources.getHeapTargetBytes());
         // Credentials are read first, so that a bad one stops the node before it joins a view.
         SqlEngineOptions engineOptions = createEngineOptions(config, resources);
