@@ -84,6 +84,11 @@ public enum Collation {
         return order.createSortKey(foldSupplementary(text));
     }
 
+    /** Returns {@link #createSortKey}, or a prefix of it of at least {@code minimumBytes}. */
+    public byte[] createLeadingSortKey(String text, int minimumBytes) {
+        return order.createLeadingSortKey(foldSupplementary(text), minimumBytes);
+    }
+
     /** Returns bytes with which the sort key of every string that matches {@code LIKE 'prefix%'} starts. */
     public byte[] createSortKeyPrefix(String prefix) {
         return order.createSortKeyPrefix(foldSupplementary(prefix));

@@ -6,6 +6,11 @@ interface StringOrder {
 
     byte[] createSortKey(String text);
 
+    /** Returns the sort key of {@code text}, or a prefix of it of at least {@code minimumBytes} if that is cheaper. */
+    default byte[] createLeadingSortKey(String text, int minimumBytes) {
+        return createSortKey(text);
+    }
+
     default byte[] createSortKeyPrefix(String prefix) {
         return createSortKey(prefix);
     }

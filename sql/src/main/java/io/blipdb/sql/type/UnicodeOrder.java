@@ -64,12 +64,18 @@ final class UnicodeOrder implements StringOrder {
 
     @Override
     public byte[] createSortKey(String text) {
-        if (!isPrimary) {
+        return createLeadingSortKey(text, text.length());
+    }
+
+    @Override
+    public byte[] createLeadingSortKey(String text, int minimumBytes) {
+        int characterCount = Math.min(text.length(), minimumBytes);
+        if (!isPrimary || (characterCount < text.length() && getAsciiWeight(text.charAt(characterCount)) == 0)) {
             return createIcuSortKey(text);
         }
-        byte[] key = new byte[text.length() * 2];
+        byte[] key = new byte[characterCount * 2];
         int size = 0;
-        for (int i = 0; i < text.length(); i++) {
+        for (int i = 0; i < characterCount; i++) {
             int weight = getAsciiWeight(text.charAt(i));
             if (weight == 0) {
                 return createIcuSortKey(text);

@@ -13,6 +13,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.CharRange;
+import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +31,15 @@ class CollationTest {
             @ForAll Collation collation, @ForAll("texts") String left, @ForAll("texts") String right) {
         int keyOrder = Arrays.compareUnsigned(collation.createSortKey(left), collation.createSortKey(right));
         assertThat(Integer.signum(keyOrder)).isEqualTo(Integer.signum(collation.compare(left, right)));
+    }
+
+    @Property(tries = 20_000)
+    void leadingSortKeyEqualsTheStartOfTheSortKey(
+            @ForAll Collation collation,
+            @ForAll("texts") String text,
+            @ForAll @IntRange(min = 1, max = 4) int byteCount) {
+        assertThat(Arrays.copyOf(collation.createLeadingSortKey("l" + text, byteCount), byteCount))
+                .isEqualTo(Arrays.copyOf(collation.createSortKey("l" + text), byteCount));
     }
 
     @Property(tries = 5_000)

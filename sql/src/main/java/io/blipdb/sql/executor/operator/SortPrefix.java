@@ -19,7 +19,7 @@ final class SortPrefix {
             case Long number when type.unsigned() && number < 0 -> Long.MAX_VALUE;
             case Number number -> encodeNumber(number.doubleValue());
             case String text
-            when !type.hasMembers() -> encodeBytes(type.collation().createSortKey(text));
+            when !type.hasMembers() -> encodeBytes(type.collation().createLeadingSortKey(text, Long.BYTES));
             case byte[] bytes -> encodeBytes(bytes);
             case LocalDate date -> encodeNumber((double) date.toEpochDay());
             case LocalDateTime dateTime -> encodeNumber((double) dateTime.toEpochSecond(ZoneOffset.UTC));
