@@ -13,8 +13,10 @@ import javax.management.NotificationEmitter;
 public final class HeapSizer {
     private static final long INITIAL_BYTES = 384L << 20;
     private static final long STEP_BYTES = 16L << 20;
+    private static final long PREFAULT_BYTES = 128L << 20;
     private static final HeapSizer INSTANCE = new HeapSizer();
 
+    private final HeapPrefaulter prefaulter = new HeapPrefaulter();
     private long collectionCount;
     private long targetBytes = Runtime.getRuntime().maxMemory();
 
@@ -36,6 +38,8 @@ public final class HeapSizer {
     private synchronized void recordCollection() {
         collectionCount++;
         updateSoftLimit(targetBytes);
+        long committedBytes = Runtime.getRuntime().totalMemory();
+        prefaulter.prefaultRange(committedBytes, Math.min(targetBytes, committedBytes + PREFAULT_BYTES));
     }
 
     private synchronized void updateSoftLimit(long newTargetBytes) {
