@@ -51,8 +51,9 @@ public record NodeResources(int coreCount, long memoryBytes, long logRetentionBy
         return Math.min(32L << 20, memoryBytes / 64);
     }
 
+    /** Statements take 60% of a node's CPU in the on-sale and 80% in a read-only load. */
     public int getEventLoopThreadCount() {
-        return Math.max(1, coreCount * 5 / 8);
+        return Math.ceilDiv(coreCount * 3, 4);
     }
 
     public int getWorkerThreadCount() {
