@@ -108,10 +108,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return authenticator.isAuthenticated();
     }
 
-    InputBudget getInputBudget() {
-        return inputBudget;
-    }
-
     /** Encrypts the connection from here on. Input that has already arrived is the start of the TLS handshake. */
     void startTls(SslContext context, Executor handshakeExecutor) {
         output.disableDirectWrites();

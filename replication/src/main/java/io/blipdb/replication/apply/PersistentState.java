@@ -12,11 +12,6 @@ import java.util.List;
 public record PersistentState(DeliveryPosition position, List<Integer> viewMemberIds, Certifier certifier) {
     private static final int FORMAT_VERSION = 1;
 
-    /** Returns the position alone, without rebuilding the window. */
-    public static DeliveryPosition decodePosition(RecoveryPoint point) {
-        return point.seqno() == 0 ? DeliveryPosition.INITIAL : readPosition(point, new BinaryReader(point.state()));
-    }
-
     /** {@code windowCapacityBytes} applies only to an empty store; afterwards it is part of the state. */
     static PersistentState decode(RecoveryPoint point, DeltaEvaluator deltaEvaluator, long windowCapacityBytes) {
         if (point.seqno() == 0) {

@@ -37,10 +37,6 @@ public final class TableLayout {
         return indexLayouts.subList(1, indexLayouts.size());
     }
 
-    public RowField getField(int columnPosition) {
-        return fields.get(columnPosition);
-    }
-
     public byte[] encodePrimaryKey(@Nullable Object[] row) {
         return getPrimaryLayout().writeColumns(row).toByteArray();
     }

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 public enum ErrorCode {
     DB_CREATE_EXISTS(1007, "HY000", "Can't create database '%s'; database exists"),
     DB_DROP_EXISTS(1008, "HY000", "Can't drop database '%s'; database doesn't exist"),
-    GET_ERRNO(1030, "HY000", "Storage engine error: %s"),
     OUT_OF_SORTMEMORY(1038, "HY001", "Out of sort memory, consider increasing server sort buffer size"),
     CON_COUNT_ERROR(1040, "08004", "Too many connections"),
     OUT_OF_RESOURCES(1041, "HY000", "Out of resources: %s"),
@@ -54,7 +53,6 @@ public enum ErrorCode {
             "Incorrect prefix key; the used key part isn't a string, the used length is longer than the key part, or the storage engine doesn't support unique prefix keys"),
     CANT_REMOVE_ALL_FIELDS(1090, "42000", "You can't delete all columns with ALTER TABLE; use DROP TABLE instead"),
     CANT_DROP_FIELD_OR_KEY(1091, "42000", "Can't DROP '%s'; check that column/key exists"),
-    UPDATE_TABLE_USED(1093, "HY000", "You can't specify target table '%s' for update in FROM clause"),
     NO_SUCH_THREAD(1094, "HY000", "Unknown thread id: %s"),
     KILL_DENIED_ERROR(1095, "HY000", "You are not owner of thread %s"),
     NO_TABLES_USED(1096, "HY000", "No tables used"),
@@ -66,13 +64,9 @@ public enum ErrorCode {
     UNKNOWN_TABLE(1109, "42S02", "Unknown table '%s' in %s"),
     FIELD_SPECIFIED_TWICE(1110, "42000", "Column '%s' specified twice"),
     INVALID_GROUP_FUNC_USE(1111, "HY000", "Invalid use of group function"),
-    TABLE_MUST_HAVE_COLUMNS(1113, "42000", "A table must have at least 1 column"),
     UNKNOWN_CHARACTER_SET(1115, "42000", "Unknown character set: '%s'"),
     TOO_MANY_TABLES(1116, "HY000", "Too many tables; a join can use at most %s tables"),
     TOO_MANY_FIELDS(1117, "HY000", "Too many columns"),
-    TOO_BIG_ROWSIZE(1118, "42000", "Row size too large. The maximum row size, not counting BLOBs, is %s"),
-    HOST_NOT_PRIVILEGED(1130, "HY000", "Host '%s' is not allowed to connect to this MySQL server"),
-    PASSWORD_NO_MATCH(1133, "42000", "Can't find any matching row in the user table"),
     WRONG_VALUE_COUNT_ON_ROW(1136, "21S01", "Column count doesn't match value count at row %s"),
     INVALID_USE_OF_NULL(1138, "22004", "Invalid use of NULL value"),
     MIX_OF_GROUP_FUNC_AND_FIELDS(
@@ -81,19 +75,14 @@ public enum ErrorCode {
             "Mixing of GROUP columns (MIN(),MAX(),COUNT(),...) with no GROUP columns is illegal if there is no GROUP BY clause"),
     NONEXISTING_GRANT(1141, "42000", "There is no such grant defined for user '%s' on host '%s'"),
     TABLEACCESS_DENIED_ERROR(1142, "42000", "%s command denied to user '%s'@'%s' for table '%s'"),
-    COLUMNACCESS_DENIED_ERROR(1143, "42000", "%s command denied to user '%s'@'%s' for column '%s' in table '%s'"),
     ILLEGAL_GRANT_FOR_TABLE(
             1144,
             "42000",
             "Illegal GRANT/REVOKE command; please consult the manual to see which privileges can be used"),
     NO_SUCH_TABLE(1146, "42S02", "Table '%s.%s' doesn't exist"),
     NONEXISTING_TABLE_GRANT(1147, "42000", "There is no such grant defined for user '%s' on host '%s' on table '%s'"),
-    NOT_ALLOWED_COMMAND(1148, "42000", "The used command is not allowed with this MySQL version"),
-    SYNTAX_ERROR(1149, "42000", "You have an error in your SQL syntax"),
     NET_PACKET_TOO_LARGE(1153, "08S01", "Got a packet bigger than 'max_allowed_packet' bytes"),
-    NET_PACKETS_OUT_OF_ORDER(1156, "08S01", "Got packets out of order"),
     WRONG_COLUMN_NAME(1166, "42000", "Incorrect column name '%s'"),
-    WRONG_KEY_COLUMN(1167, "42000", "The used storage engine can't index column '%s'"),
     BLOB_KEY_WITHOUT_LENGTH(1170, "42000", "BLOB/TEXT column '%s' used in key specification without a key length"),
     PRIMARY_CANT_HAVE_NULL(
             1171,
@@ -108,10 +97,8 @@ public enum ErrorCode {
     UNKNOWN_SYSTEM_VARIABLE(1193, "HY000", "Unknown system variable '%s'"),
     TRANS_CACHE_FULL(1197, "HY000", "Transaction size exceeds the limit of %s bytes"),
     LOCK_WAIT_TIMEOUT(1205, "HY000", "Lock wait timeout exceeded; try restarting transaction"),
-    LOCK_TABLE_FULL(1206, "HY000", "The total number of locks exceeds the lock table size"),
     WRONG_ARGUMENTS(1210, "HY000", "Incorrect arguments to %s"),
     LOCK_DEADLOCK(1213, "40001", "Deadlock found when trying to get lock; try restarting transaction"),
-    CANNOT_ADD_FOREIGN(1215, "HY000", "Cannot add foreign key constraint"),
     WRONG_USAGE(1221, "HY000", "Incorrect usage of %s and %s"),
     WRONG_NUMBER_OF_COLUMNS_IN_SELECT(1222, "21000", "The used SELECT statements have a different number of columns"),
     SPECIFIC_ACCESS_DENIED_ERROR(
@@ -126,7 +113,6 @@ public enum ErrorCode {
     OPERAND_COLUMNS(1241, "21000", "Operand should contain %s column(s)"),
     SUBQUERY_NO_1_ROW(1242, "21000", "Subquery returns more than 1 row"),
     UNKNOWN_STMT_HANDLER(1243, "HY000", "Unknown prepared statement handler (%s) given to %s"),
-    ILLEGAL_REFERENCE(1247, "42S22", "Reference '%s' not supported (%s)"),
     DERIVED_MUST_HAVE_ALIAS(1248, "42000", "Every derived table must have its own alias"),
     NOT_SUPPORTED_AUTH_MODE(
             1251,
@@ -140,13 +126,9 @@ public enum ErrorCode {
     WARN_DATA_OUT_OF_RANGE(1264, "22003", "Out of range value for column '%s' at row %s"),
     WARN_DATA_TRUNCATED(1265, "01000", "Data truncated for column '%s' at row %s"),
     CANT_AGGREGATE_2COLLATIONS(1267, "HY000", "Illegal mix of collations (%s,%s) and (%s,%s) for operation '%s'"),
-    CANT_AGGREGATE_3COLLATIONS(1270, "HY000", "Illegal mix of collations (%s,%s), (%s,%s), (%s,%s) for operation '%s'"),
-    CANT_AGGREGATE_NCOLLATIONS(1271, "HY000", "Illegal mix of collations for operation '%s'"),
     UNKNOWN_COLLATION(1273, "HY000", "Unknown collation: '%s'"),
     WRONG_NAME_FOR_INDEX(1280, "42000", "Incorrect index name '%s'"),
     UNKNOWN_STORAGE_ENGINE(1286, "42000", "Unknown storage engine '%s'"),
-    WARN_DEPRECATED_SYNTAX(
-            1287, "HY000", "'%s' is deprecated and will be removed in a future release. Please use %s instead"),
     NON_UPDATABLE_TABLE(1288, "HY000", "The target table %s of the %s is not updatable"),
     OPTION_PREVENTS_STATEMENT(
             1290, "HY000", "The MySQL server is running with the %s option so it cannot execute this statement"),
@@ -164,7 +146,6 @@ public enum ErrorCode {
     SP_UNDECLARED_VAR(1327, "42000", "Undeclared variable: %s"),
     SP_FETCH_NO_DATA(1329, "02000", "No data - zero rows fetched, selected, or processed"),
     WRONG_OBJECT(1347, "HY000", "'%s.%s' is not %s"),
-    OBSOLETE_ER_VIEW_SELECT_DERIVED_UNUSED(1349, "HY000", "View's SELECT contains a subquery in the FROM clause"),
     VIEW_SELECT_VARIABLE(1351, "HY000", "View's SELECT contains a variable or parameter"),
     VIEW_WRONG_LIST(
             1353,
@@ -200,25 +181,17 @@ public enum ErrorCode {
     VIEW_RECURSIVE(1462, "HY000", "`%s`.`%s` contains view recursion"),
     AUTOINC_READ_FAILED(1467, "HY000", "Failed to read auto-increment value from storage engine"),
     WRONG_STRING_LENGTH(1470, "HY000", "String '%s' is too long for %s (should be no longer than %s)"),
-    NON_INSERTABLE_TABLE(1471, "HY000", "The target table %s of the %s is not insertable-into"),
     PLUGIN_IS_NOT_LOADED(1524, "HY000", "Plugin '%s' is not loaded"),
     WRONG_VALUE(1525, "HY000", "Incorrect %s value: '%s'"),
     DROP_INDEX_FK(1553, "HY000", "Cannot drop index '%s': needed in a foreign key constraint"),
     CANT_CHANGE_TX_CHARACTERISTICS(
             1568, "25001", "Transaction characteristics can't be changed while a transaction is in progress"),
     WRONG_PARAMCOUNT_TO_NATIVE_FCT(1582, "42000", "Incorrect parameter count in the call to native function '%s'"),
-    WRONG_PARAMETERS_TO_NATIVE_FCT(1583, "42000", "Incorrect parameters in the call to native function '%s'"),
-    VARIABLE_IS_READONLY(1621, "HY000", "%s variable '%s' is read-only. Use SET %s to assign the value"),
-    WARN_DEPRECATED_SYNTAX_NO_REPLACEMENT(1681, "HY000", "'%s' is deprecated and will be removed in a future release."),
     DATA_OUT_OF_RANGE(1690, "22003", "%s value is out of range in '%s'"),
     TRUNCATE_ILLEGAL_FK(1701, "42000", "Cannot truncate a table referenced in a foreign key constraint (%s)"),
     FOREIGN_DUPLICATE_KEY_WITH_CHILD_INFO(
             1761, "23000", "Foreign key constraint would lead to a duplicate entry in table '%s', key '%s'"),
     CANT_EXECUTE_IN_READ_ONLY_TRANSACTION(1792, "25006", "Cannot execute statement in a READ ONLY transaction."),
-    FK_NO_INDEX_PARENT(
-            1822,
-            "HY000",
-            "Failed to add the foreign key constraint. Missing index for constraint '%s' in the referenced table '%s'"),
     FK_CANNOT_OPEN_PARENT(1824, "HY000", "Failed to open the referenced table '%s'"),
     FK_DUP_NAME(1826, "HY000", "Duplicate foreign key constraint name '%s'"),
     PASSWORD_FORMAT(1827, "HY000", "The password hash doesn't have the expected format."),
@@ -227,16 +200,7 @@ public enum ErrorCode {
             1829, "HY000", "Cannot drop column '%s': needed in a foreign key constraint '%s' of table '%s'"),
     FK_COLUMN_NOT_NULL(
             1830, "HY000", "Column '%s' cannot be NOT NULL: needed in a foreign key constraint '%s' SET NULL"),
-    DUP_INDEX(
-            1831,
-            "HY000",
-            "Duplicate index '%s' defined on the table '%s.%s'. This is deprecated and will be disallowed in a future release."),
-    FK_COLUMN_CANNOT_CHANGE(1832, "HY000", "Cannot change column '%s': used in a foreign key constraint '%s'"),
-    FK_COLUMN_CANNOT_CHANGE_CHILD(
-            1833, "HY000", "Cannot change column '%s': used in a foreign key constraint '%s' of table '%s'"),
     MALFORMED_PACKET(1835, "HY000", "Malformed communication packet."),
-    ALTER_OPERATION_NOT_SUPPORTED(1845, "0A000", "%s is not supported for this operation. Try %s."),
-    ALTER_OPERATION_NOT_SUPPORTED_REASON(1846, "0A000", "%s is not supported. Reason: %s. Try %s."),
     FK_DEPTH_EXCEEDED(3008, "HY000", "Foreign key cascade delete/update exceeds max depth of %s."),
     INVALID_ARGUMENT_FOR_LOGARITHM(3020, "HY000", "Invalid argument for logarithm"),
     QUERY_TIMEOUT(3024, "HY000", "Query execution was interrupted, maximum statement execution time exceeded"),
@@ -248,10 +212,6 @@ public enum ErrorCode {
             3057,
             "42000",
             "Incorrect user-level lock name '%s'. The name is empty, NULL, or can not be expressed in the current character-set."),
-    USER_LOCK_DEADLOCK(
-            3058,
-            "HY000",
-            "Deadlock found when trying to get user-level lock; try rolling back transaction/releasing locks and restarting lock acquisition."),
     ILLEGAL_USER_VAR(3061, "42000", "User variable name '%s' is illegal"),
     INCORRECT_TYPE(3064, "HY000", "Incorrect type for argument %s in function %s."),
     FIELD_IN_ORDER_NOT_SELECT(
@@ -264,7 +224,6 @@ public enum ErrorCode {
             3104, "HY000", "Cannot define foreign key with %s clause on a generated column."),
     NON_DEFAULT_VALUE_FOR_GENERATED_COLUMN(
             3105, "HY000", "The value specified for generated column '%s' in table '%s' is not allowed."),
-    UNSUPPORTED_ACTION_ON_GENERATED_COLUMN(3106, "HY000", "'%s' is not supported for generated columns."),
     GENERATED_COLUMN_NON_PRIOR(
             3107, "HY000", "Generated column can refer only to generated columns defined prior to it."),
     DEPENDENT_BY_GENERATED_COLUMN(3108, "HY000", "Column '%s' has a generated column dependency."),
@@ -297,12 +256,6 @@ public enum ErrorCode {
     INVALID_JSON_PATH_ARRAY_CELL(3165, "42000", "A path expression is not a path to a cell in an array."),
     CAPACITY_EXCEEDED(3170, "HY000", "Memory capacity of %s bytes for '%s' exceeded. %s"),
     TOO_BIG_ENUM(3504, "HY000", "Too many enumeration values for column %s."),
-    TOO_LONG_SET_ENUM_VALUE(3505, "HY000", "Too long enumeration/set value for column %s."),
-    INVALID_BITWISE_OPERANDS_SIZE(3513, "HY000", "Binary operands of bitwise operators must be of equal length"),
-    INVALID_BITWISE_AGGREGATE_OPERANDS_SIZE(
-            3514,
-            "HY000",
-            "Aggregate bitwise functions cannot accept arguments longer than 511 bytes; consider using the SUBSTRING() function"),
     PK_INDEX_CANT_BE_INVISIBLE(3522, "HY000", "A primary key index cannot be invisible"),
     UNRESOLVED_TABLE_LOCK(3568, "HY000", "Unresolved table name %s in locking clause."),
     DUPLICATE_TABLE_LOCK(3569, "HY000", "Table %s appears in multiple locking clauses."),
@@ -363,8 +316,6 @@ public enum ErrorCode {
             "Cannot create a functional index on an expression that returns a BLOB or TEXT. Please consider using CAST."),
     DEFAULT_VAL_GENERATED_NAMED_FUNCTION_IS_NOT_ALLOWED(
             3770, "HY000", "Default value expression of column '%s' contains a disallowed function: %s."),
-    DEFAULT_VAL_GENERATED_ROW_VALUE(
-            3771, "HY000", "Default value expression of column '%s' cannot refer to a row value."),
     DEFAULT_VAL_GENERATED_VARIABLES(
             3772, "HY000", "Default value expression of column '%s' cannot refer user or system variables."),
     DEFAULT_AS_VAL_GENERATED(3773, "HY000", "DEFAULT function cannot be used with default value expressions"),
@@ -372,12 +323,8 @@ public enum ErrorCode {
             3780,
             "HY000",
             "Referencing column '%s' and referenced column '%s' in foreign key constraint '%s' are incompatible."),
-    NON_BOOLEAN_EXPR_FOR_CHECK_CONSTRAINT(
-            3812, "HY000", "An expression of non-boolean type specified to a check constraint '%s'."),
     COLUMN_CHECK_CONSTRAINT_REFERENCES_OTHER_COLUMN(
             3813, "HY000", "Column check constraint '%s' references other column."),
-    CHECK_CONSTRAINT_NAMED_FUNCTION_IS_NOT_ALLOWED(
-            3814, "HY000", "An expression of a check constraint '%s' contains disallowed function: %s."),
     CHECK_CONSTRAINT_FUNCTION_IS_NOT_ALLOWED(
             3815, "HY000", "An expression of a check constraint '%s' contains disallowed function."),
     CHECK_CONSTRAINT_VARIABLES(
@@ -394,7 +341,6 @@ public enum ErrorCode {
             "Column '%s' cannot be used in a check constraint '%s': needed in a foreign key constraint '%s' referential action."),
     DEPENDENT_BY_FUNCTIONAL_INDEX(
             3837, "HY000", "Column '%s' has a functional index dependency and cannot be dropped or renamed."),
-    CANNOT_CONVERT_STRING(3854, "HY000", "Cannot convert string '%s' from %s to %s"),
     MULTIPLE_CONSTRAINTS_WITH_SAME_NAME(
             3939, "HY000", "Table has multiple constraints with the name '%s'. Use constraint specific '%s' clause."),
     CONSTRAINT_NOT_FOUND(3940, "HY000", "Constraint '%s' does not exist."),
@@ -404,7 +350,6 @@ public enum ErrorCode {
     MULTIPLE_INTO_CLAUSES(3955, "HY000", "Multiple INTO clauses in one query block."),
     DEPENDENT_BY_CHECK_CONSTRAINT(
             3959, "HY000", "Check constraint '%s' uses column '%s', hence column cannot be dropped or renamed."),
-    CHARACTER_SET_MISMATCH(3995, "HY000", "Character set '%s' cannot be used in conjunction with '%s' in call to %s."),
     TABLE_MUST_HAVE_A_VISIBLE_COLUMN(4028, "HY000", "A table must have at least one visible column."),
     FK_NO_UNIQUE_INDEX_PARENT(
             6125,

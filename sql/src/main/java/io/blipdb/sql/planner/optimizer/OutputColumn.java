@@ -34,10 +34,6 @@ public final class OutputColumn {
         return column;
     }
 
-    public Expression getExpression() {
-        return expression;
-    }
-
     boolean isDeterminedBy(Set<TableColumn> columns) {
         return inputColumns != null && columns.containsAll(inputColumns);
     }
