@@ -3,7 +3,6 @@ package io.blipdb.group.protocol;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.format.Role;
-import io.blipdb.group.runtime.HostedProtocol;
 import io.blipdb.group.state.IntervalTimer;
 import io.blipdb.group.state.NodeContext;
 import java.nio.ByteBuffer;

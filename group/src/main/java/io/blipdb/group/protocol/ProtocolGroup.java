@@ -18,7 +18,6 @@ import io.blipdb.group.View;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.log.Log;
-import io.blipdb.group.runtime.HostedProtocol;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.transport.Transport;
 import java.nio.ByteBuffer;

@@ -3,6 +3,7 @@ package io.blipdb.group.runtime;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.group.protocol.HostedProtocol;
 import io.blipdb.group.transport.RoutingTransport;
 import io.blipdb.group.transport.TransportListener;
 import io.blipdb.group.transport.tcp.PeerTls;

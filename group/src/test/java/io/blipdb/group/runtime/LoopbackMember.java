@@ -2,6 +2,7 @@ package io.blipdb.group.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.group.protocol.HostedProtocol;
 import io.blipdb.group.transport.PeerAddress;
 import io.blipdb.group.transport.TrafficClass;
 import io.blipdb.group.transport.tcp.PeerTls;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.blipdb.mysql.packet.FieldType;
 import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.sql.executor.ResultColumn;
-import io.blipdb.sql.session.ResultDescription;
+import io.blipdb.sql.session.plan.ResultDescription;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;

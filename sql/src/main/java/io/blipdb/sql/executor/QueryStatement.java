@@ -1,6 +1,5 @@
 package io.blipdb.sql.executor;
 
-import io.blipdb.sql.executor.operator.FrameSlots;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

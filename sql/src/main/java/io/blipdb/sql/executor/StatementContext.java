@@ -4,7 +4,6 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.executor.write.AutoIncrementAllocator;
 import io.blipdb.sql.expression.EvaluationContext;
-import io.blipdb.sql.metadata.SessionMetadata;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import java.io.InputStream;
 

@@ -15,6 +15,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement.Kind;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.executor.VirtualTable;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.metadata.ColumnListResource.Element;

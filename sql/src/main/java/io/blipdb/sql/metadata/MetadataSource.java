@@ -15,6 +15,7 @@ import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
+import io.blipdb.sql.executor.SessionMetadata;
 import io.blipdb.sql.executor.StatementContext;
 import java.util.List;
 import java.util.function.Predicate;

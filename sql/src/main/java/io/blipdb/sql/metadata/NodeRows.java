@@ -8,6 +8,7 @@ import io.blipdb.sql.account.PrivilegeScope;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.online.Progress;
+import io.blipdb.sql.executor.SessionMetadata;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

@@ -17,6 +17,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.ExecutableStatement.Kind;
 import io.blipdb.sql.executor.ResultColumn;
+import io.blipdb.sql.executor.SessionMetadata;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.parser.tree.ShowStatement;
 import io.blipdb.sql.parser.tree.TableName;

@@ -12,6 +12,7 @@ import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.executor.VirtualTable;
 import io.blipdb.sql.planner.PlanningContext;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;

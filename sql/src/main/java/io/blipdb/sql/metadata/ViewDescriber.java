@@ -10,6 +10,7 @@ import io.blipdb.sql.ddl.table.SessionlessBindingContext;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultColumn;
+import io.blipdb.sql.executor.VirtualTable;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.VariableScope;

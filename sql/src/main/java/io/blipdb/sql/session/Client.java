@@ -1,6 +1,7 @@
 package io.blipdb.sql.session;
 
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.plan.ResultDescription;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -10,7 +10,7 @@ import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.metadata.SessionMetadata;
+import io.blipdb.sql.executor.SessionMetadata;
 import io.blipdb.sql.session.lock.SessionLocks;
 import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.session.state.SessionState;

@@ -1,8 +1,8 @@
 package io.blipdb.sql.session;
 
 import io.blipdb.sql.account.Account;
+import io.blipdb.sql.executor.SessionMetadata;
 import io.blipdb.sql.expression.SessionAccess;
-import io.blipdb.sql.metadata.SessionMetadata;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.session.state.Diagnostics;
 import io.blipdb.sql.session.variable.SystemVariable;

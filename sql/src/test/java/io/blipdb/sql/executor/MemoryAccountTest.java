@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.executor.operator.FrameSlots;
 import io.blipdb.sql.executor.operator.HashLookup;
 import io.blipdb.sql.executor.operator.Projection;
 import io.blipdb.sql.executor.operator.RowLimit;

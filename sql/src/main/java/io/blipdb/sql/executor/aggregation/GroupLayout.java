@@ -1,6 +1,6 @@
 package io.blipdb.sql.executor.aggregation;
 
-import io.blipdb.sql.executor.operator.FrameSlots;
+import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.function.aggregate.Aggregate;
 import java.util.List;
 

@@ -2,6 +2,7 @@ package io.blipdb.sql.executor.operator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;

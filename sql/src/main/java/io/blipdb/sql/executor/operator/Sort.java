@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.operator;
 
+import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;

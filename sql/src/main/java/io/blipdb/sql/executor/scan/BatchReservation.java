@@ -1,10 +1,10 @@
 package io.blipdb.sql.executor.scan;
 
 import io.blipdb.replication.RowReservation;
+import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
-import io.blipdb.sql.executor.operator.FrameSlots;
 import io.blipdb.sql.executor.operator.MemoryReservation;
 import io.blipdb.sql.executor.operator.RowLimit;
 import java.util.ArrayList;

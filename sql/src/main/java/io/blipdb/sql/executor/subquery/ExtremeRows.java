@@ -1,9 +1,9 @@
 package io.blipdb.sql.executor.subquery;
 
+import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
-import io.blipdb.sql.executor.operator.FrameSlots;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.type.Values;
 import java.util.ArrayList;

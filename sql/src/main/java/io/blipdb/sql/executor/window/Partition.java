@@ -2,9 +2,9 @@ package io.blipdb.sql.executor.window;
 
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
-import io.blipdb.sql.executor.operator.FrameSlots;
 import io.blipdb.sql.executor.operator.MemoryReservation;
 import io.blipdb.sql.executor.operator.RowOrder;
 import io.blipdb.sql.expression.Expression;

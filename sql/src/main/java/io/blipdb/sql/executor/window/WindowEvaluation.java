@@ -1,9 +1,9 @@
 package io.blipdb.sql.executor.window;
 
+import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
-import io.blipdb.sql.executor.operator.FrameSlots;
 import io.blipdb.sql.executor.operator.MemoryReservation;
 import io.blipdb.sql.executor.operator.RowOrder;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.blipdb.sql.planner.optimizer;
 
 import io.blipdb.replication.LockWaitPolicy;
+import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.operator.Distinct;
 import io.blipdb.sql.executor.operator.Filter;
-import io.blipdb.sql.executor.operator.FrameSlots;
 import io.blipdb.sql.executor.operator.HashKey;
 import io.blipdb.sql.executor.operator.LimitChoice;
 import io.blipdb.sql.executor.operator.Projection;

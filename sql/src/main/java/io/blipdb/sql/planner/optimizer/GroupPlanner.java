@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.optimizer;
 
+import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.aggregation.FirstValueRow;
 import io.blipdb.sql.executor.aggregation.GroupLayout;
@@ -7,7 +8,6 @@ import io.blipdb.sql.executor.aggregation.HashAggregation;
 import io.blipdb.sql.executor.aggregation.ScalarAggregation;
 import io.blipdb.sql.executor.aggregation.SortedAggregation;
 import io.blipdb.sql.executor.operator.Concatenation;
-import io.blipdb.sql.executor.operator.FrameSlots;
 import io.blipdb.sql.executor.operator.HashKey;
 import io.blipdb.sql.executor.operator.Sort;
 import io.blipdb.sql.executor.operator.SortKey;

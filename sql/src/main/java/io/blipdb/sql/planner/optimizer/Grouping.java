@@ -1,8 +1,8 @@
 package io.blipdb.sql.planner.optimizer;
 
+import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.aggregation.GroupLayout;
 import io.blipdb.sql.executor.aggregation.SortedAggregation;
-import io.blipdb.sql.executor.operator.FrameSlots;
 import io.blipdb.sql.executor.operator.SortKey;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.function.aggregate.Aggregate;

@@ -1,6 +1,6 @@
 package io.blipdb.sql.planner.optimizer;
 
-import io.blipdb.sql.executor.operator.FrameSlots;
+import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.operator.NullExtension;
 import java.util.HashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.blipdb.sql.planner.optimizer;
 
 import com.google.common.collect.Lists;
+import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.operator.AdaptiveChoice;
-import io.blipdb.sql.executor.operator.FrameSlots;
 import io.blipdb.sql.executor.operator.HashLookup;
 import io.blipdb.sql.planner.SourceTable;
 import java.util.BitSet;

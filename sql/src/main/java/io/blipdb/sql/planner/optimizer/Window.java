@@ -1,8 +1,8 @@
 package io.blipdb.sql.planner.optimizer;
 
 import com.google.common.primitives.Ints;
+import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowSource;
-import io.blipdb.sql.executor.operator.FrameSlots;
 import io.blipdb.sql.executor.operator.RowOrder;
 import io.blipdb.sql.executor.operator.SortKey;
 import io.blipdb.sql.executor.window.WindowEvaluation;

@@ -4,7 +4,6 @@ import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.parser.ParsedStatement;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.Statement;
-import io.blipdb.sql.session.ResultDescription;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.type.SqlType;
 import java.util.Collections;

@@ -17,7 +17,6 @@ import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.planner.PlanningContext;
 import io.blipdb.sql.planner.QueryPlanner;
-import io.blipdb.sql.session.ResultDescription;
 import io.blipdb.sql.session.command.SessionCommandPlanner;
 import io.blipdb.sql.session.command.SystemSchemaRestore;
 import io.blipdb.sql.session.state.PlanningSettings;

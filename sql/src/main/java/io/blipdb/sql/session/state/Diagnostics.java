@@ -3,7 +3,7 @@ package io.blipdb.sql.session.state;
 import com.google.common.base.Strings;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.metadata.SessionMetadata.Diagnostic;
+import io.blipdb.sql.executor.SessionMetadata.Diagnostic;
 import io.blipdb.sql.session.variable.SystemVariable;
 import java.util.ArrayList;
 import java.util.List;

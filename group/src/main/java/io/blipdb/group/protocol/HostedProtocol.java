@@ -1,4 +1,4 @@
-package io.blipdb.group.runtime;
+package io.blipdb.group.protocol;
 
 import io.blipdb.group.transport.TransportListener;
 

@@ -1,4 +1,4 @@
-package io.blipdb.sql.session;
+package io.blipdb.sql.session.plan;
 
 import io.blipdb.sql.executor.ResultColumn;
 import java.util.List;

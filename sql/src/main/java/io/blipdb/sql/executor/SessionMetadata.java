@@ -1,4 +1,4 @@
-package io.blipdb.sql.metadata;
+package io.blipdb.sql.executor;
 
 import io.blipdb.sql.account.Account;
 import java.util.List;

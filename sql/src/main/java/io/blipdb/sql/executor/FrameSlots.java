@@ -1,8 +1,5 @@
-package io.blipdb.sql.executor.operator;
+package io.blipdb.sql.executor;
 
-import io.blipdb.sql.executor.RowConsumer;
-import io.blipdb.sql.executor.RowWork;
-import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.expression.RowValue;
 import java.util.BitSet;
 import java.util.List;

@@ -1,7 +1,5 @@
-package io.blipdb.sql.metadata;
+package io.blipdb.sql.executor;
 
-import io.blipdb.sql.executor.ResultColumn;
-import io.blipdb.sql.executor.StatementContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
