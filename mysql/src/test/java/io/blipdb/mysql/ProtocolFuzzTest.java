@@ -42,18 +42,18 @@ class ProtocolFuzzTest {
     private final TestServer server;
 
     @AutoClose
-    private final JdbcClient bystander;
+    private final JdbcClient otherClient;
 
     ProtocolFuzzTest() throws Exception {
         server = new TestServer();
-        bystander = server.connect("");
-        bystander.execute("CREATE TABLE t (id INT PRIMARY KEY)");
-        bystander.execute("INSERT INTO t VALUES (1)");
+        otherClient = server.connect("");
+        otherClient.execute("CREATE TABLE t (id INT PRIMARY KEY)");
+        otherClient.execute("INSERT INTO t VALUES (1)");
     }
 
     @AfterEach
-    void checkBystander() throws Exception {
-        assertThat(bystander.queryRow("SELECT id FROM t")).containsExactly(1);
+    void checkOtherClient() throws Exception {
+        assertThat(otherClient.queryRow("SELECT id FROM t")).containsExactly(1);
     }
 
     @Test

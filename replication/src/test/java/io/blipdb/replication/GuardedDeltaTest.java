@@ -39,11 +39,11 @@ class GuardedDeltaTest extends ClusterFixture {
 
     @Test
     void rejectedDeltaDiscardsTheOtherWritesOfItsTransaction() {
-        Transaction loser = subtractOn(0, 6);
-        writeRow(loser, 2, 1);
+        Transaction conflicting = subtractOn(0, 6);
+        writeRow(conflicting, 2, 1);
         assertCommits(subtractOn(1, 6));
 
-        assertConflicts(loser);
+        assertConflicts(conflicting);
         assertThat(cluster.readValue(0, 2)).isNull();
     }
 

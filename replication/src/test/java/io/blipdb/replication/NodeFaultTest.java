@@ -107,9 +107,9 @@ class NodeFaultTest extends ClusterFixture {
 
     @Test
     void restartedNodeRejectsAWritesetThatConflictsWithOneBeforeItsFlush() {
-        Transaction loser = executeOn(1, writer -> writeRow(writer, 1, 2));
+        Transaction conflicting = executeOn(1, writer -> writeRow(writer, 1, 2));
         cluster.getNode(1).getGroup().setConnected(false);
-        CompletableFuture<Void> commit = loser.commit();
+        CompletableFuture<Void> commit = conflicting.commit();
         insertRows(1);
         cluster.awaitSuccess(cluster.getNode(2).getCore().flushStore());
         cluster.restartNode(2);

@@ -205,9 +205,9 @@ class RowLockTest extends ClusterFixture {
 
     private void makeContended(int id) {
         for (int round = 0; round < 4; round++) {
-            Transaction loser = executeOn(1, incrementRow(id));
+            Transaction conflicting = executeOn(1, incrementRow(id));
             cluster.commitOn(0, incrementRow(id));
-            assertConflicts(loser);
+            assertConflicts(conflicting);
         }
         cluster.getScheduler().runUntilIdle();
     }

@@ -43,9 +43,9 @@ class StateTransferTest extends ClusterFixture {
 
     @Test
     void joinerRejectsAWritesetThatConflictsWithOneInsideTheCopy() {
-        Transaction loser = executeOn(1, writer -> writeRow(writer, 2, 99));
+        Transaction conflicting = executeOn(1, writer -> writeRow(writer, 2, 99));
         cluster.getNode(1).getGroup().setConnected(false);
-        CompletableFuture<Void> commit = loser.commit();
+        CompletableFuture<Void> commit = conflicting.commit();
         insertRows(2);
         cluster.restartNode(JOINER);
         assertThat(cluster.readValue(JOINER, 2)).isEqualTo(10);

@@ -77,7 +77,7 @@ public final class Election {
     }
 
     private void advanceFollower() {
-        boolean requested = suspecting && peers.canElect(Election::wantsNewEpoch);
+        boolean requested = suspecting && peers.canElect(Election::needsNewEpoch);
         campaignAfter(
                 requested, requested ? computeRank() * 2L * context.timeouts().heartbeatNanos() : 0);
     }
@@ -161,7 +161,7 @@ public final class Election {
         int localPriority = getPriority(peers.getLocal());
         int rank = 0;
         for (Peer peer : peers.getRemotes()) {
-            if (wantsNewEpoch(peer) && getPriority(peer) > localPriority) {
+            if (needsNewEpoch(peer) && getPriority(peer) > localPriority) {
                 rank++;
             }
         }
@@ -174,7 +174,7 @@ public final class Election {
         return failedOwner ? -1 : peer.getStatus().fitness() * Member.ID_LIMIT + peer.getId();
     }
 
-    private static boolean wantsNewEpoch(Peer peer) {
+    private static boolean needsNewEpoch(Peer peer) {
         return peer.isLocal() || (peer.isHeard() && peer.getStatus().suspecting());
     }
 }

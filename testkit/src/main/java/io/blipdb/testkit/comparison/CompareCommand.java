@@ -138,7 +138,9 @@ public final class CompareCommand implements Callable<Integer> {
                 FaultRun.STANDARD_OBSERVATION,
                 outputDirectory);
         blipRuns.add(run.runBlips(
-                system.name(), List.of(new Blip(FaultType.NODE_ISOLATION, Blip.Victim.SEQUENCER, 3000)), System.out));
+                system.name(),
+                List.of(new Blip(FaultType.NODE_ISOLATION, Blip.TargetRole.SEQUENCER, 3000)),
+                System.out));
         System.out.println(system + "\n" + MatrixTable.formatTable(List.of(blipRuns.getLast())));
         Files.writeString(outputDirectory.resolve("blip.svg"), TimelinePlot.renderSvg(blipRuns));
     }

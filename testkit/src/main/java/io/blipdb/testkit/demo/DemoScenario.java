@@ -33,8 +33,8 @@ final class DemoScenario {
     private static final int WARMUP_SECONDS = 8;
     private static final Duration OBSERVATION = FaultRun.STANDARD_OBSERVATION;
     private static final List<Blip> BLIPS = List.of(
-            new Blip(FaultType.PAUSE, Blip.Victim.SEQUENCER, 2000),
-            new Blip(FaultType.PAUSE, Blip.Victim.MEMBER, 8000));
+            new Blip(FaultType.PAUSE, Blip.TargetRole.SEQUENCER, 2000),
+            new Blip(FaultType.PAUSE, Blip.TargetRole.MEMBER, 8000));
 
     private final LocalCluster cluster;
     private final Target target;
@@ -77,8 +77,8 @@ final class DemoScenario {
 
     private InjectedBlip pauseNode(LoadGenerator generator, Blip blip)
             throws IOException, SQLException, InterruptedException {
-        BlipInjector.FaultSource signals = (_, victim) -> {
-            LocalNode node = cluster.getNodes().get(victim);
+        BlipInjector.FaultSource signals = (_, targetIndex) -> {
+            LocalNode node = cluster.getNodes().get(targetIndex);
             output.println(">>> Blip on " + node.getName() + ": " + blip.formatLabel());
             Closeable pause = TestHosts.pauseProcess(node.getPid());
             return () -> {

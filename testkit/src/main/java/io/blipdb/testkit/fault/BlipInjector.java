@@ -20,7 +20,7 @@ public final class BlipInjector {
     /** Starts faults; closing the result heals one. */
     @FunctionalInterface
     public interface FaultSource {
-        Closeable startFault(FaultType fault, int victim) throws IOException;
+        Closeable startFault(FaultType fault, int targetIndex) throws IOException;
     }
 
     private final Target target;
@@ -40,12 +40,12 @@ public final class BlipInjector {
             throws IOException, SQLException, InterruptedException {
         int nodeCount = target.endpoints().size();
         ClusterStatus before = ClusterStatus.query(target);
-        int offset = blip.victim() == Blip.Victim.SEQUENCER ? 0 : random.nextInt(1, nodeCount);
-        int victim = (before.sequencerIndex() + offset) % nodeCount;
+        int offset = blip.targetRole() == Blip.TargetRole.SEQUENCER ? 0 : random.nextInt(1, nodeCount);
+        int targetIndex = (before.sequencerIndex() + offset) % nodeCount;
         long startMillis = load.getElapsedMillis();
         long endMillis = blip.fault().isFlapping()
-                ? flapFault(blip, victim)
-                : holdFault(blip.fault(), victim, blip.durationMillis());
+                ? flapFault(blip, targetIndex)
+                : holdFault(blip.fault(), targetIndex, blip.durationMillis());
         ParallelTasks.runAll(
                 nodeCount, nodeIndex -> waitForCurrentRead(nodeIndex, endMillis + RECOVERY_TIMEOUT_MILLIS));
         long recoveryMillis = load.getElapsedMillis() - endMillis;
@@ -53,7 +53,7 @@ public final class BlipInjector {
         ClusterStatus after = ClusterStatus.query(target);
         return new InjectedBlip(
                 blip,
-                victim,
+                targetIndex,
                 nodeCount,
                 startMillis,
                 endMillis,
@@ -64,17 +64,18 @@ public final class BlipInjector {
     }
 
     /** Returns the time at which healing began. */
-    private long holdFault(FaultType fault, int victim, long durationMillis) throws IOException, InterruptedException {
-        try (Closeable _ = faults.startFault(fault, victim)) {
+    private long holdFault(FaultType fault, int targetIndex, long durationMillis)
+            throws IOException, InterruptedException {
+        try (Closeable _ = faults.startFault(fault, targetIndex)) {
             Thread.sleep(durationMillis);
             return load.getElapsedMillis();
         }
     }
 
-    private long flapFault(Blip blip, int victim) throws IOException, InterruptedException {
+    private long flapFault(Blip blip, int targetIndex) throws IOException, InterruptedException {
         long deadlineMillis = load.getElapsedMillis() + blip.durationMillis();
         while (true) {
-            long healedMillis = holdFault(blip.fault(), victim, random.nextLong(100, 500));
+            long healedMillis = holdFault(blip.fault(), targetIndex, random.nextLong(100, 500));
             if (healedMillis >= deadlineMillis) {
                 return healedMillis;
             }

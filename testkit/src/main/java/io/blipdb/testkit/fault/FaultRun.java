@@ -50,7 +50,7 @@ public record FaultRun(
             Thread.sleep(warmup);
             BlipInjector injector = new BlipInjector(
                     cluster.target(),
-                    (fault, victim) -> startFault(hosts, cluster, fault, victim),
+                    (fault, targetIndex) -> startFault(hosts, cluster, fault, targetIndex),
                     generator,
                     new SplittableRandom(load.seed()));
             List<InjectedBlip> injected = new ArrayList<>();
@@ -78,15 +78,16 @@ public record FaultRun(
     }
 
     /** Starts {@code fault}; closing the result heals it. */
-    public static Closeable startFault(TestHosts hosts, ClusterUnderTest cluster, FaultType fault, int victim)
+    public static Closeable startFault(TestHosts hosts, ClusterUnderTest cluster, FaultType fault, int targetIndex)
             throws IOException {
         return switch (fault) {
-            case PAUSE -> TestHosts.pauseProcess(cluster.processIds().get(victim));
+            case PAUSE -> TestHosts.pauseProcess(cluster.processIds().get(targetIndex));
             case CPU_STARVATION ->
-                hosts.starveProcess(victim, cluster.processIds().get(victim));
-            case DISK_STALL -> hosts.stallDisk(victim);
+                hosts.starveProcess(targetIndex, cluster.processIds().get(targetIndex));
+            case DISK_STALL -> hosts.stallDisk(targetIndex);
             default -> {
-                hosts.getNetwork().dropPackets(fault.selectLinks(hosts.getNodeCount(), victim), fault.getLossPercent());
+                hosts.getNetwork()
+                        .dropPackets(fault.selectLinks(hosts.getNodeCount(), targetIndex), fault.getLossPercent());
                 yield hosts.getNetwork()::healLinks;
             }
         };

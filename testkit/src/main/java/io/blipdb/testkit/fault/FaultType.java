@@ -4,37 +4,37 @@ import io.blipdb.server.local.LocalCluster;
 import io.blipdb.testkit.fault.host.Link;
 import java.util.List;
 
-/** The faults of the matrix. Each is aimed at one node, the victim. */
+/** The faults of the matrix. Each is aimed at one node, the target node. */
 public enum FaultType {
     PAUSE,
     CPU_STARVATION,
     DISK_STALL,
     NODE_ISOLATION,
     ZONE_ISOLATION,
-    /** Nothing that the victim sends arrives. */
+    /** Nothing that the target node sends arrives. */
     OUTBOUND_CUT,
-    /** Nothing reaches the victim. */
+    /** Nothing reaches the target node. */
     INBOUND_CUT,
-    /** What the victim sends arrives at one peer only. */
+    /** What the target node sends arrives at one peer only. */
     ONE_WAY_CUT,
-    /** Only the victim's links work. */
+    /** Only the target node's links work. */
     STAR,
-    /** The nodes form a line with the victim at one end. */
+    /** The nodes form a line with the target node at one end. */
     CHAIN,
-    /** The other nodes form two halves that only the victim connects. */
+    /** The other nodes form two halves that only the target node connects. */
     BRIDGE,
     /** The links of {@link #ONE_WAY_CUT} lose 30% of their packets. */
     LOSSY_LINKS,
-    /** The links of {@link #OUTBOUND_CUT} lose 30% of their packets, so the victim has no clean route. */
+    /** The links of {@link #OUTBOUND_CUT} lose 30% of their packets, so the target node has no clean route. */
     LOSSY_NODE,
-    /** The victim's links to all peers but one go down and up at random intervals. */
+    /** The target node's links to all peers but one go down and up at random intervals. */
     FLAPPING_LINKS,
-    /** All links of the victim go down and up at random intervals. */
+    /** All links of the target node go down and up at random intervals. */
     FLAPPING_NODE,
     ALL_LINKS_CUT;
 
     /** Returns whether a node stops running, or loses its disk or every clean route to a quorum. */
-    public boolean isNodeAffected(int nodeIndex, int victim, int nodeCount) {
+    public boolean isNodeAffected(int nodeIndex, int targetIndex, int nodeCount) {
         return switch (this) {
             case PAUSE,
                     CPU_STARVATION,
@@ -43,32 +43,33 @@ public enum FaultType {
                     OUTBOUND_CUT,
                     INBOUND_CUT,
                     LOSSY_NODE,
-                    FLAPPING_NODE -> nodeIndex == victim;
+                    FLAPPING_NODE -> nodeIndex == targetIndex;
             case ZONE_ISOLATION ->
-                LocalCluster.getZoneIndex(nodeIndex, nodeCount) == LocalCluster.getZoneIndex(victim, nodeCount);
+                LocalCluster.getZoneIndex(nodeIndex, nodeCount) == LocalCluster.getZoneIndex(targetIndex, nodeCount);
             case ONE_WAY_CUT, STAR, CHAIN, BRIDGE, LOSSY_LINKS, FLAPPING_LINKS -> false;
             case ALL_LINKS_CUT -> true;
         };
     }
 
     /** Returns the links that drop packets. */
-    List<Link> selectLinks(int nodeCount, int victim) {
+    List<Link> selectLinks(int nodeCount, int targetIndex) {
         return Link.selectLinks(nodeCount, link -> {
-            // Positions count from the victim, which is at 0.
-            int source = Math.floorMod(link.source() - victim, nodeCount);
-            int destination = Math.floorMod(link.destination() - victim, nodeCount);
+            // Positions count from the target node, which is at 0.
+            int source = Math.floorMod(link.source() - targetIndex, nodeCount);
+            int destination = Math.floorMod(link.destination() - targetIndex, nodeCount);
             return switch (this) {
                 case PAUSE, CPU_STARVATION, DISK_STALL -> false;
                 case NODE_ISOLATION, ZONE_ISOLATION, FLAPPING_NODE ->
-                    isNodeAffected(link.source(), victim, nodeCount)
-                            != isNodeAffected(link.destination(), victim, nodeCount);
+                    isNodeAffected(link.source(), targetIndex, nodeCount)
+                            != isNodeAffected(link.destination(), targetIndex, nodeCount);
                 case OUTBOUND_CUT, LOSSY_NODE -> source == 0;
                 case INBOUND_CUT -> destination == 0;
                 case ONE_WAY_CUT, LOSSY_LINKS -> source == 0 && destination != 1;
-                case FLAPPING_LINKS -> link.hasEndpoint(victim) && source + destination != 1;
-                case STAR -> !link.hasEndpoint(victim);
+                case FLAPPING_LINKS -> link.hasEndpoint(targetIndex) && source + destination != 1;
+                case STAR -> !link.hasEndpoint(targetIndex);
                 case CHAIN -> Math.abs(source - destination) != 1;
-                case BRIDGE -> !link.hasEndpoint(victim) && (source <= nodeCount / 2) != (destination <= nodeCount / 2);
+                case BRIDGE ->
+                    !link.hasEndpoint(targetIndex) && (source <= nodeCount / 2) != (destination <= nodeCount / 2);
                 case ALL_LINKS_CUT -> true;
             };
         });

@@ -53,7 +53,7 @@ public final class FaultsCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "VICTIM",
             description = "SEQUENCER, MEMBER or both (default: both).")
-    private Blip.Victim[] victims = Blip.Victim.values();
+    private Blip.TargetRole[] targetRoles = Blip.TargetRole.values();
 
     @Option(
             names = "--seeds",
@@ -106,8 +106,8 @@ public final class FaultsCommand implements Callable<Integer> {
     private List<Blip> listBlips(FaultType fault) {
         return Arrays.stream(durationsSeconds)
                 .boxed()
-                .flatMap(seconds ->
-                        Arrays.stream(victims).map(victim -> new Blip(fault, victim, Math.round(seconds * 1000))))
+                .flatMap(seconds -> Arrays.stream(targetRoles)
+                        .map(targetRole -> new Blip(fault, targetRole, Math.round(seconds * 1000))))
                 .toList();
     }
 

@@ -8,7 +8,7 @@ package io.blipdb.testkit.fault;
  */
 public record InjectedBlip(
         Blip blip,
-        int victimIndex,
+        int targetIndex,
         int nodeCount,
         long startMillis,
         long endMillis,
@@ -17,6 +17,6 @@ public record InjectedBlip(
         long handoverCount,
         long snapshotTransferCount) {
     boolean isNodeAffected(int nodeIndex) {
-        return blip.fault().isNodeAffected(nodeIndex, victimIndex, nodeCount);
+        return blip.fault().isNodeAffected(nodeIndex, targetIndex, nodeCount);
     }
 }

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class BlipMeasurementTest {
     private static final InjectedBlip PAUSE_OF_NODE_ZERO =
-            new InjectedBlip(new Blip(FaultType.PAUSE, Blip.Victim.MEMBER, 2000), 0, 3, 1000, 3000, 0, 0, 0, 0);
+            new InjectedBlip(new Blip(FaultType.PAUSE, Blip.TargetRole.MEMBER, 2000), 0, 3, 1000, 3000, 0, 0, 0, 0);
 
     @Test
     void stallOnTheVictimAloneCountsOnlyTowardAllClients() {

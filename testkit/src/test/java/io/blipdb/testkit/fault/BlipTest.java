@@ -1,7 +1,7 @@
 package io.blipdb.testkit.fault;
 
-import static io.blipdb.testkit.fault.Blip.Victim.MEMBER;
-import static io.blipdb.testkit.fault.Blip.Victim.SEQUENCER;
+import static io.blipdb.testkit.fault.Blip.TargetRole.MEMBER;
+import static io.blipdb.testkit.fault.Blip.TargetRole.SEQUENCER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 

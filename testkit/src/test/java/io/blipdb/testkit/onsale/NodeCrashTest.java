@@ -31,9 +31,9 @@ class NodeCrashTest {
                 LoadGenerator generator = onSale.startLoad(Duration.ZERO);
                 for (int offset = 0; offset < 2; offset++) {
                     waitForCommits(generator);
-                    LocalNode victim =
+                    LocalNode targetNode =
                             cluster.getNodes().get((ClusterStatus.query(target).sequencerIndex() + offset) % 5);
-                    victim.kill();
+                    targetNode.kill();
                     waitForCommits(generator);
                     cluster.start();
                 }

@@ -37,16 +37,16 @@ class SimulatedDiskLossTest {
 
     /** Commits on nodes 0, 1 and 2 only, stops all, replaces the disk of node 2, and starts nodes 2, 3 and 4. */
     static void loseCommitsOfNodeTwo(ScriptedCluster test, Replacement replacement) {
-        SimulatedNode victim = test.cluster.getNode(2);
+        SimulatedNode targetNode = test.cluster.getNode(2);
         RandomGenerator random = test.scheduler.getRandom();
         NodeStorage storage = replacement == Replacement.EMPTY_DISK
                 ? NodeStorage.createEmpty(random)
-                : victim.getStorage().copyFiles(random);
+                : targetNode.getStorage().copyFiles(random);
         test.getNodes(3, 4).forEach(SimulatedNode::losePower);
         test.simulation.awaitCommits();
         test.cluster.getNodes().forEach(SimulatedNode::losePower);
         test.runForMillis(100);
-        victim.replaceStorage(storage);
+        targetNode.replaceStorage(storage);
         test.getNodes(2, 3, 4).forEach(test.cluster::startNode);
         test.runForMillis(5000);
     }
@@ -54,25 +54,26 @@ class SimulatedDiskLossTest {
     @Test
     void peersExposeAVolumeThatWasRolledBackInPlace() {
         try (var test = new ScriptedCluster(3)) {
-            SimulatedNode victim = test.getFollowers().getFirst();
-            NodeStorage snapshot = victim.getStorage().snapshotVolume();
+            SimulatedNode targetNode = test.getFollowers().getFirst();
+            NodeStorage snapshot = targetNode.getStorage().snapshotVolume();
             test.runForMillis(500);
-            victim.replaceStorage(snapshot);
-            test.cluster.startNode(victim);
+            targetNode.replaceStorage(snapshot);
+            test.cluster.startNode(targetNode);
             test.verifyRecovery();
-            assertThat(victim.getEvents()).anyMatch(event -> event.message().startsWith("the disk was rolled back"));
+            assertThat(targetNode.getEvents())
+                    .anyMatch(event -> event.message().startsWith("the disk was rolled back"));
         }
     }
 
     @Test
     void bestPresentLogWinsAfterAColdStartWithAnUndetectedRollback() {
         try (var test = new ScriptedCluster(3)) {
-            SimulatedNode victim = test.cluster.getNode(1);
-            NodeStorage snapshot = victim.getStorage().snapshotVolume();
+            SimulatedNode targetNode = test.cluster.getNode(1);
+            NodeStorage snapshot = targetNode.getStorage().snapshotVolume();
             test.cluster.getNode(2).losePower();
             test.simulation.awaitCommits();
             test.cluster.getNode(0).losePower();
-            victim.replaceStorage(snapshot);
+            targetNode.replaceStorage(snapshot);
             test.runForMillis(100);
             test.getNodes(1, 2).forEach(test.cluster::startNode);
             test.runForMillis(500);
@@ -84,29 +85,29 @@ class SimulatedDiskLossTest {
     @Test
     void storeThatIsAheadOfADivergentLogReplacesThatLog() {
         try (var test = new ScriptedCluster(3)) {
-            SimulatedNode victim = test.getSequencer();
+            SimulatedNode targetNode = test.getSequencer();
             Operation delayedCommit = new Operation(Operation.Kind.INSERT, 0, 0, MILLISECONDS.toNanos(100));
             for (int index = 0; index < 2000; index++) {
-                test.simulation.getWorkload().submitTransaction(victim, delayedCommit);
+                test.simulation.getWorkload().submitTransaction(targetNode, delayedCommit);
             }
             test.runForMillis(50);
-            Runnable endIsolation = test.network.isolateNode(victim);
+            Runnable endIsolation = test.network.isolateNode(targetNode);
             test.runForMillis(500);
             test.simulation.awaitCondition(
                     "a restart needs no replay from the log, whose device will be stalled",
-                    () -> victim.getStorage().store().getDurableSeqno()
-                            == victim.getStatus().appliedSeqno());
-            victim.kill();
-            test.cluster.startNode(victim);
+                    () -> targetNode.getStorage().store().getDurableSeqno()
+                            == targetNode.getStatus().appliedSeqno());
+            targetNode.kill();
+            test.cluster.startNode(targetNode);
             test.runForMillis(100);
 
             // The truncation of the 2000 entries never reaches the disk, while the store moves on in the new epoch.
-            Runnable endStall = ProcessFaults.stallDevice(victim.getLogDevice());
+            Runnable endStall = ProcessFaults.stallDevice(targetNode.getLogDevice());
             endIsolation.run();
             test.runForMillis(3000);
-            victim.losePower();
+            targetNode.losePower();
             endStall.run();
-            test.cluster.startNode(victim);
+            test.cluster.startNode(targetNode);
             test.verifyRecovery();
             assertThat(test.trace.getCounts()).contains("log reset to the store's position");
         }
@@ -116,13 +117,14 @@ class SimulatedDiskLossTest {
     void dataDirectoryOfAnotherClusterIsIgnoredWithAWarning() {
         try (var test = new ScriptedCluster(3);
                 var other = new ScriptedCluster(4)) {
-            SimulatedNode stranger = test.cluster.getNode(0);
-            stranger.replaceStorage(other.cluster.getNode(0).getStorage().snapshotVolume());
-            test.cluster.startNode(stranger);
+            SimulatedNode foreignNode = test.cluster.getNode(0);
+            foreignNode.replaceStorage(other.cluster.getNode(0).getStorage().snapshotVolume());
+            test.cluster.startNode(foreignNode);
             test.runForMillis(3000);
-            assertThat(stranger.isPrimary()).isFalse();
-            assertThat(stranger.getEvents()).anyMatch(event -> event.message().contains("belongs to cluster"));
-            stranger.kill();
+            assertThat(foreignNode.isPrimary()).isFalse();
+            assertThat(foreignNode.getEvents())
+                    .anyMatch(event -> event.message().contains("belongs to cluster"));
+            foreignNode.kill();
             test.verifyRecovery();
         }
     }

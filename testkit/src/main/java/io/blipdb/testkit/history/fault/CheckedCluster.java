@@ -98,8 +98,8 @@ public final class CheckedCluster {
         return cluster.getNodes().get(nodeIndex);
     }
 
-    Closeable startFault(FaultType type, int victim) throws IOException {
-        return FaultRun.startFault(hosts, BlipDbLauncher.describeCluster(cluster), type, victim);
+    Closeable startFault(FaultType type, int targetIndex) throws IOException {
+        return FaultRun.startFault(hosts, BlipDbLauncher.describeCluster(cluster), type, targetIndex);
     }
 
     /** Writes more incompressible data than the log retains, into one row. */

@@ -21,7 +21,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Runs one {@link Scenario} at a time, with random victims and durations. Half of them hit the sequencer first. */
+/** Runs one {@link Scenario} at a time, with random target nodes and durations. Half of them hit the sequencer first. */
 public final class ScenarioRunner {
     private static final ImmutableSet<FaultType> ISOLATING_FAULTS = Sets.immutableEnumSet(
             FaultType.NODE_ISOLATION,
@@ -120,16 +120,16 @@ public final class ScenarioRunner {
         return nodes;
     }
 
-    private void holdFault(List<FaultType> types, int victim, int durationMillis)
+    private void holdFault(List<FaultType> types, int targetIndex, int durationMillis)
             throws IOException, InterruptedException {
         FaultType type = types.get(random.nextInt(types.size()));
         List<Integer> affected = IntStream.range(0, nodeCount)
-                .filter(index -> type.isNodeAffected(index, victim, nodeCount))
+                .filter(index -> type.isNodeAffected(index, targetIndex, nodeCount))
                 .boxed()
                 .toList();
-        try (Closeable _ = cluster.startFault(type, victim)) {
+        try (Closeable _ = cluster.startFault(type, targetIndex)) {
             recordInterval(
-                    type + " at " + formatNodes(List.of(victim)),
+                    type + " at " + formatNodes(List.of(targetIndex)),
                     durationMillis,
                     affected,
                     ISOLATING_FAULTS.contains(type));
@@ -172,15 +172,15 @@ public final class ScenarioRunner {
         recordInterval("kill of " + formatNodes(nodes), evicted ? 12_000 : random.nextInt(1000), nodes, false);
     }
 
-    private void killDuringDiskStall(List<Integer> victims, List<Integer> others)
+    private void killDuringDiskStall(List<Integer> targetIndexes, List<Integer> others)
             throws IOException, InterruptedException {
         try (Closer stalls = Closer.create()) {
             for (int nodeIndex : others) {
                 stalls.register(cluster.getHosts().stallDisk(nodeIndex));
             }
             Thread.sleep(random.nextInt(500));
-            cluster.killNodes(victims);
-            recordInterval("kill of " + formatNodes(victims) + " and disk stall", 2000, others, false);
+            cluster.killNodes(targetIndexes);
+            recordInterval("kill of " + formatNodes(targetIndexes) + " and disk stall", 2000, others, false);
         }
     }
 
