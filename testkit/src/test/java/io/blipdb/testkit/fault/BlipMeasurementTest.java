@@ -12,7 +12,7 @@ class BlipMeasurementTest {
             new InjectedBlip(new Blip(FaultType.PAUSE, Blip.TargetRole.MEMBER, 2000), 0, 3, 1000, 3000, 0, 0, 0, 0);
 
     @Test
-    void stallOnTheVictimAloneCountsOnlyTowardAllClients() {
+    void stallOnTheTargetNodeAloneCountsOnlyTowardAllClients() {
         BlipMeasurement measurement = measureStall(0);
 
         assertThat(measurement.blipP99Millis()).isEqualTo(1);
