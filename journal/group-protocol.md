@@ -42,9 +42,12 @@ second back.
 - A star cost one handover where the test expected none. The guess was that rerouting took longer than the timeout, so a member
   now answers a heartbeat at once after a gap. That did not change the count: the trace showed the sequencer resigning, on purpose, in favor
   of the star's center. The test's claim was wrong, and it now requires exactly that move.
-- With the full 2 MiB window, a 128 MiB message delayed other origins by 65 ms on 100 MB/s links. A fragmented message now gets 1 MiB.
-- Fragmenting was not enough for large messages: on real processes, 128 MiB commits still caused handovers. The group's thread
-  joined the fragments into one array, so the consumer's thread now does that.
+- With the full 2 MiB window, a 128 MiB message delayed other origins by 65 ms on 100 MB/s links. A fragmented message now gets
+  768 KiB. With 1 MiB, the size of the send buffer, a run reached 104 ms once origins sent to every member.
+- Fragmenting was not enough for large messages: on real processes, 128 MiB commits still caused handovers. The guess was that
+  the group's thread stalled while joining the fragments, so the consumer's thread now does that. Six commits still caused 6, 3 and 6
+  handovers in three runs. The JVM took up to 760 ms to reach a safepoint while its heap grew; in one run with
+  `-Xms3g -XX:+AlwaysPreTouch` there was no handover. This is open.
 - Backing off the silence timeout up to 16-fold seemed safe. On machines whose processes pause for 100 to 300 ms by themselves, one
   warm-up had nine epochs, so a real blip soon afterwards could have gone undetected for 1.6 s. That timeout now at most doubles.
 - Review found two holes that no seed had reached. A member could not form a quorum with members that were added while it was away.

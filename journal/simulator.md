@@ -35,3 +35,13 @@ faults did little by themselves: log truncations rose only from 0.28 to 0.36 a s
 
 The first scripted test for the outdated quorum passed with the defect in place, because its reads started their rounds too late.
 Each scripted test in the table was therefore run against its defect.
+
+## The first 100,000 seeds
+
+Five failed, all on progress and none on safety.
+
+| Seeds | Cause | Fix |
+|--:|---|---|
+| 2 | On a 5 MB/s link the queue outlasted the resend timeout, so an origin kept the link full of duplicates. | The origin sends a header as a probe, and resends only when the sequencer reports a gap. |
+| 2 | A donor unpinned its log when the joiner entered the view, which precedes catching up. The joiner needed one full copy after another. | The pin holds until the joiner has passed the donor's last flush. |
+| 1 | The final phase stopped a newcomer 28 ms before it got its vote, which left the new voters without a quorum. | The simulator was wrong: that is a majority failure. It no longer stops nodes that await a vote. |

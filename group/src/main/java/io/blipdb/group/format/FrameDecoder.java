@@ -46,7 +46,11 @@ public final class FrameDecoder {
             case SUBMISSION -> readSubmission(source);
             case SUBMISSION_REPLY ->
                 new Message.SubmissionReply(
-                        source.getLong(), source.getLong(), source.getLong(), Buffers.readBoolean(source));
+                        source.getLong(),
+                        source.getLong(),
+                        source.getLong(),
+                        source.getLong(),
+                        Buffers.readBoolean(source));
             case ENTRIES -> readEntries(source);
             case FETCH -> new Message.Fetch(source.getLong(), source.getLong());
             case PRE_VOTE -> new Message.PreVote(source.getLong());
@@ -70,6 +74,7 @@ public final class FrameDecoder {
 
     private static Message.Submission readSubmission(ByteBuffer source) {
         Message.Submission submission = new Message.Submission(
+                source.getLong(),
                 source.getLong(),
                 source.getLong(),
                 Buffers.readBoolean(source),

@@ -67,20 +67,23 @@ public final class FrameEncoder {
     }
 
     private ByteBuffer writeSubmission(Message.Submission submission) {
-        int sizeBytes = 2 * Long.BYTES + 1 + Integer.BYTES;
+        int sizeBytes = 3 * Long.BYTES + 1 + Integer.BYTES;
         for (byte[] fragment : submission.fragments()) {
             sizeBytes += Integer.BYTES + fragment.length;
         }
         ByteBuffer target = allocateBuffer(Frame.Type.SUBMISSION, sizeBytes);
-        target.putLong(submission.epoch()).putLong(submission.baseCounter());
+        target.putLong(submission.epoch()).putLong(submission.attempt()).putLong(submission.baseCounter());
         Buffers.writeBoolean(target, submission.multicast());
         Buffers.writeList(target, submission.fragments(), fragment -> Buffers.writeBytes(target, fragment));
         return target;
     }
 
     private ByteBuffer writeSubmissionReply(Message.SubmissionReply reply) {
-        ByteBuffer target = allocateBuffer(Frame.Type.SUBMISSION_REPLY, 3 * Long.BYTES + 1);
-        target.putLong(reply.epoch()).putLong(reply.joinViewId()).putLong(reply.orderedCounter());
+        ByteBuffer target = allocateBuffer(Frame.Type.SUBMISSION_REPLY, 4 * Long.BYTES + 1);
+        target.putLong(reply.epoch())
+                .putLong(reply.attempt())
+                .putLong(reply.joinViewId())
+                .putLong(reply.orderedCounter());
         Buffers.writeBoolean(target, reply.gap());
         return target;
     }

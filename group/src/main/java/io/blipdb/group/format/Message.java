@@ -28,12 +28,16 @@ public sealed interface Message {
     /**
      * Consecutive fragments for the sequencer. All counters below {@code baseCounter} are delivered.
      *
+     * @param attempt changes whenever the origin starts to resend, and is echoed in a reply
+     * @param fragments a header without data only asks for a reply
      * @param multicast whether the followers get this message too, so that the sequencer need not relay the data
      */
-    record Submission(long epoch, long baseCounter, boolean multicast, List<byte[]> fragments) implements Message {}
+    record Submission(long epoch, long attempt, long baseCounter, boolean multicast, List<byte[]> fragments)
+            implements Message {}
 
     /** The sequencer's answer to a duplicate submission, or to one that follows a {@code gap}. */
-    record SubmissionReply(long epoch, long joinViewId, long orderedCounter, boolean gap) implements Message {}
+    record SubmissionReply(long epoch, long attempt, long joinViewId, long orderedCounter, boolean gap)
+            implements Message {}
 
     /**
      * Consecutive entries after {@code previous}.

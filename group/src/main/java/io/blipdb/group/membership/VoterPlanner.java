@@ -74,6 +74,7 @@ final class VoterPlanner {
     private boolean isCaughtUp(Peer peer) {
         LogPosition committed = context.replica().getCommitted();
         return peer.isInContact()
+                && peer.isHeard()
                 && peer.getStatus().role() != Role.STARTING
                 && peer.getAcknowledged().epoch() == committed.epoch()
                 && peer.getAcknowledged().seqno() + MAX_LAG_ENTRY_COUNT >= committed.seqno();

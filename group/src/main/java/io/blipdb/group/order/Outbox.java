@@ -13,21 +13,25 @@ import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Splits local broadcasts into fragments and submits each to the current sequencer until it is delivered. */
 public final class Outbox {
     /** A message is accepted while less than this is waiting, so the bound is this plus one message. */
     private static final long MAX_WAITING_BYTES = 512 << 20;
-    /** A large message keeps its window full, and other origins' entries queue behind that much on every link. */
-    private static final int LARGE_MESSAGE_WINDOW_BYTES = 1 << 20;
+    /**
+     * A large message keeps its window full, and later entries wait for that much on every link. It also stays below
+     * the transport's send buffer, because a follower whose link is full misses the payload and must fetch it.
+     */
+    private static final int LARGE_MESSAGE_WINDOW_BYTES = 768 << 10;
 
     private record Broadcast(byte[] payload, Object context) {}
 
     private final NodeContext context;
     private final GroupListener listener;
     private final Deque<Broadcast> waiting = new ArrayDeque<>();
-    private final ConditionTimer resendTimer;
+    private final ConditionTimer probeTimer;
     private SendWindow window = new SendWindow();
     private long joinViewId = Session.NONE;
     private long waitingBytes;
@@ -35,12 +39,11 @@ public final class Outbox {
     private int windowLimitBytes = AdmissionControl.MAX_WINDOW_BYTES;
     private long epoch;
     private long epochStartNanos;
-    private long reportedGapCounter = -1;
 
     public Outbox(NodeContext context, GroupListener listener) {
         this.context = context;
         this.listener = listener;
-        this.resendTimer = new ConditionTimer(context.clock());
+        this.probeTimer = new ConditionTimer(context.clock());
     }
 
     public long getPendingBytes() {
@@ -90,8 +93,7 @@ public final class Outbox {
         }
         markOrdered(reply.orderedCounter());
         // Every submission that was in flight behind a lost one reports the same gap.
-        if (reply.gap() && reply.orderedCounter() != reportedGapCounter) {
-            reportedGapCounter = reply.orderedCounter();
+        if (reply.gap() && reply.attempt() == window.getAttempt()) {
             window.rewindSent();
         }
     }
@@ -104,9 +106,9 @@ public final class Outbox {
 
     public void onTick() {
         windowLimitBytes = AdmissionControl.computeWindowBytes(context);
-        if (resendTimer.hasHeld(window.hasSent(), context.timeouts().handoverNanos())) {
-            resendTimer.reset();
-            window.rewindSent();
+        if (probeTimer.hasHeld(window.hasSent(), context.timeouts().handoverNanos() / 2)) {
+            probeTimer.reset();
+            sendProbe();
         }
     }
 
@@ -119,7 +121,7 @@ public final class Outbox {
         if (epoch != context.replica().getPromisedEpoch()) {
             epoch = context.replica().getPromisedEpoch();
             epochStartNanos = context.clock().getNowNanos();
-            resendTimer.reset();
+            probeTimer.reset();
             window.rewindAll();
         }
         observeLog();
@@ -143,7 +145,7 @@ public final class Outbox {
         if (Payloads.getJoinViewId(fragment) != joinViewId) {
             return null;
         }
-        resendTimer.reset();
+        probeTimer.reset();
         return window.removeDelivered(Payloads.getCounter(fragment)).context();
     }
 
@@ -153,13 +155,31 @@ public final class Outbox {
         Peer local = context.peers().getLocal();
         boolean multicast = !sequencer.isLocal()
                 && Fitness.isReliableSender(local.getStatus().fitness());
-        Message submission = new Message.Submission(epoch, window.getBaseCounter(), multicast, window.takeUnsent());
+        Message submission = new Message.Submission(
+                epoch, window.getAttempt(), window.getBaseCounter(), multicast, window.takeUnsent());
         if (multicast) {
-            messenger.sendToRemotes(
-                    submission,
-                    peer -> peer.isHeard() && peer.getStatus().acceptingStream() && messenger.isWritable(peer.getId()));
+            messenger.sendToRemotes(submission, peer -> peer.equals(sequencer) || acceptsPayloads(peer));
         }
         messenger.sendMessage(multicast ? local.getId() : sequencer.getId(), submission);
+    }
+
+    private boolean acceptsPayloads(Peer follower) {
+        return follower.isHeard()
+                && follower.getStatus().acceptingStream()
+                && context.messenger().isWritable(follower.getId());
+    }
+
+    /** Asks whether the last fragment arrived. Resending blindly would keep a slow link full of duplicates. */
+    private void sendProbe() {
+        int sequencerId = Epochs.getOwnerId(epoch);
+        if (context.peers().getPeer(sequencerId).isHeard()) {
+            List<byte[]> probe =
+                    List.of(Payloads.createReference(window.getLastSent().payload()));
+            context.messenger()
+                    .sendMessage(
+                            sequencerId,
+                            new Message.Submission(epoch, window.getAttempt(), window.getBaseCounter(), false, probe));
+        }
     }
 
     private void fillWindow() {
@@ -193,7 +213,7 @@ public final class Outbox {
 
     private void markOrdered(long counter) {
         if (window.markOrdered(counter)) {
-            resendTimer.reset();
+            probeTimer.reset();
         }
     }
 }

@@ -22,6 +22,12 @@ final class SendWindow {
     private long nextCounter = 1;
     private long highestSentCounter;
     private long sizeBytes;
+    private long attempt;
+
+    /** Returns the number of rewinds so far. */
+    long getAttempt() {
+        return attempt;
+    }
 
     long getBaseCounter() {
         return baseCounter;
@@ -37,6 +43,10 @@ final class SendWindow {
 
     boolean hasSent() {
         return !sent.isEmpty();
+    }
+
+    Fragment getLastSent() {
+        return sent.getLast();
     }
 
     boolean hasUnsent() {
@@ -96,12 +106,13 @@ final class SendWindow {
 
     /** Prepares to resend what the sequencer may not have received. */
     void rewindSent() {
+        attempt++;
         moveToUnsent(sent);
     }
 
     /** Prepares to resend everything, since a new sequencer may lack what its predecessor ordered. */
     void rewindAll() {
-        moveToUnsent(sent);
+        rewindSent();
         moveToUnsent(ordered);
     }
 

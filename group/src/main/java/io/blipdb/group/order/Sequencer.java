@@ -55,7 +55,9 @@ public final class Sequencer {
                 submission.baseCounter() - 1, joinViewIds[originId] == joinViewId ? orderedCounters[originId] : 0);
         long counter = previousCounter;
         for (byte[] fragment : submission.fragments()) {
-            if (Payloads.getCounter(fragment) == counter + 1 && Payloads.getOriginId(fragment) == originId) {
+            if (Payloads.getCounter(fragment) == counter + 1
+                    && Payloads.getOriginId(fragment) == originId
+                    && !Payloads.isReference(fragment)) {
                 appendPayload(fragment, submission.multicast());
                 counter++;
             }
@@ -65,7 +67,10 @@ public final class Sequencer {
         if (counter - previousCounter < submission.fragments().size()) {
             boolean gap = Payloads.getCounter(submission.fragments().getLast()) > counter;
             context.messenger()
-                    .sendMessage(originId, new Message.SubmissionReply(submission.epoch(), joinViewId, counter, gap));
+                    .sendMessage(
+                            originId,
+                            new Message.SubmissionReply(
+                                    submission.epoch(), submission.attempt(), joinViewId, counter, gap));
         }
     }
 

@@ -22,8 +22,8 @@ class FrameCodecTest {
     private static final List<Message> MESSAGES = List.of(
             new Message.Heartbeat(1, 2, 3, STATUS, new Message.Echo(4, 5, true, 6, POSITION)),
             new Message.Acknowledgement(POSITION),
-            new Message.Submission(1, 2, true, List.of(FRAGMENT, FRAGMENT)),
-            new Message.SubmissionReply(1, 2, 3, true),
+            new Message.Submission(1, 2, 3, true, List.of(FRAGMENT, FRAGMENT)),
+            new Message.SubmissionReply(1, 2, 3, 4, true),
             new Message.Entries(true, POSITION, 1, new LogPosition(130, 9), 2, List.of(new LogEntry(8, 130, FRAGMENT))),
             new Message.Fetch(1, 2),
             new Message.PreVote(1),

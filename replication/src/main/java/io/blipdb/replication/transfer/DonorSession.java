@@ -106,8 +106,10 @@ final class DonorSession implements AutoCloseable {
                 lastActivityNanos = context.ticker().read();
             }
         }
+        // A joiner enters the view before it has caught up, so it must also have passed the pinned entries.
         return (finished
-                        && joinerAppliedSeqno >= checkpointSeqno
+                        && joinerAppliedSeqno
+                                >= Math.max(checkpointSeqno, context.store().getDurableSeqno())
                         && status.view().memberIds().contains(joinerId))
                 || context.ticker().read() - lastActivityNanos > IDLE_TIMEOUT_NANOS;
     }

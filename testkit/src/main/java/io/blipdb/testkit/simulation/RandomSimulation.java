@@ -82,7 +82,7 @@ public final class RandomSimulation {
         Collections.shuffle(nodes, simulation.getScheduler().getRandom());
         Set<Integer> stoppedIds = new TreeSet<>();
         for (SimulatedNode node : nodes) {
-            if (budget.toleratesLossOf(Sets.union(stoppedIds, Set.of(node.getId())))) {
+            if (!budget.isAwaitingVote(node) && budget.toleratesLossOf(Sets.union(stoppedIds, Set.of(node.getId())))) {
                 stoppedIds.add(node.getId());
                 node.losePower();
             }

@@ -1,8 +1,12 @@
 package io.blipdb.testkit.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
+import io.blipdb.testkit.simulation.cluster.Variant;
+import io.blipdb.testkit.simulation.environment.NetworkProfile;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import io.blipdb.testkit.simulation.invariant.TransactionRecord;
 import io.blipdb.testkit.simulation.workload.Operation;
@@ -58,6 +62,21 @@ class SimulatedFlowControlTest {
             endStall.run();
             test.verifyRecovery();
             assertThat(test.trace.getCounts()).doesNotContain("snapshot needed");
+        }
+    }
+
+    @Test
+    void linkWhoseQueueExceedsTheTimeoutsIsNotFilledWithDuplicates() {
+        NetworkProfile slowNetwork = new NetworkProfile(MILLISECONDS.toNanos(1), 1_000_000, 0);
+        try (var test =
+                new ScriptedCluster(ClusterProfile.createDefault(3).withDirectLinks(slowNetwork), Variant.PRODUCTION)) {
+            Operation threeSecondsOfTraffic = new Operation(Operation.Kind.INSERT, 0, 3_000_000, 0);
+            TransactionRecord large = test.simulation
+                    .getWorkload()
+                    .submitTransaction(test.getFollowers().getFirst(), threeSecondsOfTraffic);
+            test.runForMillis(6000);
+            assertThat(large.getOutcome()).isEqualTo(TransactionRecord.Outcome.COMMITTED);
+            test.verifyRecovery();
         }
     }
 

@@ -7,6 +7,7 @@ import io.blipdb.group.View;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.cluster.Variant;
+import io.blipdb.testkit.simulation.environment.NetworkProfile;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import java.util.List;
 import java.util.Set;
@@ -78,7 +79,8 @@ class SimulatedPartitionTest {
 
     @Test
     void oneAccuserEvictsNobody() {
-        try (var test = new ScriptedCluster(ClusterProfile.createDefault(3).withoutRouting(), Variant.PRODUCTION)) {
+        try (var test = new ScriptedCluster(
+                ClusterProfile.createDefault(3).withDirectLinks(NetworkProfile.RELIABLE), Variant.PRODUCTION)) {
             GroupStatus before = test.getStatus();
             test.network.reduceToStar(test.getSequencer());
             test.runForMillis(BEYOND_EVICTION_MILLIS);

@@ -67,9 +67,9 @@ public record ClusterProfile(
                 scheduler.drawElement(List.of(4L << 10, 256L << 10)));
     }
 
-    public ClusterProfile withoutRouting() {
+    public ClusterProfile withDirectLinks(NetworkProfile links) {
         return new ClusterProfile(
-                weights, network, false, syncLatencyNanos, log, evictionTimeout, certificationWindowBytes);
+                weights, links, false, syncLatencyNanos, log, evictionTimeout, certificationWindowBytes);
     }
 
     /** Returns the number of nodes including those that a reconfiguration may add. */

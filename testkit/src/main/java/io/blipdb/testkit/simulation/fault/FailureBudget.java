@@ -5,11 +5,12 @@ import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Voter;
 import io.blipdb.group.format.VoterSet;
 import io.blipdb.testkit.simulation.cluster.SimulatedCluster;
+import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.invariant.DiskLedger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 
 /** Decides which failures stay within the fault model, conservatively over every configuration so far. */
 public final class FailureBudget {
@@ -23,9 +24,20 @@ public final class FailureBudget {
 
     /** Returns whether the intact disks outside {@code nodeIds} are a quorum. */
     public boolean toleratesLossOf(Set<Integer> nodeIds) {
-        return Stream.concat(requestedSets.stream(), cluster.getContext().invariants().ledger().getVoterSets().stream())
-                .allMatch(set ->
-                        DiskLedger.isQuorum(set, voter -> isIntact(voter) && !nodeIds.contains(voter.memberId())));
+        Predicate<Voter> survives = voter -> isIntact(voter) && !nodeIds.contains(voter.memberId());
+        List<VoterSet> sets =
+                new ArrayList<>(cluster.getContext().invariants().ledger().getVoterSets());
+        sets.addAll(requestedSets);
+        return sets.stream().allMatch(set -> DiskLedger.isQuorum(set, survives));
+    }
+
+    /**
+     * Returns whether {@code node} is a newcomer that may get its vote at any moment. If it stops just then, the new
+     * voters may have no quorum, which is outside the fault model.
+     */
+    public boolean isAwaitingVote(SimulatedNode node) {
+        return cluster.getContext().invariants().ledger().getVoterSets().stream()
+                .allMatch(set -> set.findVoter(node.getId()) == null);
     }
 
     /** Registers {@code members} as a possible configuration, unless its intact disks are no quorum. */
