@@ -10,11 +10,6 @@
   <description>MySQL wire protocol and authentication.</description>
   <dependencies>
     <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-native-io_uring</artifactId>
-      <classifier>linux-x86_64</classifier>
-    </dependency>
-    <dependency>
       <groupId>io.blipdb</groupId>
       <artifactId>blipdb-sql</artifactId>
       <version>${project.version}</version>

@@ -14,20 +14,15 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.uring.IoUring;
-import io.netty.channel.uring.IoUringBufferRingConfig;
-import io.netty.channel.uring.IoUringChannelOption;
-import io.netty.channel.uring.IoUringFixedBufferRingAllocator;
-import io.netty.channel.uring.IoUringIoHandler;
-import io.netty.channel.uring.IoUringIoHandlerConfig;
-import io.netty.channel.uring.IoUringServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
@@ -50,7 +45,6 @@ public final class MySqlServer implements AutoCloseable {
 
     private static final int MAX_READ_BUFFER_BYTES = 256 * 1024;
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
-    private static final short BUFFER_GROUP_ID = 1;
 
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final AtomicInteger connectionCount = new AtomicInteger();
@@ -66,7 +60,7 @@ public final class MySqlServer implements AutoCloseable {
         eventLoops = new MultiThreadIoEventLoopGroup(
                 options.eventLoopThreadCount(),
                 new DefaultThreadFactory("sql-event-loop"),
-                IoUring.isAvailable() ? createIoUringFactory() : NioIoHandler.newFactory());
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
         eventLoops.forEach(this::scheduleTimeoutChecks);
         ChannelFuture binding = createBootstrap().bind(options.address()).awaitUninterruptibly();
         if (!binding.isSuccess()) {
@@ -111,27 +105,10 @@ public final class MySqlServer implements AutoCloseable {
         }
     }
 
-    /** With a buffer ring, one multishot receive serves a connection, and one system call submits a batch of sends. */
-    private static IoHandlerFactory createIoUringFactory() {
-        IoUringBufferRingConfig buffers = IoUringBufferRingConfig.builder()
-                .bufferGroupId(BUFFER_GROUP_ID)
-                .bufferRingSize((short) 256)
-                .batchSize(128)
-                .incremental(false)
-                .allocator(new IoUringFixedBufferRingAllocator(PooledByteBufAllocator.DEFAULT, 2048))
-                .build();
-        return IoUringIoHandler.newFactory(new IoUringIoHandlerConfig()
-                .setRingSize(1024)
-                .setCqSize(8192)
-                .setSingleIssuer(true)
-                .setBufferRingConfig(buffers));
-    }
-
     private ServerBootstrap createBootstrap() {
         return new ServerBootstrap()
                 .group(eventLoops)
-                .childOption(IoUringChannelOption.IO_URING_BUFFER_GROUP_ID, BUFFER_GROUP_ID)
-                .channel(IoUring.isAvailable() ? IoUringServerSocketChannel.class : NioServerSocketChannel.class)
+                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.TCP_NODELAY, true)
