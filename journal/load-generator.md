@@ -32,3 +32,5 @@ share. It must also prove that each answer was right, or a fast wrong system wou
 - Separate machines could not host the clients. Their network is a user-space tunnel: one 8-core client machine
   reached 4,400 transactions and 29,000 reads a second against five 8-core nodes, and a client on each node's own
   machine reached 14,700 and 98,000 in all (commit `de00fd2`, one run each). A link carried 67 MiB/s.
+- With 480 and 1,280 threads sysbench reported a p99 of 0.4 to 6 s and falling throughput for BlipDB and Galera alike.
+  With its Lua compiler off, the p99 of one such run fell from 0.7-1.9 s to 0.3-0.4 s, so the comparison turns it off.

@@ -110,7 +110,7 @@ public final class CompareCommand implements Callable<Integer> {
         try (TestHosts hosts = new TestHosts(CLUSTER_SIZE, outputDirectory)) {
             ClusterUnderTest cluster = createLauncher(system).startCluster(hosts, false);
             hosts.pinLoadGenerator();
-            WorkloadRunner runner = new WorkloadRunner(cluster, duration, fixedWriteRate);
+            WorkloadRunner runner = new WorkloadRunner(cluster, duration, fixedWriteRate, hosts.getDirectory());
             for (String workload : timedWorkloads) {
                 for (int connectionsPerNode : connectionCounts) {
                     Throughput throughput = runner.runWorkload(workload, connectionsPerNode);

@@ -20,6 +20,8 @@ import io.blipdb.testkit.fault.host.SystemCommands;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -48,12 +50,14 @@ final class WorkloadRunner {
     private final ClusterUnderTest cluster;
     private final Duration duration;
     private final int fixedWriteRate;
+    private final Path workDirectory;
     private boolean sysbenchPrepared;
 
-    WorkloadRunner(ClusterUnderTest cluster, Duration duration, int fixedWriteRate) {
+    WorkloadRunner(ClusterUnderTest cluster, Duration duration, int fixedWriteRate, Path workDirectory) {
         this.cluster = cluster;
         this.duration = duration;
         this.fixedWriteRate = fixedWriteRate;
+        this.workDirectory = workDirectory;
     }
 
     Throughput runWorkload(String workload, int connectionsPerNode)
@@ -116,7 +120,9 @@ final class WorkloadRunner {
         return sale;
     }
 
-    private Throughput runSysbench(String script, int connectionsPerNode) throws IOException, SQLException {
+    private Throughput runSysbench(String workload, int connectionsPerNode) throws IOException, SQLException {
+        // With hundreds of threads, sysbench's Lua compiler stalls some of them for seconds, against any server.
+        Path script = Files.writeString(workDirectory.resolve("workload.lua"), "jit.off() require('" + workload + "')");
         List<HostAndPort> endpoints = cluster.target().endpoints();
         if (!sysbenchPrepared) {
             cluster.target().createDatabase();
@@ -138,7 +144,7 @@ final class WorkloadRunner {
 
     /** Ids are explicit, since Galera's AUTO_INCREMENT leaves gaps that would turn most updates into no-ops. */
     private String invokeSysbench(
-            String script, List<HostAndPort> endpoints, int threadCount, Duration time, String action)
+            Path script, List<HostAndPort> endpoints, int threadCount, Duration time, String action)
             throws IOException {
         Target target = cluster.target();
         return SystemCommands.runCommand(
