@@ -14,6 +14,7 @@ final class BrokenConnection implements SqlConnection {
         /** Autocommit queries use an old snapshot, which is still serializable. */
         NO_READ_BARRIER,
         LOCKING_READS_IGNORED,
+        TABLE_LOCKS_IGNORED,
         GUARD_IGNORED,
         SEAT_CONDITION_IGNORED,
         UNIQUE_KEY_IGNORES_COLLATION,
@@ -74,6 +75,7 @@ final class BrokenConnection implements SqlConnection {
         return switch (defect) {
             case SNAPSHOT_PER_STATEMENT -> sql.replace("REPEATABLE READ", "READ COMMITTED");
             case LOCKING_READS_IGNORED -> sql.replaceAll(" FOR UPDATE.*", "");
+            case TABLE_LOCKS_IGNORED -> sql.startsWith("LOCK") ? "UNLOCK TABLES" : sql;
             case GUARD_IGNORED -> sql.replace("remaining >= ?", "remaining + 2 >= ?");
             case SEAT_CONDITION_IGNORED -> sql.replace(" AND buyer = 0", "");
             case UNIQUE_KEY_IGNORES_COLLATION -> sql.replace("VARCHAR(40)", "VARCHAR(40) COLLATE utf8mb4_bin");

@@ -41,6 +41,7 @@ class BrokenServerTest {
             UNIQUE_KEY,           UNIQUE_KEY_IGNORES_COLLATION, WRONG_ANSWER
             FOREIGN_KEY,          FOREIGN_KEYS_IGNORED,         WRONG_ANSWER
             AUTO_INCREMENT,       GENERATED_KEY_REUSED,         LOST_WRITE
+            TABLE_LOCK,           TABLE_LOCKS_IGNORED,          WRONG_ANSWER
             SCHEMA_CHANGE,        INCOMPLETE_INDEX,             WRONG_ANSWER
             """)
     void workloadDetectsDefect(

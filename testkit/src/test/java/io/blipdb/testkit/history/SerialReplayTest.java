@@ -105,10 +105,15 @@ class SerialReplayTest {
         List<Integer> schedule = new ArrayList<>();
         for (int index = 0; index < connections.size(); index++) {
             connections.get(index).executeSql("BEGIN");
-            scripts.add(generateStatements(grammar, "<step> | ".repeat(random.nextInt(1, 4)) + "COMMIT"));
+            String markerStep = index == 0 ? "INSERT INTO marker VALUES (1)" : "SELECT id FROM marker";
+            scripts.add(
+                    generateStatements(grammar, "<step> | ".repeat(random.nextInt(1, 4)) + markerStep + " | COMMIT"));
             schedule.addAll(Collections.nCopies(scripts.getLast().size(), index));
         }
-        Collections.shuffle(schedule, random);
+        // The first transaction commits last, and the marker forces it to be last in the serial order too. So a
+        // single uncertified read is an anomaly, with no need for a second dependency by chance.
+        Collections.reverse(schedule);
+        Collections.shuffle(schedule.subList(0, schedule.size() - 1), random);
         Interleaving interleaving = new Interleaving(connections);
         int[] positions = new int[connections.size()];
         schedule.forEach(

@@ -12,7 +12,7 @@ public enum Scenario {
     LONG_FAULT,
     /** A minority is isolated beyond the eviction timeout. */
     LONG_PARTITION,
-    /** An isolated minority misses more than the log retains. Sometimes a node is killed while it takes a full copy. */
+    /** An isolated minority misses more than log_retention. Sometimes a node is killed during its recovery. */
     FULL_COPY,
     /** Any number of nodes get SIGKILL. */
     KILL,

@@ -1,0 +1,45 @@
+# The black-box history checker
+
+## Problem
+
+The simulator runs below SQL and was written together with the protocol, so it shares that code's blind spots. It cannot see a
+statement whose reads are certified incompletely, a stale cache, or a wrong error code. `blipdb check` was written from the
+promises and the user documents by an engineer who did not read the server's code.
+
+## Design
+
+| Question | Choice | Alternative, not built |
+|---|---|---|
+| How to decide strict serializability | List-append: the final lists give the version order, so the check is a cycle search, nearly linear in the history. | A search over the orders of register operations is exponential in the concurrency, and over 200 clients run. |
+| How to run for an hour | Rounds of three faults, each with a new database that is hashed again one round later. The checker ran in a 4 GiB heap, with at most 4.3 GB of disk in the samples taken. | One history needs memory in proportion to the run, and reports nothing until the end. |
+| How to catch a stale node | Idle clients beside the busy ones. A busy client blocks when the fault starts, so its request is too old to prove staleness. | |
+| How to show that a checker can fail | A test connection that weakens a real cluster or lies about its answers: 21 pairs of workload and defect. | Synthetic histories alone do not show that the SQL provokes the race. |
+
+## Results
+
+The first 111 rounds, on 3, 5 and 7 nodes of one 8-core VM and six successive builds, had 333 faults and 5.5 million
+operations. They found no violation by the server. The load is about 200 to 3,500 heavily contended operations a second, far below
+peak load: restarted JVMs take most of the cores.
+
+**One real finding, in the documents.** They told a client whose connection closed during a commit to check on another node
+before repeating it. Stall the disks of two of three nodes, insert on the third (not the sequencer) and kill it: another node
+finds no row, also a second later, and the row appears when the disks resume (3 of 3 attempts). That is strictly serializable,
+and no barrier can exclude a message in flight, but the advice would sell a seat twice. The documents now say to repeat with
+the same unique key.
+
+The first `LATE_COMMIT` check asserted the old advice and never fired, even in nine faults built for it, probably because all
+busy clients were blocked in commits. `UnknownOutcomeWorkload` replaced it and checks the design's actual rule. It was reviewed
+by an engineer who did not write it.
+
+## Mistakes
+
+- **The serial replay was nearly blind.** 10,000 random interleavings passed, but with read certification off it took 62 s to find
+  one anomaly: write skew needs two crossing dependencies and no write conflict. A marker row now supplies one dependency, and the
+  same defect shows in 1.3 s. Only the broken variant revealed how little the first result was worth.
+- **Two false alarms.** "No commit during the kill of node3": the scenario had also cut the link between the two survivors. It
+  now heals the links after the kill, and still requires progress. And `UNLOCK TABLES` in a `finally` block replaced a lost
+  connection with the driver's own error 1220, which was reported as undocumented.
+- **No full copy was provoked** by wiping a node, since the workloads never filled the log. `FULL_COPY` writes three times the
+  retention, and the output shows the transfer count. Even that does not force a copy every time.
+- Namespaces had no connectivity on the VMs. The first guess, another `ip` program, was wrong: with `arp_ignore=1` the kernel
+  answered no ARP request for a point-to-point address.
