@@ -8,6 +8,10 @@
   </parent>
   <artifactId>blipdb-testkit</artifactId>
   <description>Simulator, fault injection, history checker and system tests.</description>
+  <properties>
+    <!-- System tests mostly wait for processes and timeouts: one JVM for every ten cores, and at least one. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.blipdb</groupId>

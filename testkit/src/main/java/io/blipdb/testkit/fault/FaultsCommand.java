@@ -49,9 +49,9 @@ public final class FaultsCommand implements Callable<Integer> {
     private double[] durationsSeconds = {1, 1.9, 3, 8};
 
     @Option(
-            names = "--victims",
+            names = "--targets",
             split = ",",
-            paramLabel = "VICTIM",
+            paramLabel = "ROLE",
             description = "SEQUENCER, MEMBER or both (default: both).")
     private Blip.TargetRole[] targetRoles = Blip.TargetRole.values();
 
