@@ -36,7 +36,7 @@ third; the counts and shares are the reliable part. sysbench `oltp_point_select`
 | 10,000 simultaneous logins, plain | 4.3 s cold, 1.8 s warm, none failed |
 | The same with TLS | 12.1 and 12.8 s cold, 5.9 and 7.0 s warm |
 
-The kernel dominates, so the session and the codec were not tuned further.
+The kernel dominates. [request-path.md](request-path.md) continues from here.
 
 ## Wrong guesses
 

@@ -1,0 +1,75 @@
+# The garbage collector, the heap size and the compiler
+
+## Problem
+
+A new node fell seconds behind at a rate that it later served easily, and the p99 of a warm one had spikes of 100 to 500 ms.
+ZGC had been chosen without a comparison.
+
+## Method
+
+The speed of the test VMs varied by up to 40% between consecutive runs. Unless stated otherwise, two variants therefore ran at
+the same time on the two halves of one 8-core VM, and swapped halves in each round. Each half had a single node on 3 cores and
+the on-sale client on 1, at 2,500 write transactions a second with reads, without a ramp, measured from second 22 to 32.
+Differences below 5% are noise. The VMs get memory from their host on demand, so a first touch costs more than on hardware.
+
+## Heap growth
+
+The slow start looked like compilation. But the backlog stopped growing, abruptly, when the resident size reached the soft heap
+limit: ZGC fills the limit that it has before it reuses a page, and its heap is shared memory, which gets no huge pages by default.
+`HeapSizer` starts the limit at 384 MiB and adds a step for each collection.
+
+| Soft limit, with `memory = "20GiB"` | Transactions/s | Median latency | Resident |
+|---|---|---|---|
+| 5 GiB after the first collection | 1,963 / 1,966 / 1,697 | 3,277 / 2,148 / 3,287 ms | 4.5 to 4.8 GB |
+| Steps of 32 MiB | 2,591 / 2,510 / 2,565 | 10 / 3 / 7 ms | 1.3 to 1.4 GB |
+
+Steps of 8 MiB against 32 MiB gave a p99 of 78 / 217 / 47 ms against 130 / 132 / 128 ms at equal CPU. The step is 16 MiB.
+
+`HeapPrefaulter` then touches the next 128 MiB after each collection. The table counts the seconds, out of 45, with a p99 above
+100 ms, at 2,200 transactions a second.
+
+| Data directory | Without | With |
+|---|---|---|
+| On a disk that both halves share | 3 / 2 / 13 / 8 / 16 / 9 | 1 / 4 / 7 / 8 / 7 / 9 |
+| In memory | 3 / 6 / 6 / 10 / 5 / 6 | 2 / 5 / 2 / 7 / 2 / 4 |
+
+Touching 2 GiB at the start instead (`-Xms2g -XX:+AlwaysPreTouch`) was no better (4 / 5 against 3 / 4) and delayed readiness by 2 s.
+A sudden allocation of more than 128 MiB, as in a very large transaction, still touches its pages itself.
+
+Spikes of 100 to 250 ms remain at 65% utilization. In a timeline of threads they coincide with a background thread that takes one
+of the three cores (recompilation, the store's drain, a flush, an old collection) while the event loops wait to run. Neither a lower
+priority for the store's threads (p99 135 / 39 ms against 65 / 45) nor huge pages for `malloc` (138 / 95 against 150 / 150) removed them.
+
+## Collector
+
+G1 and Shenandoah ran with huge pages and compact headers.
+
+| Comparison | Result |
+|---|---|
+| G1 with a 15 ms pause goal (commit `a57d458`) against ZGC with `HeapSizer` | Event loops 531 / 460 / 515 µs a transaction against 570 / 544 / 531. G1 paused for a median of 16 ms and at most 104 ms. |
+| The same with five nodes, closed loop, on a busy 32-core machine, one run each | G1 12,218/s at 986 µs, p99 215 ms; ZGC 13,853/s at 953 µs, p99 132 ms. G1 paused for a median of 40 ms and at most 242 ms. |
+| Generational Shenandoah against ZGC with a fixed limit | 2.69 / 2.50 / 2.78 cores against 2.43 / 2.43 / 2.49, at 4 to 6% less throughput |
+
+ZGC stays. G1's code is somewhat faster, but its pauses exceed the latency target and at times the handover timeout.
+
+## Without a useful effect
+
+| Setting | Cores of the event loops, with against without | Other effects |
+|---|---|---|
+| Compact object headers, ZGC | 1.38 / 1.32 / 1.37 against 1.32 / 1.21 / 1.37 | |
+| Transparent huge pages, G1 | 1.21 / 1.33 / 1.26 against 1.22 / 1.28 / 1.23 | The guess that TLB misses dominate was wrong. |
+| Allocation prefetch for writing, 512 bytes ahead | 1.34 / 1.08 / 1.17 against 1.42 / 1.03 / 1.12 | |
+| No speculative traps (`PerMethodTrapLimit=0`) | 1.33 / 1.38 / 1.34 against 1.18 / 1.23 / 1.27 | p99 137 / 210 / 351 ms against 260 / 392 / 369 ms. Capacity is the scarcer resource. |
+| Less inlining | 1.16 / 1.33 / 1.23 against 1.05 / 1.22 / 1.13 | 8 to 9 s of optimizing compilation, not 15 to 16 s |
+| No inlining across the layers | 1.20 / 1.11 / 0.93 against 1.14 / 1.19 / 0.87 | 10 to 15% less compilation |
+| Only the first-tier compiler, one run | 1.36 against 0.95 | The start was as slow, which pointed to the heap. |
+
+## The first seconds
+
+With sysbench `oltp_write_only` on 16 connections, a node that has only loaded the tables commits 1,905 / 2,162 / 1,722
+transactions in its first second, 4,100 to 5,000 in its third and about 6,400 in its twelfth. An ahead-of-time cache, trained on
+the on-sale, gave 2,858 / 3,503 / 2,495 in the first second, no consistent gain after it, and readiness 0.7 s earlier. It needs a
+training run in every build, and was not adopted. A warm-up before readiness was not built, because it lengthens every restart.
+
+A cold node that gets a third of its capacity from a cold client still has a p99 of 0.6 to 1.0 s for three to six seconds, and
+on the slowest host up to 2.1 s for nine.
