@@ -39,3 +39,19 @@ in ms:
 | 30% loss on two links from the sequencer | 73 | 81 |
 
 A bad link between two followers is the price: it now delays its receiver until the route changes.
+
+## The final design
+
+The same two setups, at commit b0482db. The slowest message on the other members, in ms, on four machines:
+
+| Fault | Runs |
+|---|--:|
+| Sequencer paused | 110, 133, 112, 107 |
+| Sequencer isolated | 114, 134, 122, 106 |
+| Sequencer starved | 113, 160, 107, 116 |
+| 30% loss on all links from the sequencer | 147, 112, 169, 118 |
+| Star around a follower | 72, 90, 78, 79 |
+| 30% loss on two links from a member | 50, 51, 59, 57 |
+
+Offered 100,000 writesets/s, the five machines delivered about 58,000/s in both runs, with one and four handovers. Links then miss the
+silence timeout constantly, and members fall back to relays and fetches, so one member sent up to 165 MB/s. That overload case is open.

@@ -45,3 +45,5 @@ Five failed, all on progress and none on safety.
 | 2 | On a 5 MB/s link the queue outlasted the resend timeout, so an origin kept the link full of duplicates. | The origin sends a header as a probe, and resends only when the sequencer reports a gap. |
 | 2 | A donor unpinned its log when the joiner entered the view, which precedes catching up. The joiner needed one full copy after another. | The pin holds until the joiner has passed the donor's last flush. |
 | 1 | The final phase stopped a newcomer 28 ms before it got its vote, which left the new voters without a quorum. | The simulator was wrong: that is a majority failure. It no longer stops nodes that await a vote. |
+
+After the fixes, seeds 100,000 to 199,999 passed at commit b0482db: 697,000 simulated seconds, in 3 minutes on 52 cores.
