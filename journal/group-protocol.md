@@ -52,3 +52,7 @@ second back.
   warm-up had nine epochs, so a real blip soon afterwards could have gone undetected for 1.6 s. That timeout now at most doubles.
 - Review found two holes that no seed had reached. A member could not form a quorum with members that were added while it was away.
   A backup from before other members were added could elect itself "unanimously". Both now have scripted tests.
+- A bridge gave a blip p99 of 300 ms and more, which looked like a routing problem. With the group layer alone it delays no message
+  by more than 81 ms. With SQL and five nodes on one 8-core machine, four successive bridges gave 791, 101, 89 and 47 ms at 1,000
+  transactions/s, and 320, 61, 150 and 56 ms at 2,000. Idle CPU fell to 2% during the first, probably because the JIT recompiles paths that
+  had never run.
