@@ -43,7 +43,7 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
     Options createOptions() {
         // The options keep their own native references to the cache and the filter.
         try (var blockCache = new HyperClockCache(getBlockCacheBytes(), 0, -1, false);
-                var compressionOptions = new CompressionOptions().setLevel(1);
+                var compressionOptions = new CompressionOptions().setLevel(compression.getLevel());
                 var filter = new BloomFilter(10)) {
             var tableConfig = new BlockBasedTableConfig()
                     .setBlockCache(blockCache)
