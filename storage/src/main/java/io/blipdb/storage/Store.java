@@ -25,6 +25,9 @@ public interface Store extends AutoCloseable {
     /** Starts to make all earlier writes durable, atomically with {@code recoveryPoint}, and does not wait. */
     void flush(RecoveryPoint recoveryPoint);
 
+    /** Lets the started flushes, which are otherwise spread over time, run at full speed. Only the writer calls it. */
+    default void expediteFlushes() {}
+
     /** Returns the seqno of the latest completed flush. Throws {@link StorageException} if a flush has failed. */
     long getDurableSeqno();
 

@@ -131,13 +131,13 @@ public final class Applier {
         counters.add(Counter.APPLIED_WRITESET_BYTES, sizeBytes);
         counters.increment(Counter.APPLIED_BATCHES);
         if (store.isFlushNeeded()) {
-            startFlush();
+            startPacedFlush();
         }
     }
 
     public void onTick() {
         if (flushScheduler.isFlushDue()) {
-            startFlush();
+            startPacedFlush();
         }
         flushScheduler.reportCompletedFlushes();
     }
@@ -145,6 +145,13 @@ public final class Applier {
     /** Returns a future that completes, at a later tick, once everything applied so far is durable in the store. */
     @CanIgnoreReturnValue
     public CompletableFuture<DeliveryPosition> startFlush() {
+        CompletableFuture<DeliveryPosition> completion = startPacedFlush();
+        store.expediteFlushes();
+        return completion;
+    }
+
+    @CanIgnoreReturnValue
+    private CompletableFuture<DeliveryPosition> startPacedFlush() {
         return flushScheduler.startFlush(new PersistentState(position, viewMemberIds, certifier));
     }
 

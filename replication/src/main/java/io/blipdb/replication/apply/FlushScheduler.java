@@ -7,6 +7,7 @@ import io.blipdb.group.Group;
 import io.blipdb.storage.Store;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -30,8 +31,10 @@ final class FlushScheduler {
         this.lastFlushNanos = ticker.read();
     }
 
+    /** A jitter keeps the members from flushing together. It derives from the ticker, so that tests are repeatable. */
     boolean isFlushDue() {
-        return ticker.read() - lastFlushNanos > MAX_FLUSH_INTERVAL_NANOS;
+        long jitterNanos = new SplittableRandom(lastFlushNanos).nextLong(MAX_FLUSH_INTERVAL_NANOS / 2);
+        return ticker.read() - lastFlushNanos > MAX_FLUSH_INTERVAL_NANOS - jitterNanos;
     }
 
     /** Returns a future that completes once {@code state} and the data before it are durable. */

@@ -26,17 +26,22 @@ import org.jspecify.annotations.Nullable;
 final class BufferDrain {
     private static final int BATCH_BYTES = 64 << 10;
 
+    /** Updating a cached page takes about as long as draining this many bytes. */
+    private static final int PAGE_UPDATE_COST_BYTES = 256;
+
     private final WriteBuffer buffer;
     private final Store backingStore;
     private final Set<Long> snapshotVersions;
     private final Map<Long, Mutation> rangeDeletionByAddress = new HashMap<>();
     private final long[] stageEnds;
+    private final DrainPacer pacer;
 
     /** {@code snapshotVersions} includes the final version of {@code buffer}. */
-    BufferDrain(WriteBuffer buffer, Store backingStore, Set<Long> snapshotVersions) {
+    BufferDrain(WriteBuffer buffer, Store backingStore, Set<Long> snapshotVersions, DrainPacer pacer) {
         this.buffer = buffer;
         this.backingStore = backingStore;
         this.snapshotVersions = snapshotVersions;
+        this.pacer = pacer;
         buffer.getRangeTombstones()
                 .forEach(tombstone -> rangeDeletionByAddress.put(tombstone.address(), tombstone.range()));
         this.stageEnds = Sets.union(snapshotVersions, rangeDeletionByAddress.keySet()).stream()
@@ -96,8 +101,9 @@ final class BufferDrain {
         int endIndex = 0;
         while (endIndex < addresses.length()) {
             int startIndex = endIndex;
+            long sizeBytes = 0;
             // Entries are scattered. This short loop loads many of them into the CPU cache at once.
-            for (long sizeBytes = 0; endIndex < addresses.length() && sizeBytes < BATCH_BYTES; endIndex++) {
+            for (; endIndex < addresses.length() && sizeBytes < BATCH_BYTES; endIndex++) {
                 sizeBytes += arena.getEntry(addresses.get(endIndex)).getSizeBytes();
             }
             List<Mutation> batch = new ArrayList<>(endIndex - startIndex);
@@ -105,10 +111,12 @@ final class BufferDrain {
                 batch.add(arena.getEntry(addresses.get(index)).toMutation());
             }
             backingStore.write(batch);
+            pacer.addDrainedBytes(sizeBytes);
         }
     }
 
     private @Nullable List<Mutation> listMutations(SearchKey from, SearchKey to, int maxCount) {
+        pacer.addDrainedBytes(PAGE_UPDATE_COST_BYTES);
         for (WriteBuffer.RangeTombstone tombstone : buffer.getRangeTombstones()) {
             if (tombstone.overlapsRange(from.bytes(), to.bytes())) {
                 return null;

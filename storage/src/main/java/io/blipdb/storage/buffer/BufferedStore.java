@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Puts a write buffer and a range cache in front of another store. A write or a snapshot touches only the heap. A flush
@@ -37,6 +38,8 @@ public final class BufferedStore implements Store {
     private final ExecutorService drainExecutor = createExecutor("store-drain");
     private final ExecutorService cacheExecutor = createExecutor("store-cache");
     private WriteBuffer buffer = new WriteBuffer();
+    private long flushThresholdBytes;
+    private DrainPacer latestPacer = new DrainPacer();
     private SnapshotRegistry registry;
     private CompletableFuture<?> previousDrain = CompletableFuture.allOf();
     private volatile CompletableFuture<?> latestDrain = previousDrain;
@@ -50,6 +53,7 @@ public final class BufferedStore implements Store {
         this.backingStore = backingStore;
         this.bufferCapacityBytes = Math.min(heapBytes / 6, MAX_BUFFER_BYTES);
         this.cacheCapacityBytes = heapBytes / 4;
+        this.flushThresholdBytes = chooseFlushThresholdBytes();
         this.registry = createRegistry();
     }
 
@@ -64,6 +68,7 @@ public final class BufferedStore implements Store {
             buffer.applyMutation(mutation);
         }
         registry.publishWrite(buffer, mutations);
+        latestPacer.setNextBufferBytes(buffer.getSizeBytes());
     }
 
     @Override
@@ -73,20 +78,31 @@ public final class BufferedStore implements Store {
 
     @Override
     public boolean isFlushNeeded() {
-        return buffer.getSizeBytes() >= bufferCapacityBytes
+        return buffer.getSizeBytes() >= flushThresholdBytes
                 || buffer.getRangeTombstones().size() >= MAX_RANGE_TOMBSTONE_COUNT;
     }
 
     /** Waits only while two earlier buffers are still being drained. */
     @Override
     public void flush(RecoveryPoint recoveryPoint) {
+        latestPacer.disablePacing();
         awaitDrain(previousDrain);
+        var pacer = new DrainPacer();
+        latestPacer = pacer;
+        flushThresholdBytes = chooseFlushThresholdBytes();
         WriteBuffer sealed = buffer;
         buffer = new WriteBuffer();
         registry.addBuffer(buffer);
         previousDrain = latestDrain;
         // After a failed drain no later one runs, because its recovery point would cover the lost writes.
-        latestDrain = previousDrain.thenRunAsync(() -> drainBuffer(sealed, recoveryPoint), drainExecutor);
+        latestDrain = previousDrain.thenRunAsync(() -> drainBuffer(sealed, recoveryPoint, pacer), drainExecutor);
+    }
+
+    @Override
+    public void expediteFlushes() {
+        latestPacer.disablePacing();
+        CompletableFuture<?> drain = latestDrain;
+        latestDrain = drain.thenRunAsync(backingStore::expediteFlushes, drainExecutor);
     }
 
     @Override
@@ -130,6 +146,7 @@ public final class BufferedStore implements Store {
 
     @Override
     public void installCheckpoint(Path directory) {
+        latestPacer.disablePacing();
         awaitDrain(latestDrain);
         backingStore.installCheckpoint(directory);
         SnapshotRegistry previous = registry;
@@ -142,6 +159,7 @@ public final class BufferedStore implements Store {
 
     @Override
     public synchronized void close() {
+        latestPacer.disablePacing();
         // Waits for either outcome; a failure is reported by getDurableSeqno.
         latestDrain.handle((_, _) -> true).join();
         registry.close();
@@ -154,14 +172,19 @@ public final class BufferedStore implements Store {
         return registry.createSnapshot();
     }
 
+    /** All members apply the same writes, so with a fixed threshold they would all flush at the same moment. */
+    private long chooseFlushThresholdBytes() {
+        return ThreadLocalRandom.current().nextLong(bufferCapacityBytes / 4 * 3, bufferCapacityBytes + 1);
+    }
+
     private SnapshotRegistry createRegistry() {
         var base = new CachedSnapshot(backingStore.createSnapshot());
         base.enableCache(cacheCapacityBytes, cacheExecutor);
         return new SnapshotRegistry(buffer, base);
     }
 
-    private void drainBuffer(WriteBuffer sealed, RecoveryPoint recoveryPoint) {
-        var drain = new BufferDrain(sealed, backingStore, registry.listOldestBufferVersions());
+    private void drainBuffer(WriteBuffer sealed, RecoveryPoint recoveryPoint, DrainPacer pacer) {
+        var drain = new BufferDrain(sealed, backingStore, registry.listOldestBufferVersions(), pacer);
         registry.removeOldestBuffer(drain.writeStages(registry.getBase()));
         backingStore.flush(recoveryPoint);
     }

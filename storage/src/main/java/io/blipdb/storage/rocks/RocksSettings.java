@@ -17,6 +17,9 @@ import org.rocksdb.Options;
  * @param coreCount the cores available to the node, which size the compaction pool
  */
 public record RocksSettings(long memoryBytes, int coreCount, Compression compression) {
+    /** Each compaction of level 0 rewrites the whole next level, so it waits for many files. */
+    static final int LEVEL0_COMPACTION_FILE_COUNT = 12;
+
     private static final long MIB = 1 << 20;
     private static final int WRITE_BUFFER_COUNT = 4;
 
@@ -69,8 +72,7 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
                     .setMaxBackgroundJobs(Math.clamp(coreCount / 2, 3, 8))
                     .setMaxSubcompactions(Math.clamp(coreCount / 4, 1, 4))
                     .setMaxBytesForLevelBase(4 * getWriteBufferBytes())
-                    // Each compaction of level 0 rewrites the whole next level, so it waits for many files.
-                    .setLevel0FileNumCompactionTrigger(12)
+                    .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILE_COUNT)
                     .setLevel0SlowdownWritesTrigger(26)
                     .setLevel0StopWritesTrigger(36)
                     .setDelayedWriteRate(64 * MIB)

@@ -29,6 +29,7 @@ public final class RocksStore implements Store {
 
     private final StoreDirectory directory;
     private final RocksSettings settings;
+    private final BackgroundRateLimit rateLimit = new BackgroundRateLimit();
     private final Options options;
     private final WriteOptions writeOptions;
     private volatile Database database;
@@ -38,7 +39,7 @@ public final class RocksStore implements Store {
     private RocksStore(Path path, RocksSettings settings) {
         this.directory = new StoreDirectory(path);
         this.settings = settings;
-        this.options = settings.createOptions();
+        this.options = rateLimit.applyTo(settings.createOptions());
         this.database = openDatabase(directory, options);
         this.writeOptions = new WriteOptions().setDisableWAL(true);
     }
@@ -118,9 +119,15 @@ public final class RocksStore implements Store {
     @Override
     public void flush(RecoveryPoint recoveryPoint) {
         write(RecoveryRecord.encode(recoveryPoint));
+        rateLimit.recordFlush(unflushedBytes, database.execute(BackgroundRateLimit::isBehind));
         database.startFlush(recoveryPoint.seqno());
         write(List.of(RecoveryRecord.createInvalidation()));
         unflushedBytes = 0;
+    }
+
+    @Override
+    public void expediteFlushes() {
+        rateLimit.removeLimit();
     }
 
     @Override
@@ -155,6 +162,7 @@ public final class RocksStore implements Store {
     public synchronized void close() {
         if (!closed) {
             closed = true;
+            rateLimit.close();
             writeOptions.close();
             database.release();
             options.close();
