@@ -14,6 +14,8 @@ public final class CachedSnapshot {
     /** Reading this many pages costs about as much as the seek through every sorted run that precedes it. */
     private static final int SCAN_PAGE_COUNT = 4;
 
+    private static final int LONG_SCAN_PAGE_COUNT = 16;
+
     private final StoreSnapshot source;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
     private volatile @Nullable PageCache cache;
@@ -82,6 +84,15 @@ public final class CachedSnapshot {
         return pages == null || pageCount == 0
                 ? null
                 : new PageLoader(pages, key).loadPages(source, pageCount, cacheOnly);
+    }
+
+    /** Returns a new page that starts at {@code key}, if the cache has spare capacity. It may read the disk. */
+    @Nullable
+    Page loadPageIntoSpareCapacity(SearchKey key) {
+        PageCache pages = cache;
+        return pages != null && pages.hasSpareCapacity(LONG_SCAN_PAGE_COUNT)
+                ? new PageLoader(pages, key).loadPages(source, LONG_SCAN_PAGE_COUNT, false)
+                : null;
     }
 
     /** Loads in the background, because the read itself may need no block at all, whereas the page needs several. */

@@ -72,6 +72,11 @@ final class PageCache {
         return acceptingPages ? admissionPolicy.admitPages(key, maxPageCount) : 0;
     }
 
+    /** Returns whether {@code pageCount} more pages fit in the part of the capacity that an eviction retains. */
+    synchronized boolean hasSpareCapacity(int pageCount) {
+        return acceptingPages && sizeBytes + (long) pageCount * PAGE_BYTES <= getRetainedCapacityBytes();
+    }
+
     /** Runs {@code load} on the executor, unless another load is pending. */
     synchronized void startLoad(Runnable load) {
         if (acceptingPages && pendingLoad.isDone()) {
@@ -148,7 +153,7 @@ final class PageCache {
         RangeIndex<Page> retained = createIndex();
         long retainedBytes = 0;
         for (Page page : Iterables.concat(pagesByEpoch.descendingMap().values())) {
-            if (retainedBytes + page.getSizeBytes() <= capacityBytes / 4 * 3) {
+            if (retainedBytes + page.getSizeBytes() <= getRetainedCapacityBytes()) {
                 retained.putValue(page.getStart(), page);
                 retainedBytes += page.getSizeBytes();
             }
@@ -159,6 +164,10 @@ final class PageCache {
             epoch++;
             acceptingPages = !closed;
         }
+    }
+
+    private long getRetainedCapacityBytes() {
+        return capacityBytes / 4 * 3;
     }
 
     private static RangeIndex<Page> createIndex() {

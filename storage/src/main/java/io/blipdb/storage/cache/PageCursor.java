@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Scans forward through cached pages and, from the first gap that it does not fill, through the source. */
 final class PageCursor implements StoreCursor {
-    /** Keeps a long scan from replacing the contents of the cache. */
+    /** Further loads use only spare capacity, so that a long scan does not replace the contents of the cache. */
     private static final int MAX_LOAD_COUNT = 2;
 
     private final CachedSnapshot snapshot;
@@ -68,6 +68,8 @@ final class PageCursor implements StoreCursor {
             Page next = snapshot.findPage(from);
             if (next == null && loadCount++ < MAX_LOAD_COUNT) {
                 next = snapshot.loadPageForScan(from, cacheOnly);
+            } else if (next == null && !cacheOnly) {
+                next = snapshot.loadPageIntoSpareCapacity(from);
             }
             if (next == null) {
                 sourceCursor = source.scan(from.bytes(), to.bytes(), false, cacheOnly);

@@ -80,6 +80,30 @@ class BufferedStoreTest {
     }
 
     @Test
+    void longScanLoadsARangeThatFitsInTheCache() {
+        writeRows(0, 5000, 10);
+        flushAndWait(1);
+        assertThat(listValueLengths(0, 5000)).hasSize(5000);
+        backingStore.readCount.set(0);
+
+        assertThat(listValueLengths(0, 5000)).hasSize(5000).containsOnly(10);
+        assertThat(backingStore.readCount).hasValue(0);
+    }
+
+    @Test
+    void scanThatExceedsTheCacheEvictsNoPage() {
+        writeRows(0, 5000, 1000);
+        flushAndWait(1);
+        assertThat(listValueLengths(4990, 5000)).hasSize(10);
+        assertThat(listValueLengths(0, 4000)).hasSize(4000);
+        flushAndWait(2);
+        backingStore.readCount.set(0);
+
+        assertThat(listValueLengths(4990, 5000)).hasSize(10);
+        assertThat(backingStore.readCount).hasValue(0);
+    }
+
+    @Test
     void idleCursorRetainsNoDrainedBufferAndThenContinuesInItsSnapshot() {
         List<WeakReference<byte[]>> chunks = new CopyOnWriteArrayList<>();
         backingStore.writeListener =
