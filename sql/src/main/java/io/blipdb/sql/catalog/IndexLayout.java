@@ -84,6 +84,9 @@ public final class IndexLayout {
         if (!remaining.isEmpty()) {
             return null;
         }
+        if (columnPositions.isEmpty()) {
+            return (_, _, _, _) -> {};
+        }
         return (key, value, row, rowOffset) -> {
             KeyReader reader = new KeyReader(key, Keys.KEYSPACE_ID_BYTES);
             keyColumns.readParts(reader, keySelection, row, rowOffset);

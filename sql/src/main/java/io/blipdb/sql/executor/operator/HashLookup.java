@@ -5,15 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +31,6 @@ public record HashLookup(
         int stateSlot,
         @Nullable RowSource fallback)
         implements RowSource {
-    private record HashTable(Map<Object, List<@Nullable Object[]>> rowsByKey) {}
-
     /** Creates a lookup of the rows in which each of {@code buildValues} equals that of {@code probeValues}. */
     public static HashLookup of(
             RowSource input,
@@ -69,16 +66,25 @@ public record HashLookup(
         if (frame[stateSlot] == null) {
             frame[stateSlot] = buildTable(frame, context);
         }
-        if (!(frame[stateSlot] instanceof HashTable table)) {
+        if (!(frame[stateSlot] instanceof JoinHashTable table)) {
             return requireNonNull(fallback).produceRows(frame, context, consumer);
         }
-        List<@Nullable Object[]> rows = table.rowsByKey.get(key);
-        return rows == null || slots.replayRows(rows, frame, context, consumer);
+        int hash = JoinHashTable.computeHash(key);
+        for (int index = table.getFirstIndex(hash); index != JoinHashTable.NO_INDEX; index = table.getNextIndex(index)) {
+            context.countWork(RowWork.BUFFERED);
+            if (table.hasKeyAt(index, hash, key)) {
+                slots.restoreValues(table.getRow(index), frame);
+                if (!consumer.acceptRow()) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     /** Returns the hash table, or {@link #fallback} if building it was abandoned. */
     private @Nullable Object buildTable(@Nullable Object[] frame, StatementContext context) {
-        HashTable table = new HashTable(new HashMap<>());
+        JoinHashTable.Builder builder = new JoinHashTable.Builder();
         MemoryReservation memory = new MemoryReservation(context);
         boolean isComplete = input.produceRows(frame, context, () -> {
             Object key = buildKey.computeJoinKey(frame, context);
@@ -86,7 +92,7 @@ public record HashLookup(
                 @Nullable Object[] row = slots.saveValues(frame);
                 memory.reserveRow(row);
                 memory.reserveHashEntry(key);
-                table.rowsByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(row);
+                builder.addRow(key, row);
             }
             return fallback == null || context.getMemoryAccount().hasSpareCapacity();
         });
@@ -94,6 +100,6 @@ public record HashLookup(
             memory.releaseAll();
             return fallback;
         }
-        return table;
+        return builder.buildTable();
     }
 }

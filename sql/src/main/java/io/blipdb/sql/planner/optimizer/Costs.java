@@ -6,7 +6,7 @@ final class Costs {
     static final double SEEK = 12;
 
     /**
-     * How much longer point reads and seeks take than their costs say. With the true costs, join ordering would scan
+     * How much longer point reads take than their cost says. With the true cost, join ordering would scan
      * small tables, and so certify all their rows.
      */
     static final double LOOKUP_DISCOUNT = 2;

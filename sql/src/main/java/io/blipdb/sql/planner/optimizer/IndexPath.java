@@ -115,6 +115,10 @@ final class IndexPath {
         return !index.isPrimary() && coveringDecoder == null;
     }
 
+    boolean usesPointReads() {
+        return fetchesRow() || patterns.stream().anyMatch(this::isUniqueLookup);
+    }
+
     String getIndexName() {
         return index.name();
     }
