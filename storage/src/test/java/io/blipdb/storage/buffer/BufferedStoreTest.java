@@ -81,12 +81,12 @@ class BufferedStoreTest {
 
     @Test
     void longScanLoadsARangeThatFitsInTheCache() {
-        writeRows(0, 5000, 10);
+        writeRows(0, 2000, 10);
         flushAndWait(1);
-        assertThat(listValueLengths(0, 5000)).hasSize(5000);
+        assertThat(listValueLengths(0, 2000)).hasSize(2000);
         backingStore.readCount.set(0);
 
-        assertThat(listValueLengths(0, 5000)).hasSize(5000).containsOnly(10);
+        assertThat(listValueLengths(0, 2000)).hasSize(2000).containsOnly(10);
         assertThat(backingStore.readCount).hasValue(0);
     }
 

@@ -70,7 +70,9 @@ public record HashLookup(
             return requireNonNull(fallback).produceRows(frame, context, consumer);
         }
         int hash = JoinHashTable.computeHash(key);
-        for (int index = table.getFirstIndex(hash); index != JoinHashTable.NO_INDEX; index = table.getNextIndex(index)) {
+        for (int index = table.getFirstIndex(hash);
+                index != JoinHashTable.NO_INDEX;
+                index = table.getNextIndex(index)) {
             context.countWork(RowWork.BUFFERED);
             if (table.hasKeyAt(index, hash, key)) {
                 slots.restoreValues(table.getRow(index), frame);

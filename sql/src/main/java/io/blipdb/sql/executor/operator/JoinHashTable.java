@@ -74,7 +74,8 @@ final class JoinHashTable {
         return hashes[index] == hash && keys.get(index).equals(key);
     }
 
-    @Nullable Object[] getRow(int index) {
+    @Nullable
+    Object[] getRow(int index) {
         return rows.get(index);
     }
 

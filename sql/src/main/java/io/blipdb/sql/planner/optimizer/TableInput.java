@@ -79,8 +79,7 @@ final class TableInput implements JoinInput {
                 direct.cost() + (path != null && path.fetchesRow() ? path.getRowCount() * Costs.POINT_READ : 0);
         // Seeks load the range cache and then take no longer than their cost says. Most point reads do not load it.
         double discount = path == null || path.usesPointReads() ? Costs.LOOKUP_DISCOUNT : 1;
-        long directRunCount =
-                hasLookup ? 1 + Math.round(buildCost / (lookupCost * discount)) : runCount < 2 ? 1 : 0;
+        long directRunCount = hasLookup ? 1 + Math.round(buildCost / (lookupCost * discount)) : runCount < 2 ? 1 : 0;
         double cost = Math.min(direct.cost(), (directRunCount * direct.cost() + buildCost) / runCount + probeCost);
         return new Plan(matchCount, cost, () -> {
             if (!hasLookup) {

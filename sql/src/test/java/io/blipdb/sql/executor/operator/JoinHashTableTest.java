@@ -16,7 +16,8 @@ class JoinHashTableTest {
 
     @Test
     void rowsOfOneKeyKeepTheirInsertionOrder() {
-        JoinHashTable table = buildTable(LongStream.range(0, 3000).map(index -> index % 1000).boxed().toList());
+        JoinHashTable table = buildTable(
+                LongStream.range(0, 3000).map(index -> index % 1000).boxed().toList());
 
         for (int key = 0; key < 1000; key++) {
             assertThat(findRowIndexes(table, (long) key)).containsExactly(key, key + 1000, key + 2000);
@@ -44,7 +45,9 @@ class JoinHashTableTest {
     private static List<@Nullable Object> findRowIndexes(JoinHashTable table, Object key) {
         List<@Nullable Object> rowIndexes = new ArrayList<>();
         int hash = JoinHashTable.computeHash(key);
-        for (int index = table.getFirstIndex(hash); index != JoinHashTable.NO_INDEX; index = table.getNextIndex(index)) {
+        for (int index = table.getFirstIndex(hash);
+                index != JoinHashTable.NO_INDEX;
+                index = table.getNextIndex(index)) {
             if (table.hasKeyAt(index, hash, key)) {
                 rowIndexes.add(table.getRow(index)[0]);
             }
