@@ -4,7 +4,7 @@
 
 The simulator runs below SQL and was written together with the protocol, so it shares that code's blind spots. It cannot see a
 statement whose reads are certified incompletely, a stale cache, or a wrong error code. `blipdb check` was written from the
-promises and the user documents by an engineer who did not read the server's code.
+promises and the user documents, without reading the server's code.
 
 ## Design
 
@@ -29,7 +29,7 @@ the same unique key.
 
 The first `LATE_COMMIT` check asserted the old advice and never fired, even in nine faults built for it, probably because all
 busy clients were blocked in commits. `UnknownOutcomeWorkload` replaced it and checks the design's actual rule. It was reviewed
-by an engineer who did not write it.
+independently of its author.
 
 ## Mistakes
 
