@@ -29,8 +29,8 @@ public record LoadOptions(
                 writeRate,
                 DEFAULT_READS_PER_WRITE,
                 false,
-                Math.clamp(writeRate / 40, 64, 1024),
-                Math.clamp(writeRate / 4000, 1, 8),
+                Math.clamp(writeRate / 25, 64, 1024),
+                Math.clamp(writeRate / 2000, 1, 7),
                 seed);
     }
 }
