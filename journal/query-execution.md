@@ -60,9 +60,44 @@ A ratio is BlipDB's time over MySQL's. The large table of the rows marked (*) wa
 | moving sum | 0.55 | 0.9 | 118.68 | 0.7 |  |
 | recursive | 0.57 | 0.9 | 2.69 | 1.1 |  |
 
-The aim of 2x is met on small tables and missed on large scans and on joins with 100,000 seeks. A bare RocksDB iterator takes 0.35 to
-0.5 µs a row with key and value, more than MySQL's whole scan. Reading into reused buffers gained nothing (0.32 to 0.45 µs). The anti
-join also hits the worst case of the adaptive join: it switches to a hash table shortly before its input ends.
+This table predates the write buffer and the range cache. The aim of 2x was met on small tables and missed on large scans and on joins
+with 100,000 seeks. A bare RocksDB iterator takes 0.35 to 0.5 µs a row with key and value, more than MySQL's whole scan. Reading into
+reused buffers gained nothing (0.32 to 0.45 µs).
+
+## Large scans through the range cache
+
+The misses remained with the range cache, because a scan loaded at most eight pages. RocksDB's iterator took 80% of `COUNT(*)`, and
+`HashMap` insertion 44% of the anti join. The method is as above, on 1,000,000 rows, at a load of 5 to 31. "Before" is one or two runs.
+"Cached" is two or three runs with `memory = "8GiB"`. "Cache full" is one run after a scan of another table has taken the spare capacity.
+
+| Query | MySQL, ms | Ratio before | Cached | Cache full |
+|---|---|---|---|---|
+| count | 137 to 175 | 2.0 to 3.4 | 0.3 to 0.5 | 1.8 |
+| filter scan | 213 to 315 | 2.2 to 3.1 | 0.6 to 0.8 | 2.1 |
+| secondary 1% | 42 to 56 | 1.5 | 0.5 | 2.0 |
+| secondary 90% | 217 to 338 | 2.1 to 2.7 | 0.7 to 1.2 | 2.5 |
+| top 10 | 196 to 392 | 0.8 | 0.4 to 0.5 | 1.4 |
+| group index | 143 to 232 | 1.8 to 2.6 | 0.5 to 0.8 | 1.4 |
+| join filtered | 112 to 139 | 1.1 | 0.5 | 1.5 |
+| join hash | 506 to 791 | | 0.4 | 1.1 |
+| anti join | 129 to 214 | 7.2 | 0.4 to 0.5 | 0.7 |
+| anti join, 200,000 outer rows | 383 to 431 | | 0.7 to 1.1 | 2.2 |
+| exists | 324 to 453 | 2.3 to 2.9 | 0.9 | 2.7 |
+| IN subquery | 32 to 47 | 1.9 | 0.6 to 0.8 | 3.3 |
+
+- A scan on a worker thread loads pages while the cache is less than three quarters full. It does not evict, because the short reads
+  need their pages more. Tables that do not fit therefore still miss the aim, in RocksDB's iterator and point reads.
+- Join hash tables are arrays that are linked after the last row, and `COUNT(*)` parses no keys. These were measured only together with
+  the first change: the anti join went from 7.2 to 2.0.
+- A join by covering seeks, which now take 1.2 to 1.5 µs, switches to a hash table twice as late: the anti join went from 2.0 to 0.5.
+  That only moves the worst case, a switch shortly before the input ends. The variant with 200,000 rows measures it.
+
+The first execution after a restart, with a cold JIT compiler and cold caches, takes 0.9 to 1.0 s for count (0.8 s before) and 1.0 s for
+the filter scan (as before). The on-sale at 1,000 writes/s is unchanged within the noise: in three alternating runs, the node used 64 to
+75 s of CPU before and 66 to 70 s after, and the median read took 0.6 to 1.0 ms and 0.4 to 1.0 ms.
+
+`COUNT(*)` over recently written index entries in a SERIALIZABLE transaction did not change measurably. It takes 0.8 ms for 3,000 entries
+and 2.6 ms for 10,000 (MySQL: 2.5 and 6.6 ms). At 5,000 it takes 2.3 ms, probably because it exceeds the event loop's budget and runs again.
 
 ## Changes
 
