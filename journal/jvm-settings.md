@@ -59,10 +59,26 @@ ZGC stays. G1's code is somewhat faster, but its pauses exceed the latency targe
 | Compact object headers, ZGC | 1.38 / 1.32 / 1.37 against 1.32 / 1.21 / 1.37 | |
 | Transparent huge pages, G1 | 1.21 / 1.33 / 1.26 against 1.22 / 1.28 / 1.23 | The guess that TLB misses dominate was wrong. |
 | Allocation prefetch for writing, 512 bytes ahead | 1.34 / 1.08 / 1.17 against 1.42 / 1.03 / 1.12 | |
-| No speculative traps (`PerMethodTrapLimit=0`) | 1.33 / 1.38 / 1.34 against 1.18 / 1.23 / 1.27 | p99 137 / 210 / 351 ms against 260 / 392 / 369 ms. Capacity is the scarcer resource. |
+| No speculative traps (`PerMethodTrapLimit=0`) | 1.33 / 1.38 / 1.34 against 1.18 / 1.23 / 1.27 | p99 137 / 210 / 351 ms against 260 / 392 / 369 ms. Adopted later; see the next section. |
 | Less inlining | 1.16 / 1.33 / 1.23 against 1.05 / 1.22 / 1.13 | 8 to 9 s of optimizing compilation, not 15 to 16 s |
 | No inlining across the layers | 1.20 / 1.11 / 0.93 against 1.14 / 1.19 / 0.87 | 10 to 15% less compilation |
 | Only the first-tier compiler, one run | 1.36 against 0.95 | The start was as slow, which pointed to the heap. |
+
+## The first blip
+
+The first blip of a run cost several times more than later ones, with the same commit gap. The optimizing compiler omits branches
+that have never run, so a blip sends hot methods back to the interpreter on every node, just when a backlog must drain. Blips are
+rare in production, so most are a first one of their kind.
+
+Five nodes and the client shared one 8-core VM at 1,500 transactions a second. Each run had one 1 s blip, aimed at the sequencer.
+
+| Blip p99, median (range) | Default compiler | `PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0` |
+|---|---|---|
+| Isolation, both variants on each of 16 VMs in alternating order | 295 ms (73 to 1,822) | 107 ms (39 to 361); lower on 15 of 16 |
+| Bridge, 7 and 8 different VMs | 347 ms (132 to 890) | 62 ms (23 to 114) |
+
+The flags applied to the client too. Less inlining, which shortens the recompilation, gave about half of the gain in an earlier
+series. The launcher sets the two flags: blip p99 matters more than the 10% of event-loop CPU that they cost.
 
 ## The first seconds
 
