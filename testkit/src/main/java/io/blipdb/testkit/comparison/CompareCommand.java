@@ -49,7 +49,7 @@ public final class CompareCommand implements Callable<Integer> {
             description = "Any of ${COMPLETION-CANDIDATES} (default: all).")
     private DatabaseSystem[] systems = DatabaseSystem.values();
 
-    @Option(names = "--workloads", split = ",", paramLabel = "NAME", description = "Default: ${DEFAULT-VALUE}.")
+    @Option(names = "--workloads", split = ",", paramLabel = "NAME[:COUNT]", description = "COUNT overrides --connections for one workload. Default: ${DEFAULT-VALUE}.")
     private List<String> workloads = listAllWorkloads();
 
     @Option(
@@ -68,8 +68,11 @@ public final class CompareCommand implements Callable<Integer> {
     @Option(
             names = "--duration",
             paramLabel = "SECONDS",
-            description = "Measured time of a run, after an equal warm-up (default: ${DEFAULT-VALUE}).")
+            description = "Measured time of a run (default: ${DEFAULT-VALUE}).")
     private int durationSeconds = 15;
+
+    @Option(names = "--warmup", paramLabel = "SECONDS", description = "Unmeasured load before each run (default: ${DEFAULT-VALUE}).")
+    private int warmupSeconds = 20;
 
     @Option(
             names = "--output-dir",
@@ -83,13 +86,15 @@ public final class CompareCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
         checkArgument(
-                listAllWorkloads().containsAll(workloads),
-                "--workloads %s must be among %s",
+                listAllWorkloads().containsAll(workloads.stream().map(CompareCommand::parseWorkloadName).toList()),
+                "--workloads %s must be among %s, each with an optional :COUNT from 1 to 99999",
                 workloads,
                 listAllWorkloads());
         checkArgument(durationSeconds > 0, "--duration must be positive, but is %s", durationSeconds);
+        checkArgument(warmupSeconds > 0, "--warmup must be positive, but is %s", warmupSeconds);
+        checkArgument(workloads.stream().noneMatch(workload -> workload.startsWith(BLIP_WORKLOAD + ":")), "--workloads %s: blip takes no :COUNT", workloads);
         List<String> timedWorkloads =
-                workloads.stream().filter(WorkloadRunner.WORKLOADS::contains).toList();
+                workloads.stream().filter(workload -> !workload.equals(BLIP_WORKLOAD)).toList();
         for (int round = 0; round < roundCount; round++) {
             for (DatabaseSystem system : systems) {
                 if (!timedWorkloads.isEmpty()) {
@@ -110,9 +115,10 @@ public final class CompareCommand implements Callable<Integer> {
         try (TestHosts hosts = new TestHosts(CLUSTER_SIZE, outputDirectory)) {
             ClusterUnderTest cluster = createLauncher(system).startCluster(hosts, false);
             hosts.pinLoadGenerator();
-            WorkloadRunner runner = new WorkloadRunner(cluster, duration, fixedWriteRate, hosts.getDirectory());
-            for (String workload : timedWorkloads) {
-                for (int connectionsPerNode : connectionCounts) {
+            WorkloadRunner runner = new WorkloadRunner(cluster, Duration.ofSeconds(warmupSeconds), duration, fixedWriteRate, hosts.getDirectory());
+            for (String argument : timedWorkloads) {
+                String workload = parseWorkloadName(argument);
+                for (int connectionsPerNode : parseConnectionCounts(argument)) {
                     Throughput throughput = runner.runWorkload(workload, connectionsPerNode);
                     System.out.printf(
                             Locale.ROOT,
@@ -134,7 +140,7 @@ public final class CompareCommand implements Callable<Integer> {
                 CLUSTER_SIZE,
                 LoadOptions.forRate(fixedWriteRate, 1),
                 0,
-                Duration.ofSeconds(durationSeconds),
+                Duration.ofSeconds(warmupSeconds),
                 FaultRun.STANDARD_OBSERVATION,
                 outputDirectory);
         blipRuns.add(run.runBlips(
@@ -151,6 +157,15 @@ public final class CompareCommand implements Callable<Integer> {
             case GALERA -> new GaleraLauncher();
             case GROUP_REPLICATION -> new GroupReplicationLauncher();
         };
+    }
+
+    private static String parseWorkloadName(String argument) {
+        return argument.replaceFirst(":[1-9][0-9]{0,4}$", "");
+    }
+
+    private int[] parseConnectionCounts(String argument) {
+        int separatorIndex = argument.indexOf(':');
+        return separatorIndex < 0 ? connectionCounts : new int[] {Integer.parseInt(argument.substring(separatorIndex + 1))};
     }
 
     private static List<String> listAllWorkloads() {

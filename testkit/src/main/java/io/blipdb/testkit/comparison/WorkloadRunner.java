@@ -32,7 +32,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Runs the named workloads, each with the same client and settings, against one cluster. The warm-up lasts as long as the run. */
+/** Runs the named workloads, each with the same client and settings, against one cluster. */
 final class WorkloadRunner {
     private static final List<String> SYSBENCH_WORKLOADS =
             List.of("oltp_write_only", "oltp_update_non_index", "oltp_read_write", "oltp_point_select");
@@ -48,13 +48,15 @@ final class WorkloadRunner {
     private static final int MAXIMUM_WRITE_RATE = 50_000;
 
     private final ClusterUnderTest cluster;
+    private final Duration warmup;
     private final Duration duration;
     private final int fixedWriteRate;
     private final Path workDirectory;
     private boolean sysbenchPrepared;
 
-    WorkloadRunner(ClusterUnderTest cluster, Duration duration, int fixedWriteRate, Path workDirectory) {
+    WorkloadRunner(ClusterUnderTest cluster, Duration warmup, Duration duration, int fixedWriteRate, Path workDirectory) {
         this.cluster = cluster;
+        this.warmup = warmup;
         this.duration = duration;
         this.fixedWriteRate = fixedWriteRate;
         this.workDirectory = workDirectory;
@@ -81,9 +83,9 @@ final class WorkloadRunner {
                 Math.min(6, connectionsPerNode),
                 1);
         try (OnSale onSale =
-                OnSale.loadData(cluster.target(), options, duration.multipliedBy(2), 20_000_000, discard)) {
-            LoadGenerator generator = onSale.startLoad(duration);
-            Thread.sleep(duration);
+                OnSale.loadData(cluster.target(), options, warmup.plus(duration), 20_000_000, discard)) {
+            LoadGenerator generator = onSale.startLoad(warmup);
+            Thread.sleep(warmup);
             ServerCpuMeter meter = new ServerCpuMeter(cluster);
             Latencies latencies = LiveReporter.reportSeconds(generator, duration.toSeconds(), "", discard);
             LatencySummary writes = LatencySummary.of(latencies.writes(), (double) duration.toSeconds());
@@ -102,7 +104,7 @@ final class WorkloadRunner {
     private Throughput runHotSale(SalePattern pattern, int connectionsPerNode)
             throws IOException, SQLException, InterruptedException {
         // The warm-up is a separate sale, since the cost of counting orders grows with the number sold.
-        loadHotSale(pattern).runSale(connectionsPerNode, Duration.ZERO, duration);
+        loadHotSale(pattern).runSale(connectionsPerNode, Duration.ZERO, warmup);
         HotSale sale = loadHotSale(pattern);
         ServerCpuMeter meter = new ServerCpuMeter(cluster);
         HotSaleResult result = sale.runSale(connectionsPerNode, Duration.ZERO, duration);
@@ -130,7 +132,7 @@ final class WorkloadRunner {
             sysbenchPrepared = true;
         }
         int threadCount = connectionsPerNode * endpoints.size();
-        invokeSysbench(script, endpoints, threadCount, duration, "run");
+        invokeSysbench(script, endpoints, threadCount, warmup, "run");
         ServerCpuMeter meter = new ServerCpuMeter(cluster);
         String report = invokeSysbench(script, endpoints, threadCount, duration, "run");
         double perSecond = findNumber(report, "transactions: +\\d+ +\\(");
