@@ -49,7 +49,11 @@ public final class CompareCommand implements Callable<Integer> {
             description = "Any of ${COMPLETION-CANDIDATES} (default: all).")
     private DatabaseSystem[] systems = DatabaseSystem.values();
 
-    @Option(names = "--workloads", split = ",", paramLabel = "NAME[:COUNT]", description = "COUNT overrides --connections for one workload. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--workloads",
+            split = ",",
+            paramLabel = "NAME[:COUNT]",
+            description = "COUNT overrides --connections for one workload. Default: ${DEFAULT-VALUE}.")
     private List<String> workloads = listAllWorkloads();
 
     @Option(
@@ -71,7 +75,10 @@ public final class CompareCommand implements Callable<Integer> {
             description = "Measured time of a run (default: ${DEFAULT-VALUE}).")
     private int durationSeconds = 15;
 
-    @Option(names = "--warmup", paramLabel = "SECONDS", description = "Unmeasured load before each run (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--warmup",
+            paramLabel = "SECONDS",
+            description = "Unmeasured load before each run (default: ${DEFAULT-VALUE}).")
     private int warmupSeconds = 20;
 
     @Option(
@@ -86,15 +93,22 @@ public final class CompareCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
         checkArgument(
-                listAllWorkloads().containsAll(workloads.stream().map(CompareCommand::parseWorkloadName).toList()),
+                listAllWorkloads()
+                        .containsAll(workloads.stream()
+                                .map(CompareCommand::parseWorkloadName)
+                                .toList()),
                 "--workloads %s must be among %s, each with an optional :COUNT from 1 to 99999",
                 workloads,
                 listAllWorkloads());
         checkArgument(durationSeconds > 0, "--duration must be positive, but is %s", durationSeconds);
         checkArgument(warmupSeconds > 0, "--warmup must be positive, but is %s", warmupSeconds);
-        checkArgument(workloads.stream().noneMatch(workload -> workload.startsWith(BLIP_WORKLOAD + ":")), "--workloads %s: blip takes no :COUNT", workloads);
-        List<String> timedWorkloads =
-                workloads.stream().filter(workload -> !workload.equals(BLIP_WORKLOAD)).toList();
+        checkArgument(
+                workloads.stream().noneMatch(workload -> workload.startsWith(BLIP_WORKLOAD + ":")),
+                "--workloads %s: blip takes no :COUNT",
+                workloads);
+        List<String> timedWorkloads = workloads.stream()
+                .filter(workload -> !workload.equals(BLIP_WORKLOAD))
+                .toList();
         for (int round = 0; round < roundCount; round++) {
             for (DatabaseSystem system : systems) {
                 if (!timedWorkloads.isEmpty()) {
@@ -115,7 +129,8 @@ public final class CompareCommand implements Callable<Integer> {
         try (TestHosts hosts = new TestHosts(CLUSTER_SIZE, outputDirectory)) {
             ClusterUnderTest cluster = createLauncher(system).startCluster(hosts, false);
             hosts.pinLoadGenerator();
-            WorkloadRunner runner = new WorkloadRunner(cluster, Duration.ofSeconds(warmupSeconds), duration, fixedWriteRate, hosts.getDirectory());
+            WorkloadRunner runner = new WorkloadRunner(
+                    cluster, Duration.ofSeconds(warmupSeconds), duration, fixedWriteRate, hosts.getDirectory());
             for (String argument : timedWorkloads) {
                 String workload = parseWorkloadName(argument);
                 for (int connectionsPerNode : parseConnectionCounts(argument)) {
@@ -165,7 +180,9 @@ public final class CompareCommand implements Callable<Integer> {
 
     private int[] parseConnectionCounts(String argument) {
         int separatorIndex = argument.indexOf(':');
-        return separatorIndex < 0 ? connectionCounts : new int[] {Integer.parseInt(argument.substring(separatorIndex + 1))};
+        return separatorIndex < 0
+                ? connectionCounts
+                : new int[] {Integer.parseInt(argument.substring(separatorIndex + 1))};
     }
 
     private static List<String> listAllWorkloads() {

@@ -54,7 +54,8 @@ final class WorkloadRunner {
     private final Path workDirectory;
     private boolean sysbenchPrepared;
 
-    WorkloadRunner(ClusterUnderTest cluster, Duration warmup, Duration duration, int fixedWriteRate, Path workDirectory) {
+    WorkloadRunner(
+            ClusterUnderTest cluster, Duration warmup, Duration duration, int fixedWriteRate, Path workDirectory) {
         this.cluster = cluster;
         this.warmup = warmup;
         this.duration = duration;
@@ -82,8 +83,7 @@ final class WorkloadRunner {
                 connectionsPerNode,
                 Math.min(6, connectionsPerNode),
                 1);
-        try (OnSale onSale =
-                OnSale.loadData(cluster.target(), options, warmup.plus(duration), 20_000_000, discard)) {
+        try (OnSale onSale = OnSale.loadData(cluster.target(), options, warmup.plus(duration), 20_000_000, discard)) {
             LoadGenerator generator = onSale.startLoad(warmup);
             Thread.sleep(warmup);
             ServerCpuMeter meter = new ServerCpuMeter(cluster);
