@@ -25,6 +25,8 @@ public final class RandomSimulation {
     private static final Duration FAULT_PHASE = Duration.ofSeconds(5);
     /** Long enough for the restarts that end the last faults. */
     private static final Duration RESTART_PHASE = Duration.ofMillis(400);
+    /** How long the sequencer may take a stopped newcomer for running: the handover timeout plus packets in flight. */
+    private static final Duration ADMISSION_RACE_WINDOW = Duration.ofMillis(200);
 
     private RandomSimulation() {}
 
@@ -82,12 +84,19 @@ public final class RandomSimulation {
         Collections.shuffle(nodes, simulation.getScheduler().getRandom());
         Set<Integer> stoppedIds = new TreeSet<>();
         for (SimulatedNode node : nodes) {
-            if (!budget.isAwaitingVote(node) && budget.toleratesLossOf(Sets.union(stoppedIds, Set.of(node.getId())))) {
+            if (budget.toleratesLossOf(Sets.union(stoppedIds, Set.of(node.getId())))) {
                 stoppedIds.add(node.getId());
                 node.losePower();
             }
         }
         cluster.getContext().trace().recordEvent("bare quorum left", stoppedIds);
+        if (stoppedIds.stream().map(cluster::getNode).anyMatch(budget::isAwaitingVote)) {
+            simulation.getScheduler().runFor(ADMISSION_RACE_WINDOW);
+            if (!budget.toleratesLossOf(stoppedIds)) {
+                cluster.getContext().trace().recordEvent("quorum lost to the vote of a stopped newcomer", stoppedIds);
+                return;
+            }
+        }
         simulation.awaitCommits();
     }
 }

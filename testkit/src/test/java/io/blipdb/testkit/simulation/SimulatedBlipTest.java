@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** The cost of an 8 s blip in virtual time, with a 2 ms round trip and a 1 ms fsync. */
 class SimulatedBlipTest {
     private static final int BLIP_MILLIS = 8000;
+    private static final int LONG_CUT_MILLIS = 60_000;
 
     enum Blip {
         PAUSE,
@@ -33,6 +34,24 @@ class SimulatedBlipTest {
                 case ISOLATION -> test.network.isolateNode(node);
                 case INBOUND_CUT -> test.network.cutLinks((_, receiverId) -> receiverId == node.getId());
                 case OUTBOUND_CUT -> test.network.cutLinks((senderId, _) -> senderId == node.getId());
+            };
+        }
+    }
+
+    /** Cuts that leave every node a route. A position counts from the target node, which is at 0. */
+    enum PartialCut {
+        STAR,
+        CHAIN,
+        BRIDGE,
+        ONE_WAY;
+
+        boolean isLinkCut(int senderPosition, int receiverPosition) {
+            boolean avoidsTarget = senderPosition != 0 && receiverPosition != 0;
+            return switch (this) {
+                case STAR -> avoidsTarget;
+                case CHAIN -> Math.abs(senderPosition - receiverPosition) > 1;
+                case BRIDGE -> avoidsTarget && (senderPosition <= 2) != (receiverPosition <= 2);
+                case ONE_WAY -> senderPosition == 0 && receiverPosition > 1;
             };
         }
     }
@@ -79,6 +98,20 @@ class SimulatedBlipTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void partialCutThatOutlastsTheEvictionTimeoutSettlesAndKeepsEveryNodeServing(PartialCut cut) {
+        for (boolean targetsSequencer : List.of(true, false)) {
+            try (var test = new ScriptedCluster(5)) {
+                SimulatedNode target = targetsSequencer ? test.getSequencer() : test.getFollowers().getFirst();
+                Runnable repair = test.network.cutLinks((senderId, receiverId) -> cut.isLinkCut(
+                        Math.floorMod(senderId - target.getId(), 5), Math.floorMod(receiverId - target.getId(), 5)));
+                assertThat(countHandovers(test, repair, LONG_CUT_MILLIS)).isLessThanOrEqualTo(2);
+                assertThat(test.findMaxLatency(List.of())).isLessThan(Duration.ofMillis(250));
+            }
+        }
+    }
+
     @Test
     void commitsResumeRightAfterABlipOnAllLinks() {
         try (var test = new ScriptedCluster(5)) {
@@ -120,10 +153,14 @@ class SimulatedBlipTest {
         }
     }
 
-    /** Lets the blip pass, checks that it caused no error and no view change, and returns the number of handovers. */
     private static long countHandovers(ScriptedCluster test, Runnable repair) {
+        return countHandovers(test, repair, BLIP_MILLIS);
+    }
+
+    /** Lets the blip pass, checks that it caused no error and no view change, and returns the number of handovers. */
+    private static long countHandovers(ScriptedCluster test, Runnable repair, int durationMillis) {
         GroupStatus before = test.getStatus();
-        test.runForMillis(BLIP_MILLIS);
+        test.runForMillis(durationMillis);
         repair.run();
         test.runForMillis(3000);
         test.verifyRecovery();
