@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,17 @@ public final class AsyncConnection extends PacketHandler {
 
     public void close() {
         channel.close();
+    }
+
+    /**
+     * Closes with a reset, which leaves no socket in TIME_WAIT. Reconnecting to a refusing node would otherwise use up
+     * the ephemeral ports, and each connect would block the event loop while the kernel searches for a free one.
+     */
+    public void abort() {
+        if (channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            channel.close();
+        }
     }
 
     @Override

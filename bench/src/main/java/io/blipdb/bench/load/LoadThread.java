@@ -164,7 +164,7 @@ final class LoadThread implements AutoCloseable {
                     runAttempt(connection);
                 }
                 case FAILED -> {
-                    connection.close();
+                    connection.abort();
                     submitTo(random.nextInt(pools.size()));
                 }
                 case ABANDONED -> {
