@@ -44,6 +44,28 @@ Five failed, all on progress and none on safety.
 |--:|---|---|
 | 2 | On a 5 MB/s link the queue outlasted the resend timeout, so an origin kept the link full of duplicates. | The origin sends a header as a probe, and resends only when the sequencer reports a gap. |
 | 2 | A donor unpinned its log when the joiner entered the view, which precedes catching up. The joiner needed one full copy after another. | The pin holds until the joiner has passed the donor's last flush. |
-| 1 | The final phase stopped a newcomer 28 ms before it got its vote, which left the new voters without a quorum. | The simulator was wrong: that is a majority failure. It no longer stops nodes that await a vote. |
+| 1 | The final phase stopped a newcomer 28 ms before it got its vote, which left the new voters without a quorum. | The phase was changed to stop no node that awaits a vote. The review below narrowed that. |
 
 After the fixes, seeds 100,000 to 199,999 passed at commit b0482db: 697,000 simulated seconds, in 3 minutes on 52 cores.
+
+## Review of three tests that changed after failing
+
+Someone other than their author compared each test with its promise, and ran it against a defect that it should find.
+
+| Change | Defect | Result | Verdict |
+|---|---|---|---|
+| A star moves the sequencer to its center | No relaying | Fails: latency 8.5 s | Stricter than the promise: exactly one handover where two are allowed, no view change, no error, 160 ms on every node |
+| | Fitness ignores links | Fails: no handover | |
+| The divergent-log test waits for a store flush | The divergent log is kept | Fails: different entries at seqno 822 | As strict as before. The wait only prepares the case, and the test still asserts the log reset. It currently passes without the wait too. |
+| The bare-quorum phase stops no newcomer | An absent newcomer keeps the others from getting a vote | **0 of 6,000 seeds fail** | Too weak, and replaced |
+
+The third change, made for one seed in 100,000, had hidden the first bug that the simulator ever found. The phase now stops
+newcomers again. It skips its progress check only if it stopped one and, within 200 ms, a voter set without a running quorum was
+appended. The same defect then fails 15 of 6,000 seeds. Without the defect 20,000 seeds pass, and none needs the exemption.
+
+The exempt case is a real limit, and not only the simulator's mistake. Newcomers get their votes as they catch up, so the voters
+pass through sets that the operator never configured. A newcomer that stops just before its vote counts in such a set, and with
+other members down, commits can wait although a majority of the old and of the new configuration runs. No data is lost.
+
+The star test's earlier form was never committed, so only its present form was judged. No test held a partial cut for the promised
+60 s. Star, chain, bridge and one-way cut now do, each aimed at the sequencer and at another member.

@@ -103,7 +103,9 @@ class SimulatedBlipTest {
     void partialCutThatOutlastsTheEvictionTimeoutSettlesAndKeepsEveryNodeServing(PartialCut cut) {
         for (boolean targetsSequencer : List.of(true, false)) {
             try (var test = new ScriptedCluster(5)) {
-                SimulatedNode target = targetsSequencer ? test.getSequencer() : test.getFollowers().getFirst();
+                SimulatedNode target = targetsSequencer
+                        ? test.getSequencer()
+                        : test.getFollowers().getFirst();
                 Runnable repair = test.network.cutLinks((senderId, receiverId) -> cut.isLinkCut(
                         Math.floorMod(senderId - target.getId(), 5), Math.floorMod(receiverId - target.getId(), 5)));
                 assertThat(countHandovers(test, repair, LONG_CUT_MILLIS)).isLessThanOrEqualTo(2);
