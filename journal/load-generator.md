@@ -34,3 +34,6 @@ share. It must also prove that each answer was right, or a fast wrong system wou
   machine reached 14,700 and 98,000 in all (commit `de00fd2`, one run each). A link carried 67 MiB/s.
 - With 480 and 1,280 threads sysbench reported a p99 of 0.4 to 6 s and falling throughput for BlipDB and Galera alike.
   With its Lua compiler off, the p99 of one such run fell from 0.7-1.9 s to 0.3-0.4 s, so the comparison turns it off.
+- The client was the limit several times before anyone looked at its CPU. A request costs it 12 to 25 µs, three quarters in
+  the kernel, and more at low rates, where each response wakes the thread. Three threads saturated at 11,000 transactions a
+  second, and one thread built a backlog at 2,000. The default is now a thread for each 750, up to seven.

@@ -67,10 +67,10 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Load past bookings up to this size first (default: ${DEFAULT-VALUE}).")
     private double historyGigabytes = 0.02;
 
-    @Option(names = "--connections", description = "Connections per node (default: rate / 25, from 64 to 1024).")
+    @Option(names = "--connections", description = "Connections per node (default: rate / 15, from 64 to 768).")
     private @Nullable Integer connectionsPerNode;
 
-    @Option(names = "--threads", description = "Load threads (default: rate / 2000, from 1 to 7).")
+    @Option(names = "--threads", description = "Load threads (default: rate / 750, from 1 to 7).")
     private @Nullable Integer threadCount;
 
     @Option(names = "--seed", description = "Seed of arrivals, choices and data (default: ${DEFAULT-VALUE}).")

@@ -29,8 +29,8 @@ public record LoadOptions(
                 writeRate,
                 DEFAULT_READS_PER_WRITE,
                 false,
-                Math.clamp(writeRate / 25, 64, 1024),
-                Math.clamp(writeRate / 2000, 1, 7),
+                Math.clamp(writeRate / 15, 64, 768),
+                Math.clamp(writeRate / 750, 1, 7),
                 seed);
     }
 }
