@@ -1,0 +1,122 @@
+# The on-sale on separate machines
+
+## Problem
+
+Five 8-core machines should hold 30,000 write transactions and 200,000 reads a second with a p99 of 50 ms. **On the machines that
+were available they do not.** They saturate at 21,000 to 23,500 transactions a second, and hold 10,000 with a p99 of 83 ms.
+
+## Method
+
+The machines are Firecracker VMs on shared hosts: 8 virtual AMD EPYC cores, 32 GB of memory, 24 GB of disk, and a user-space network
+tunnel with a round trip of 2 ms. Groups A and B have five machines and group C has nine. Group D is five of C's, chosen for low
+steal time. The three zones are labels and add no delay. All settings are defaults except `log_retention = "2GiB"`.
+
+The tunnel cannot carry the client traffic, so each machine also runs the `bench` workload against its own node and its own database.
+Hence **the client and the tunnel take the node's cores, and no transactions conflict across nodes**. A small driver around the `bench`
+classes, which is not in the repository, aligns the clients' start, injects the faults and merges the histograms.
+
+Rates are write transactions a second over all nodes, with 20 reads for every 3. Latencies are those of writes, in ms, from scheduled
+arrival; a read takes about 40% as long. Unless stated otherwise, a client has 1,024 connections and two threads, and the history is
+0.1 GB. Each figure is one run. Every run was verified, and none below had a wrong answer, a failed request or a full copy.
+
+## Maximum throughput
+
+Closed loop, 20 to 75 s.
+
+| Group, commit | Transactions/s | Reads/s | p99 | Slowest and fastest node |
+|---|--:|--:|--:|--:|
+| A, `6f20ab2` | 22,700 | 151,000 | 117 to 189 by node | 3,490; 5,830 |
+| B, `1a7bea0` | 20,900 / 23,400 / 22,100 | 139,000 / 156,000 / 147,000 | 221 / 161 / 196 | 2,370; 5,840 |
+| D, `1a7bea0` | 22,600 | 151,000 | 179 | 2,920; 6,170 |
+
+With 256, 512, 1,024 and 3,072 connections a node, group A reached 13,300, 18,300, 23,100 and 21,300. A read occupies its connection for a
+barrier, so a small pool binds first. Without reads it reached 39,000. These short runs predate the aligned start and may be somewhat high.
+
+## Capacity
+
+Open loop with equal shares, 20 to 30 s.
+
+| Group, commit | Rate | p99 of each node |
+|---|--:|---|
+| A, `1a7bea0`, just after loading 10 GB | 10,000 | 38, 153, 31, 47, 72 |
+| | 12,500 | 64, 148, 78, 4,706 (2.5 cores stolen), 108 |
+| | 15,000 | 228, 527, 50, 220, 184 |
+| D, `1a7bea0` | 15,000 | 66, 774, 23, 65, 77 |
+| | 20,000 | 111, 4,116, 28, 36, 436 |
+
+To see what a good machine does at peak, D's fastest node got its full share, 6,000 transactions and 40,000 reads a second, while the
+others committed the remaining 24,000 without reads. It kept up for 60 s with 3.6 cores and 3.6 GB resident, but without headroom. The
+median second had a p99 of 75 ms. One compaction took 1.8 cores for 4 s, and the resulting backlog raised the run's p99 to 722 ms.
+
+## Ten minutes
+
+Group A, `1a7bea0`, 10 GB of history, which is what fits: 10,001 transactions and 66,662 reads a second, **p99 83 ms**, maximum 377 ms,
+no view change. The slowest second of any node had 87% of its rate, and latency had no trend. The largest process, sized for 32 GB,
+ended with 8.3 GB resident. The columns after the first give the median of the per-second p99.
+
+| Node | p99 | No background work | Flush | Compaction | Steal below 0.1 cores | Steal above 0.5 |
+|---|--:|--:|--:|--:|--:|--:|
+| 1 | 45 | 30 | 33 | 43 | 31 | 44 |
+| 2 | 124 | 61 | 68 | 90 | 75 | 79 |
+| 3 | 59 | 36 | 40 | 53 | 25 | 52 |
+| 4 | 63 | 33 | 37 | 49 | 30 | 55 |
+| 5 | 74 | 45 | 50 | 66 | 66 | 62 |
+
+Throughput has no periodic dip at this rate. Latency has one: compaction runs 30% of the time and raises the p99 by almost half.
+
+## Nine machines
+
+Group C, `1a7bea0`, closed loop, against group B.
+
+| Load | Nine | Five | Ratio of the means | Target |
+|---|--:|--:|--:|--:|
+| On-sale, transactions/s | 26,800 / 29,900 / 27,900 | 20,900 / 23,400 / 22,100 | 1.27 | 0.9 |
+| Only reads, 1,536 connections | 813,000 / 824,000 | 492,000 / 521,000 | 1.62 | 1.6 |
+| Only writes, 2,300 connections in all (`6f20ab2`, against A) | 32,100 | 39,100 | **0.82** | 0.9 |
+
+Of the nine-node runs, only the third on-sale run had an aligned start. The read runs nearly saturate both client threads, so they are
+lower bounds. Three earlier read runs gave 797,000, 699,000 and 672,000; in the last two, two nodes lost 2 to 4 cores to steal.
+At 12,600 transactions a second in an open loop, the nodes' p99 ranged from 34 to 276 ms.
+
+## Unloaded commit
+
+Group B, `1a7bea0`, one connection, medians of 200 to 500 samples in ms. The bound is 1.5 times the node's mean round trip plus one
+`fdatasync`. The target is 1.5 times the bound.
+
+| Node | Round trip | `fdatasync` | Bound | `COMMIT` | Ratio | Read | Autocommit `INSERT` |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 2.25 | 0.16 | 3.53 | 4.10 | 1.16 | 2.22 | 6.16 |
+| 2 | 2.07 | 0.17 | 3.28 | 4.92 | 1.50 | 2.64 | 7.20 |
+| 3 | 2.78 | 0.22 | 4.40 | 5.36 | 1.22 | 2.81 | 7.31 |
+| 4, the sequencer | 2.22 | 0.17 | 3.51 | 4.15 | 1.18 | 2.45 | 5.77 |
+| 5 | 1.62 | 0.15 | 2.58 | 4.13 | **1.60** | 1.69 | 5.75 |
+
+An autocommit statement pays a barrier before its commit, and takes 1.6 to 2.2 times the bound.
+
+## The limit that binds
+
+It is the CPU that the server gets on the slowest machine. At saturation the 8 cores divide into the server 4.0, the client 1.2, the
+tunnel 0.8, steal 0.3 (at times above 4) and 1.7 idle. The guest kernel leaves those cores idle while threads are runnable: on one node
+the event loops ran for 2.7 cores and waited in run queues for 3.1, with 1.5 idle. Equal VMs also differ by a factor of two in work per core.
+
+Profile of a node of group A at 22,000 transactions a second, `6f20ab2`:
+
+| Thread | Share | Parts |
+|---|--:|---|
+| SQL event loops | 64% | Send 23, which on loopback includes the client's TCP input; receive and epoll 7; storage reads 8; protocol, SQL and transactions 26 |
+| Applier | 12% | Write buffer 6.5, certification 5 |
+| Group | 8% | Socket writes and TLS 3, reads 2, protocol 1 |
+| Drain and flush | 8% | No compaction ran in these 10 s |
+| Log writer | 3.5% | |
+| Young collections | 1.6% | |
+
+## What did not help
+
+| Attempt | Result |
+|---|---|
+| Five layouts of thread affinity, switched every 6 s, twice each | 19,900 to 24,900 transactions/s, against 23,300 and 22,400 without. No layout won in both rounds. |
+| G1 with huge pages and a pretouched heap (B, `6f20ab2`) | 23,700 against 21,400, one run each. [Its pauses](jvm-settings.md) rule it out. |
+| Choosing machines by their past steal time (group D) | No faster: contention moves between hosts within a minute. |
+
+The first driver aligned the clients before they connected. Opening 1,024 connections one by one to a loaded cluster takes up to 12 s, so
+short closed-loop runs overlapped only partly. It now aligns them after connecting.
