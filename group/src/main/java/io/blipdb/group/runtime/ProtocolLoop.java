@@ -108,12 +108,10 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
     private void runIterations() {
         long nextTickNanos = System.nanoTime();
         long inputNanos = nextTickNanos;
-        CpuPressurePolicy cpuPressure = new CpuPressurePolicy(CpuPressurePolicy::readRunQueueDelayNanos, inputNanos);
         while (isRunning) {
             boolean canSendMore = links.flush();
             if (protocol != null && !canSendMore) {
-                long intervalNanos = Math.max(protocol.getBatchingIntervalNanos(), cpuPressure.getIntervalNanos());
-                LockSupport.parkNanos(inputNanos + intervalNanos - System.nanoTime());
+                LockSupport.parkNanos(inputNanos + protocol.getBatchingIntervalNanos() - System.nanoTime());
             }
             inputNanos = System.nanoTime();
             long waitNanos = nextTickNanos - inputNanos;
@@ -123,7 +121,6 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
                 eventLoop.run(waitNanos, MAX_TASK_BATCH_NANOS);
             }
             long nowNanos = System.nanoTime();
-            cpuPressure.recordIteration(nowNanos);
             if (nowNanos - nextTickNanos >= 0) {
                 nextTickNanos = nowNanos + TICK_NANOS;
                 transport.onTick(nowNanos);
