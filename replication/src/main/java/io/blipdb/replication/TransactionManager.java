@@ -26,6 +26,9 @@ public interface TransactionManager {
 
     int getLocalMemberId();
 
+    /** Returns whether this node is in the primary component. */
+    boolean isPrimary();
+
     /** Returns whether the member is in the latest applied view, which is at or after the latest snapshot. */
     boolean isMemberInView(int memberId);
 

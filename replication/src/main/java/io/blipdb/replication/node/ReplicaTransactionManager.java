@@ -51,6 +51,11 @@ record ReplicaTransactionManager(
     }
 
     @Override
+    public boolean isPrimary() {
+        return services.appliedState().isPrimary();
+    }
+
+    @Override
     public boolean isMemberInView(int memberId) {
         return applier.getViewMemberIds().contains(memberId);
     }

@@ -2,8 +2,16 @@ package io.blipdb.sql.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.parser.StatementShape;
+import io.blipdb.sql.session.plan.PlanCache;
+import io.blipdb.sql.session.plan.PlanRequest;
+import io.blipdb.sql.session.plan.TextStatement;
+import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
+import java.util.Comparator;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +37,32 @@ class PlanReuseTest {
         assertThat(later.queryRow(QUERY)).isEqualTo(laterRow);
         assertThat(earlier.queryRow(QUERY)).isEqualTo(earlierRow);
         assertThat(countWorkerTasks()).as("planning runs on a worker").isEqualTo(workerTaskCount);
+    }
+
+    @Test
+    void nonPrimaryNodeKeepsAnExpiredPlanInsteadOfSamplingItsStore() {
+        PlanCache cache;
+        PlanRequest laterRequest;
+        TextStatement statement;
+        try (var node = new TestDatabase()) {
+            TestConnection connection = node.connect();
+            connection.execute("CREATE TABLE seat (id INT PRIMARY KEY, price INT, KEY (price))");
+            connection.execute(QUERY);
+            SqlEngine engine = node.getEngine();
+            Session session = engine.getSessions().getAll().stream()
+                    .max(Comparator.comparingLong(Session::getId))
+                    .orElseThrow();
+            Catalog catalog = engine.getLocalCatalog().getLatest(true);
+            PlanningSettings settings = session.getState().getPlanningSettings();
+            long laterNanos = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
+            cache = engine.getPlanCache();
+            laterRequest = new PlanRequest(catalog, session.getState(), session.getAccount(catalog), false, laterNanos);
+            statement = new TextStatement(StatementShape.scan(QUERY, 0, settings.parserOptions()), settings);
+            assertThat(statement.findCachedPlan(cache, laterRequest)).isNull();
+        }
+
+        // A stopped node is non-primary.
+        assertThat(statement.findCachedPlan(cache, laterRequest)).isNotNull();
     }
 
     private long countWorkerTasks() {

@@ -78,13 +78,13 @@ public final class PlanCache {
         }
         Plan plan =
                 versions.newest.catalogVersion() > request.catalog().getVersion() ? versions.previous : versions.newest;
+        if (plan.isReusable(request.catalog(), request.nowNanos())) {
+            return plan;
+        }
         // An expired plan is still correct, so it serves until its replacement is ready.
-        return plan.isReusable(request.catalog(), request.nowNanos())
-                        || (plan.catalogVersion() == request.catalog().getVersion()
-                                && !request.canBlock()
-                                && planningLocks.containsKey(key))
-                ? plan
-                : null;
+        boolean isRefreshDeferred =
+                !planner.canRefreshPlans() || (!request.canBlock() && planningLocks.containsKey(key));
+        return isRefreshDeferred && plan.catalogVersion() == request.catalog().getVersion() ? plan : null;
     }
 
     Plan getPlan(Key key, Statement syntax, PlanRequest request) {

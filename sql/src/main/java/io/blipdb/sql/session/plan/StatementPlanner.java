@@ -37,6 +37,11 @@ public final class StatementPlanner {
         this.catalogService = catalogService;
     }
 
+    /** Planning samples the store, and a node may be non-primary because of a hung disk. It must still refuse at once. */
+    boolean canRefreshPlans() {
+        return transactionManager.isPrimary();
+    }
+
     Plan planStatement(Statement syntax, PlanningSettings settings, List<SqlType> parameterTypes, PlanRequest request) {
         SessionPlanningContext context =
                 new SessionPlanningContext(transactionManager, settings, parameterTypes, request);
