@@ -90,3 +90,49 @@ fewest buyers served, in the worst run; 20% is even.
 | `lock_and_count` | Galera's rate; under 2% aborts | 0.63x; 2.4% | **Both missed** |
 | `chosen_seat` | One winner; no 1213 | 3.0x; 0.0% | Met |
 | `foreign_key` | No conflicts | 2.0x; 0.0% | Met |
+
+## One blip
+
+Commit `bda2382` plus the same options. One node (for BlipDB, the sequencer) is isolated for 3 s at 2,000 write transactions/s.
+
+```sh
+./blipdb compare --rounds 1 --workloads blip --systems galera --warmup 8
+./blipdb compare --rounds 1 --workloads blip --systems blipdb --warmup 20
+```
+
+| Figure | BlipDB | Galera |
+|---|--:|--:|
+| Blip p99, ms | 116 / 33 / 33 | 5,120 / 4,170 / 4,772 |
+| p99 including the isolated node's clients, ms | 3,254 / 2,710 / 2,740 | 5,104 / 4,166 / 4,768 |
+| Commit gap, ms | 101 / 118 / 140 | 4,709 / 4,192 / 4,625 |
+| Recovery, ms | 335 / 216 / 273 | 1,659 / 1,169 / 1,624 |
+| Rate, % | 99 / 100 / 100 | 1 / 1 / 1 |
+| View changes, full copies | 0 | 0 |
+| CPU wait for the host, s | not separable / 9 / 1 | 18 / 3 / 47 |
+
+Five runs reported no failed request and no wrong answer. For BlipDB's first run, that line of output was not kept.
+
+## Group Replication
+
+One run at the blip's commit: MySQL 8.4, multi-primary with fresh reads, otherwise untuned, and no sweep of connection counts.
+The CPUs waited 136 s for the host (2,628 s used, BlipDB's first blip included), the most of any run.
+
+```sh
+./blipdb compare --rounds 1 --warmup 4 --duration 8 --systems group_replication --connections 96 --workloads \
+  onsale,onsale_fixed_rate,oltp_write_only,oltp_update_non_index,oltp_read_write,oltp_point_select
+```
+
+| Workload | Transactions/s | p99, ms | Aborts, % | Server CPU, µs per transaction |
+|---|--:|--:|--:|--:|
+| `onsale` | 1,792 | 96 | 0.1 | 10,871 |
+| `onsale_fixed_rate` | 1,694 of the 2,000 offered | 1,496 | 0.3 | 11,396 |
+| `oltp_write_only` | 2,022 | 1,089 | 0.3 | 8,559 |
+| `oltp_update_non_index` | 3,348 | 1,836 | 0.0 | 5,205 |
+| `oltp_read_write` | 1,558 | 502 | 0.2 | 11,852 |
+| `oltp_point_select` | 37,527 | 24 | 0.0 | 362 |
+
+## Against the tag `baseline`
+
+These runs include no alternating comparison with `baseline`. The nearest figures are `onsale` at 384 connections per node:
+15,024 to 16,291/s at 1,361 to 1,441 µs in [baseline.md](baseline.md), and 18,286 to 19,364/s at 1,102 to 1,153 µs here.
+They come from different VMs, with 20 s of warm-up there and 4 s here, so their ratio is not a measured gain.
