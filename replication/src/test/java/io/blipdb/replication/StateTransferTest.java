@@ -82,6 +82,17 @@ class StateTransferTest extends ClusterFixture {
     }
 
     @Test
+    void joinerThatHasReceivedLittleDoesNotWaitOutAnUnreachableDonor() {
+        cluster.restartNode(JOINER);
+        waitForHalfOfTheData();
+        cluster.getNode(0).getGroup().setConnected(false);
+
+        cluster.advanceTime(Duration.ofSeconds(6));
+
+        assertThat(cluster.getNode(JOINER).getStatus().snapshotTransferCount()).isEqualTo(1);
+    }
+
+    @Test
     void restartedJoinerKeepsTheFilesThatItHasReceived() {
         cluster.restartNode(JOINER);
         waitForHalfOfTheData();

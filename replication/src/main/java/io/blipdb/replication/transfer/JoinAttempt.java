@@ -17,6 +17,11 @@ final class JoinAttempt {
     /** Longer than a blip, because a change of donor discards what was received. */
     private static final long DONOR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(12);
 
+    /** An unreachable donor is given up this soon while little is discarded: a quorum may be waiting for the joiner. */
+    private static final long UNREACHABLE_DONOR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long MAX_DISCARDED_BYTES = 256 << 20;
+
     private final TransferContext context;
     private final int donorId;
     private final long localSeqno;
@@ -99,13 +104,21 @@ final class JoinAttempt {
         long nowNanos = context.ticker().read();
         if (downloader != null && downloader.isComplete()) {
             download.complete(downloader);
-        } else if (nowNanos - lastProgressNanos > DONOR_TIMEOUT_NANOS) {
-            throw new TimeoutException("no progress for " + TimeUnit.NANOSECONDS.toSeconds(DONOR_TIMEOUT_NANOS) + " s");
+        } else if (nowNanos - lastProgressNanos > getDonorTimeoutNanos()) {
+            throw new TimeoutException(
+                    "no progress for " + TimeUnit.NANOSECONDS.toSeconds(nowNanos - lastProgressNanos) + " s");
         } else if (downloader != null) {
             downloader.sendRequests();
         } else if (isRepeatDue()) {
             requestManifest();
         }
+    }
+
+    private long getDonorTimeoutNanos() {
+        boolean worthWaiting = getProgress().receivedBytes() > MAX_DISCARDED_BYTES
+                || context.group().getStatus().members().stream()
+                        .anyMatch(status -> status.member().id() == donorId && status.reachable());
+        return worthWaiting ? DONOR_TIMEOUT_NANOS : UNREACHABLE_DONOR_TIMEOUT_NANOS;
     }
 
     private boolean isRepeatDue() {

@@ -150,7 +150,11 @@ public final class FakeGroup implements Group {
     public GroupStatus getStatus() {
         List<GroupStatus.MemberStatus> members = shared.members.values().stream()
                 .map(member -> new GroupStatus.MemberStatus(
-                        new Member(member.memberId, "member", "", 1, "", 1), true, true, 0, member.deliveredSeqno))
+                        new Member(member.memberId, "member", "", 1, "", 1),
+                        true,
+                        member.connected,
+                        0,
+                        member.deliveredSeqno))
                 .toList();
         var view = new View(1, List.copyOf(shared.members.keySet()));
         return new GroupStatus(1, primary, "", view, 1, shared.sequencerId, shared.log.size(), 0, 0, false, members);
