@@ -31,3 +31,47 @@ hold-down, together with a longer wait before fetching, removed all hold-downs b
 member, against 64, 39 and 48). It delayed the handover from a lossy sequencer from 105 and 142 ms to 212 and 243 ms, so it was dropped.
 
 The hedged barrier and the tolerant hold-down are in commit 837ea6f and were removed in 5e7e4f4.
+
+## Backlogs on a saturated machine
+
+With five nodes and the client on one 8-core VM, `faults --rate 2000` built client backlogs of seconds, mostly in a run's first
+blip, although commit gaps stayed short. The guess was that pacing should start below 4,000 entries/s when CPU is scarce, and
+that relaying was expensive. Both guesses were wrong.
+
+| Threads of all five nodes, in cores | Second before a chain | First second of the chain | During the second chain |
+|---|--:|--:|--:|
+| Optimizing compiler | 0.9 | 2.3 | mostly below 0.4 |
+| Group | 1.4 | 0.7 | 1.3 to 1.7 |
+| SQL event loops | 2.1 | 1.5 | 1.9 to 2.3 |
+| Idle | 1.4 | 0.4 | 1.4 to 2.2 |
+
+Relaying adds little, so it was left alone. The first blip takes branches that had never run, and the recompilation takes the
+spare cores. The client's single thread was also runnable all the time in two samples, so it adds to every figure here.
+
+Each figure below is the p99 in ms of one run's first 3 s blip, aimed at the sequencer. Variants alternated on each VM, and the
+VMs differ widely in speed. Several runs had a backlog before the blip.
+
+| Change, by itself | Chain | Flapping node | CPU starvation | Bridge |
+|---|---|---|---|---|
+| None | 86, 137, 433, 556, 626, 1824, 2168 | 184, 693, 706 | 285, 311, 403 | 186, 964, 1095, 1658, 1689 |
+| Interval of 4 times the thread's run queue delay, up to 2 ms | 599, 602, 884, 1973 | 706 | 768 | 338, 382 |
+| 8 times, up to 4 ms | 922 | 1067 | 667 | 3096 |
+| Four client threads | 1079, 1559, 1813, 2136 | 657 | 201, 324 | 389 |
+| Four client threads and the 2 ms pacing | 352, 724, 1085 | 560 | 265 | 303 |
+| Scheduler slice of 0.3 ms for the group and log threads | 290, 606, 1320 | 1010, 2154 | 195, 265 | 891, 3252 |
+| Nice -10 for these threads | 470, 580, 731 | 318, 1907 | 94, 589 | 993, 5599 |
+| Nice 10 for the optimizing compiler | 635, 857, 1232 | 227, 525 | 114, 597 | 164, 331 |
+
+What helped was compiling those branches from the start ([jvm-settings.md](jvm-settings.md)). The next runs have that change,
+and 80 client connections per node instead of 64. On each of 11 VMs both variants ran twice, alternately. Semicolons separate VMs.
+
+| Fault | Pacing by rate, first blip | Second blip | Also by run queue delay, first blip | Second blip |
+|---|---|---|---|---|
+| Chain | 161, 85; 110, 95; 227, 478 | 61 to 214 | 150, 74; 306, 107; 349, 247 | 34 to 228 |
+| Flapping node | 1201, 272; 86, 110; 177, 179 | 57 to 189 | 2408, 151; 64, 61; 316, 145 | 41 to 652 |
+| CPU starvation | 51, 71; 106, 76 | 24 to 56 | 63, 51; 306, 78 | 29 to 48 |
+| Bridge | 37, 87; 202, 156; 311, 343 | 12 to 247 | 102, 38; 284, 116; 124, 144 | 24 to 280 |
+
+The median first blip is 133 ms against 134 ms, and 5 of 44 blips miss 250 ms against 9. The run with 1,201 ms was already 1.4 s
+behind before its blip. Pacing by run queue delay gained only with four client threads, which was not repeated after the compiler
+change. It is in commit cae5c69 and was removed in 829ee23.

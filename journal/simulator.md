@@ -61,7 +61,7 @@ Someone other than their author compared each test with its promise, and ran it 
 
 The third change, made for one seed in 100,000, had hidden the first bug that the simulator ever found. The phase now stops
 newcomers again. It skips its progress check only if it stopped one and, within 200 ms, a voter set without a running quorum was
-appended. The same defect then fails 15 of 6,000 seeds. Without the defect 20,000 seeds pass, and none needs the exemption.
+appended. The same defect then fails 15 of 6,000 seeds. Without the defect seeds 1 to 104,000 pass, three of them by the exemption.
 
 The exempt case is a real limit, and not only the simulator's mistake. Newcomers get their votes as they catch up, so the voters
 pass through sets that the operator never configured. A newcomer that stops just before its vote counts in such a set, and with
