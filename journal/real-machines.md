@@ -17,7 +17,7 @@ classes, which is not in the repository, aligns the clients' start, injects the 
 
 Rates are write transactions a second over all nodes, with 20 reads for every 3. Latencies are those of writes, in ms, from scheduled
 arrival; a read takes about 40% as long. Unless stated otherwise, a client has 1,024 connections and two threads, and the history is
-0.1 GB. Each figure is one run. Every run was verified, and none below had a wrong answer, a failed request or a full copy.
+0.1 GB. Each figure is one run. Every run below was verified, and none had a wrong answer, a failed request or a full copy.
 
 ## Maximum throughput
 
@@ -38,6 +38,8 @@ Open loop with equal shares, 20 to 30 s.
 
 | Group, commit | Rate | p99 of each node |
 |---|--:|---|
+| B, `ea4984e` | 7,500 | 22, 29, 86, 27, 31; merged 50 |
+| | 10,000 | 25, 32, 154, 51, 40; merged 101 |
 | A, `1a7bea0`, just after loading 10 GB | 10,000 | 38, 153, 31, 47, 72 |
 | | 12,500 | 64, 148, 78, 4,706 (2.5 cores stolen), 108 |
 | | 15,000 | 228, 527, 50, 220, 184 |
@@ -47,12 +49,14 @@ Open loop with equal shares, 20 to 30 s.
 To see what a good machine does at peak, D's fastest node got its full share, 6,000 transactions and 40,000 reads a second, while the
 others committed the remaining 24,000 without reads. It kept up for 60 s with 3.6 cores and 3.6 GB resident, but without headroom. The
 median second had a p99 of 75 ms. One compaction took 1.8 cores for 4 s, and the resulting backlog raised the run's p99 to 722 ms.
+Ten minutes later, on a newly started cluster at `ea4984e`, the same machine served only 5,180 of the 6,000. The runs do not separate the host's load,
+the process's age and that commit's compiler options.
 
 ## Ten minutes
 
 Group A, `1a7bea0`, 10 GB of history, which is what fits: 10,001 transactions and 66,662 reads a second, **p99 83 ms**, maximum 377 ms,
 no view change. The slowest second of any node had 87% of its rate, and latency had no trend. The largest process, sized for 32 GB,
-ended with 8.3 GB resident. The columns after the first give the median of the per-second p99.
+had 8.3 GB resident at the end and 9.9 GB seven minutes later. The columns after the first give the median of the per-second p99.
 
 | Node | p99 | No background work | Flush | Compaction | Steal below 0.1 cores | Steal above 0.5 |
 |---|--:|--:|--:|--:|--:|--:|
@@ -63,6 +67,36 @@ ended with 8.3 GB resident. The columns after the first give the median of the p
 | 5 | 74 | 45 | 50 | 66 | 66 | 62 |
 
 Throughput has no periodic dip at this rate. Latency has one: compaction runs 30% of the time and raises the p99 by almost half.
+
+## Blips
+
+Each fault lasts 8 s, and one starts every 30 s. A pause is `SIGSTOP`; an isolation drops the peer port in both directions with nftables.
+The rate is **10,000 transactions a second, a third of peak**. The blip p99 merges the other four nodes over the blip and 10 s after it. The last two
+columns run from the end of the blip until the affected node answers a read, and until its client has no queued request. No blip changed the view.
+
+| Group, commit | Fault | Blip p99 | Maximum | Longest commit gap | Fresh read, s | Backlog drained, s |
+|---|---|---|--:|--:|--:|--:|
+| B, `ea4984e` | Sequencer paused | 108, 113, 92, 73, 123 | 246 | 156 | 0.9 to 1.0 | 5.3 to 6.5 |
+| | Sequencer isolated | 81, 120, **293**, 104, 78 | 582 | **301** | 1.1 to 1.5 | 8.9 to 17.2 |
+| A, `1a7bea0`, 10 GB | Sequencer paused | 71, 102, 80 | 217 | 139 | 0.8 to 1.0 | 5.9 to 8.2 |
+| | Sequencer isolated | 56, 74, 106 | 239 | 126 | 0.8 to 1.6 | 7.8 to 10.9 |
+| | Member paused | 98, 140, 62 | 371 | 122 | 1.1 to 1.2 | 8.0 to 13.8 |
+| | Member isolated | 147, 68, 68 | 278 | 127 | 1.0 to 1.1 | 6.9 to 10.2 |
+
+The p99 over all clients is 8.4 to 9.4 s, because those of the affected node wait for it.
+
+Two series were much worse:
+
+- In an earlier series of eight on group B, one node fell up to 22 s behind its client without being the target of a fault. A sample during that
+  time showed about 40% steal. Four blips had a p99 of 3 to 20 s on that node alone, against 26 to 232 ms on the other three. The other four had 82 to 176 ms.
+- At 30,000 transactions a second on group D, with reads only on the target, the machines were saturated. A paused sequencer gave a blip p99 of 253 ms,
+  a commit gap of 171 ms and a fresh read after 2.4 s. An isolated one, with every client already queueing, gave 1,414 ms, 398 ms and 2.6 s.
+  The target missed about 190,000 writesets each time, and had no spare capacity to drain its client's backlog.
+
+## A two-node zone down
+
+Group D, `ea4984e`, with two nodes killed, one of them its slowest. The other three saturate at 17,000 and 16,800 transactions a second, against 22,600 for
+all five. In an open loop, 10,000 a second had a p99 of 66 ms. A run at 6,000 had 156 ms, with three sequencer handovers that no injected fault caused.
 
 ## Nine machines
 
@@ -114,9 +148,10 @@ Profile of a node of group A at 22,000 transactions a second, `6f20ab2`:
 
 | Attempt | Result |
 |---|---|
-| Five layouts of thread affinity, switched every 6 s, twice each | 19,900 to 24,900 transactions/s, against 23,300 and 22,400 without. No layout won in both rounds. |
-| G1 with huge pages and a pretouched heap (B, `6f20ab2`) | 23,700 against 21,400, one run each. [Its pauses](jvm-settings.md) rule it out. |
+| Five layouts of thread affinity, switched every 6 s, twice each | 19,900 to 25,200 transactions/s, against 23,300 and 22,400 without. The best layout gained 7% and 2%, within the noise. |
+| G1 with huge pages and a pretouched heap (B, `6f20ab2`) | 23,700, while the layouts were being switched, against 21,400. One run each. [Its pauses](jvm-settings.md) rule it out. |
 | Choosing machines by their past steal time (group D) | No faster: contention moves between hosts within a minute. |
+| Compaction at the lowest CPU priority and without subcompactions, at the peak share above | 5,270 of 6,000 against 5,180. The node was saturated even between compactions, so this does not show whether it helps below saturation. Not committed. |
 
 The first driver aligned the clients before they connected. Opening 1,024 connections one by one to a loaded cluster takes up to 12 s, so
 short closed-loop runs overlapped only partly. It now aligns them after connecting.
