@@ -3,7 +3,8 @@
 ## Problem
 
 Five 8-core machines should hold 30,000 write transactions and 200,000 reads a second with a p99 of 50 ms. **On the machines that
-were available they do not.** They saturate at 21,000 to 23,500 transactions a second, and hold 10,000 with a p99 of 83 ms.
+were available they do not.** They saturate at 18,400 to 23,500 transactions a second, hold 10,000 for ten minutes with a p99 of
+83 ms, and stay within 50 ms up to between 6,000 and 7,500.
 
 ## Method
 
@@ -16,7 +17,7 @@ Hence **the client and the tunnel take the node's cores, and no transactions con
 classes, which is not in the repository, aligns the clients' start, injects the faults and merges the histograms.
 
 Rates are write transactions a second over all nodes, with 20 reads for every 3. Latencies are those of writes, in ms, from scheduled
-arrival; a read takes about 40% as long. Unless stated otherwise, a client has 1,024 connections and two threads, and the history is
+arrival; a read takes about 40% as long unless requests queue. Unless stated otherwise, a client has 1,024 connections and two threads, and the history is
 0.1 GB. Each figure is one run. Every run below was verified, and none had a wrong answer, a failed request or a full copy.
 
 ## Maximum throughput
@@ -27,19 +28,26 @@ Closed loop, 20 to 75 s.
 |---|--:|--:|--:|--:|
 | A, `6f20ab2` | 22,700 | 151,000 | 117 to 189 by node | 3,490; 5,830 |
 | B, `1a7bea0` | 20,900 / 23,400 / 22,100 | 139,000 / 156,000 / 147,000 | 221 / 161 / 196 | 2,370; 5,840 |
+| B, `ea4984e` | 23,500 | 157,000 | 167 | 2,840; 6,400 |
 | D, `1a7bea0` | 22,600 | 151,000 | 179 | 2,920; 6,170 |
+
+With `memory = "8GiB"`, group A at `ea4984e` averaged 18,400 over 210 s, and no process exceeded 4.1 GB resident. There was no run of
+equal length with the default, so the cost of the smaller setting is unknown.
 
 With 256, 512, 1,024 and 3,072 connections a node, group A reached 13,300, 18,300, 23,100 and 21,300. A read occupies its connection for a
 barrier, so a small pool binds first. Without reads it reached 39,000. These short runs predate the aligned start and may be somewhat high.
 
 ## Capacity
 
-Open loop with equal shares, 20 to 30 s.
+Open loop with equal shares, 20 to 90 s. The slowest machine sets the result.
 
 | Group, commit | Rate | p99 of each node |
 |---|--:|---|
-| B, `ea4984e` | 7,500 | 22, 29, 86, 27, 31; merged 50 |
+| B, `ea4984e` | 6,000 | 16, 17, 45, 19, 20; merged 32 |
+| | 7,500 | 22, 29, 86, 27, 31; merged 50 |
+| | 7,500 | 27, 26, 85, 35, 33; merged 59 |
 | | 10,000 | 25, 32, 154, 51, 40; merged 101 |
+| | 15,000 | 164, 56, 1,675, 130, 52; merged 1,595 |
 | A, `1a7bea0`, just after loading 10 GB | 10,000 | 38, 153, 31, 47, 72 |
 | | 12,500 | 64, 148, 78, 4,706 (2.5 cores stolen), 108 |
 | | 15,000 | 228, 527, 50, 220, 184 |
@@ -155,3 +163,5 @@ Profile of a node of group A at 22,000 transactions a second, `6f20ab2`:
 
 The first driver aligned the clients before they connected. Opening 1,024 connections one by one to a loaded cluster takes up to 12 s, so
 short closed-loop runs overlapped only partly. It now aligns them after connecting.
+
+One run is left out: the script wiped three nodes for the next run while a fourth node's client was still running, and its requests failed.
