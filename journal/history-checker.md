@@ -31,6 +31,14 @@ The first `LATE_COMMIT` check asserted the old advice and never fired, even in n
 busy clients were blocked in commits. `UnknownOutcomeWorkload` replaced it and checks the design's actual rule. It was reviewed
 independently of its author.
 
+## A dead donor kept two joiners waiting
+
+One of sixteen 150 s runs at `61b54a3` (seed 48134) reported `UNAVAILABLE`. Two nodes needed a full copy, and their donor was killed
+a second after they asked. Without them there was no quorum, and they waited the full 12 s donor timeout, which exists to protect a
+large partial copy, although they had received almost nothing. A joiner that has less than 256 MiB now gives up an unreachable donor
+after 1 s (`dea824f`). The checker was not changed. Six 13-minute runs of that commit passed, with 6.1 million operations: one with
+the same seed, two with only full copies, and three with new seeds.
+
 ## Mistakes
 
 - **The serial replay was nearly blind.** 10,000 random interleavings passed, but with read certification off it took 62 s to find
@@ -39,7 +47,7 @@ independently of its author.
   With the marker, 3,000 interleavings on 120 schemas passed.
 - **Two false alarms.** "No commit during the kill of node3": the scenario had also cut the link between the two survivors. It
   now heals the links after the kill, and still requires progress. And `UNLOCK TABLES` in a `finally` block replaced a lost
-  connection with the driver's own error 1220, which was reported as undocumented.
+  connection with the driver's own error 1220, which was reported as undocumented. Both fixes were reviewed independently.
 - **No full copy was provoked** by wiping a node, since the workloads never filled the log. `FULL_COPY` writes three times the
   retention, and the output shows the transfer count. Even that does not force a copy every time.
 - Namespaces had no connectivity on the VMs. The first guess, another `ip` program, was wrong: with `arp_ignore=1` the kernel

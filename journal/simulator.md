@@ -50,6 +50,8 @@ After the fixes, seeds 100,000 to 199,999 passed at commit b0482db: 697,000 simu
 
 ## Review of three tests that changed after failing
 
+The narrower exemption that this review introduced (`d1289f4`) was in turn reviewed independently.
+
 Someone other than their author compared each test with its promise, and ran it against a defect that it should find.
 
 | Change | Defect | Result | Verdict |
