@@ -39,6 +39,12 @@ large partial copy, although they had received almost nothing. A joiner that has
 after 1 s (`dea824f`). The checker was not changed. Six 13-minute runs of that commit passed, with 6.1 million operations: one with
 the same seed, two with only full copies, and three with new seeds.
 
+## One hour
+
+Both runs used `6f20ab2`, which precedes that fix. Five nodes passed 63 rounds with 3.0 million operations. Three nodes ran 85 rounds
+with 4.2 million operations and **failed** with one `UNAVAILABLE`; the joiner's log shows the same 12 s wait for a killed donor.
+Neither run had a wrong answer. The full hour has not been repeated since the fix.
+
 ## Mistakes
 
 - **The serial replay was nearly blind.** 10,000 random interleavings passed, but with read certification off it took 62 s to find
