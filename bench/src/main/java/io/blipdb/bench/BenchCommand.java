@@ -14,6 +14,7 @@ import java.io.PrintStream;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,19 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--json", paramLabel = "FILE", description = "Also write the figures to this file.")
     private @Nullable Path jsonFile;
 
+    @Option(
+            names = "--samples",
+            paramLabel = "FILE",
+            description = "Write the arrival time, latency and node of every write transaction to this CSV file.")
+    private @Nullable Path samplesFile;
+
+    @Option(
+            names = "--start-time",
+            paramLabel = "INSTANT",
+            description =
+                    "Start the warm-up at this time, such as 2030-01-31T12:00:00Z, to align clients on several machines. Each needs its own --database.")
+    private @Nullable Instant startTime;
+
     @Override
     public Integer call() throws SQLException, IOException, InterruptedException {
         checkArgument(
@@ -94,7 +108,9 @@ public final class BenchCommand implements Callable<Integer> {
                 totalDuration,
                 (long) (historyGigabytes * 1e9),
                 output)) {
-            LoadGenerator generator = onSale.startLoad(Duration.ofSeconds(warmupSeconds));
+            LoadGenerator generator = onSale.openConnections();
+            awaitStartTime();
+            generator.startArrivals(Duration.ofSeconds(warmupSeconds));
             LiveReporter.reportSeconds(generator, warmupSeconds, "warm-up", output);
             Latencies latencies = LiveReporter.reportSeconds(generator, durationSeconds, "", output);
             OnSaleResult result = onSale.verifyNodes(generator.stop());
@@ -114,7 +130,22 @@ public final class BenchCommand implements Callable<Integer> {
             if (jsonFile != null) {
                 JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValue(jsonFile, report);
             }
+            if (samplesFile != null) {
+                result.load().writeCsv(samplesFile);
+            }
             return result.isClean() ? 0 : 1;
+        }
+    }
+
+    private void awaitStartTime() throws InterruptedException {
+        if (startTime != null) {
+            Instant now = Instant.now();
+            checkArgument(
+                    now.isBefore(startTime),
+                    "--start-time is %s, but loading and connecting ended at %s",
+                    startTime,
+                    now);
+            Thread.sleep(Duration.between(now, startTime));
         }
     }
 

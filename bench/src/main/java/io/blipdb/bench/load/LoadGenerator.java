@@ -16,14 +16,18 @@ public final class LoadGenerator implements AutoCloseable {
     private final List<LoadThread> threads = new ArrayList<>();
     private long startNanos;
 
-    /** Opens all connections, then starts the arrivals. {@code workloads} has one element per thread. */
-    public void start(Target target, LoadOptions options, Duration ramp, List<? extends Workload> workloads)
+    /** {@code workloads} has one element per thread. */
+    public void openConnections(Target target, LoadOptions options, List<? extends Workload> workloads)
             throws SSLException {
         SplittableRandom random = new SplittableRandom(~options.seed());
         for (Workload workload : workloads) {
             threads.add(new LoadThread(target, options, workload, random.split()));
         }
         threads.parallelStream().forEach(LoadThread::openConnections);
+    }
+
+    /** Starts the arrivals, whose rate rises linearly during {@code ramp}. */
+    public void startArrivals(Duration ramp) {
         startNanos = System.nanoTime();
         threads.forEach(thread -> thread.startArrivals(startNanos, ramp));
     }

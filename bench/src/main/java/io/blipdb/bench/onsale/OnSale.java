@@ -56,7 +56,13 @@ public final class OnSale implements AutoCloseable {
 
     /** Starts the traffic, whose rate rises linearly during {@code ramp}. {@link LoadGenerator#stop} on the returned generator ends it. */
     public LoadGenerator startLoad(Duration ramp) throws SSLException {
-        generator.start(target, options, ramp, workloads);
+        openConnections().startArrivals(ramp);
+        return generator;
+    }
+
+    /** Connects the clients, whose traffic begins with {@link LoadGenerator#startArrivals}. */
+    public LoadGenerator openConnections() throws SSLException {
+        generator.openConnections(target, options, workloads);
         return generator;
     }
 
