@@ -1,7 +1,9 @@
 package io.blipdb.testkit.onsale;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.blipdb.bench.BenchCommand;
 import io.blipdb.bench.client.Target;
 import io.blipdb.bench.load.LoadGenerator;
 import io.blipdb.bench.load.LoadOptions;
@@ -11,6 +13,7 @@ import io.blipdb.bench.onsale.OnSale;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.testkit.fault.BlipDbLauncher;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -24,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
 
 /** Shows that the on-sale's checks fail when the stored rows contradict what the clients were told. */
 class OnSaleVerificationTest {
@@ -84,15 +88,47 @@ class OnSaleVerificationTest {
         }
     }
 
+    @Test
+    void benchCommandWritesOneSampleForEachCommit(@TempDir Path directory) throws Exception {
+        Path samplesFile = directory.resolve("samples.csv");
+
+        assertThat(runBench("--samples=" + samplesFile)).isZero();
+
+        int sampleCount = Files.readAllLines(samplesFile).size() - 1;
+        assertThat(executeUpdate("DELETE FROM ledger")).isEqualTo(sampleCount);
+    }
+
+    @Test
+    void benchCommandRefusesAMissedStartTime() {
+        assertThatThrownBy(() -> runBench("--start-time=2020-01-01T00:00:00Z"))
+                .hasMessageContaining("--start-time is 2020-01-01T00:00:00Z");
+    }
+
+    private int runBench(String option) throws Exception {
+        return CommandLine.populateCommand(
+                        new BenchCommand(),
+                        "--endpoints=" + target.endpoints().getFirst(),
+                        "--password=" + target.password(),
+                        "--database=" + target.database(),
+                        "--rate=50",
+                        "--warmup=0",
+                        "--duration=1",
+                        "--history-gb=0",
+                        option)
+                .call();
+    }
+
     private OnSale loadOnSale() throws Exception {
         return OnSale.loadData(
                 target, new LoadOptions(2000, 1, true, 4, 1, 1), Duration.ofSeconds(10), 100_000, System.out);
     }
 
-    private void executeUpdate(String sql) throws SQLException {
+    private int executeUpdate(String sql) throws SQLException {
         try (Connection connection = target.openConnection(0);
                 Statement statement = connection.createStatement()) {
-            assertThat(statement.executeUpdate(sql)).isPositive();
+            int rowCount = statement.executeUpdate(sql);
+            assertThat(rowCount).isPositive();
+            return rowCount;
         }
     }
 }
