@@ -6,6 +6,7 @@ import java.util.List;
  * What one member knows about the group.
  *
  * @param clusterId 0 until the cluster has formed
+ * @param clusterVersion the version of the last delivered entry; see {@link VersionRange}
  * @param waitingReason why the member is non-primary or cannot commit, for the operator; empty otherwise
  * @param epoch increases by one with each sequencer election
  * @param sequencerId -1 while no sequencer is known
@@ -15,6 +16,7 @@ import java.util.List;
  */
 public record GroupStatus(
         long clusterId,
+        int clusterVersion,
         boolean primary,
         String waitingReason,
         View view,
@@ -32,5 +34,10 @@ public record GroupStatus(
      * @param reachable whether it was heard recently by any route
      */
     public record MemberStatus(
-            Member member, boolean voting, boolean reachable, long durableSeqno, long appliedSeqno) {}
+            Member member,
+            boolean voting,
+            boolean reachable,
+            long durableSeqno,
+            long appliedSeqno,
+            VersionRange supportedVersions) {}
 }

@@ -1,6 +1,7 @@
 package io.blipdb.group.format;
 
 import io.blipdb.group.Member;
+import io.blipdb.group.VersionRange;
 import io.blipdb.group.View;
 import java.util.List;
 import java.util.function.Predicate;
@@ -11,11 +12,13 @@ import java.util.stream.Stream;
  * The configuration and the view, as one log entry. Voters take effect when it is appended, the view when it is
  * delivered.
  *
+ * @param clusterVersion the formats and rules of all later entries; see {@link VersionRange}
  * @param configurationVersion increases whenever {@code members} is replaced
  * @param removedMembers members that are no longer configured but still hold a vote
  * @param voterSets one set, or the old and the new one during a change, when a quorum needs both
  */
 public record Membership(
+        int clusterVersion,
         long clusterId,
         long configurationVersion,
         List<Member> members,
@@ -31,7 +34,15 @@ public record Membership(
         List<Voter> voters = members.stream()
                 .map(member -> new Voter(member.id(), Voter.UNASSIGNED_INCARNATION, member.weight()))
                 .toList();
-        return new Membership(clusterId, 0, members, List.of(), List.of(new VoterSet(voters)), viewId, List.of());
+        return new Membership(
+                VersionRange.SUPPORTED.oldest(),
+                clusterId,
+                0,
+                members,
+                List.of(),
+                List.of(new VoterSet(voters)),
+                viewId,
+                List.of());
     }
 
     public boolean isJoint() {
@@ -89,15 +100,36 @@ public record Membership(
         return Stream.concat(members.stream(), removedMembers.stream()).toList();
     }
 
+    public Membership withClusterVersion(int newVersion) {
+        return new Membership(
+                newVersion, clusterId, configurationVersion, members, removedMembers, voterSets, viewId, sessions);
+    }
+
     public Membership withClusterId(long newClusterId) {
-        return new Membership(newClusterId, configurationVersion, members, removedMembers, voterSets, viewId, sessions);
+        return new Membership(
+                clusterVersion,
+                newClusterId,
+                configurationVersion,
+                members,
+                removedMembers,
+                voterSets,
+                viewId,
+                sessions);
     }
 
     public Membership withMembers(List<Member> newMembers) {
         List<Member> removed = listAllMembers().stream()
                 .filter(member -> newMembers.stream().noneMatch(other -> other.id() == member.id()))
                 .toList();
-        return new Membership(clusterId, configurationVersion + 1, newMembers, removed, voterSets, viewId, sessions)
+        return new Membership(
+                        clusterVersion,
+                        clusterId,
+                        configurationVersion + 1,
+                        newMembers,
+                        removed,
+                        voterSets,
+                        viewId,
+                        sessions)
                 .withVoterSets(voterSets);
     }
 
@@ -105,11 +137,19 @@ public record Membership(
         List<Member> stillVoting = removedMembers.stream()
                 .filter(member -> newSets.stream().anyMatch(set -> set.findVoter(member.id()) != null))
                 .toList();
-        return new Membership(clusterId, configurationVersion, members, stillVoting, newSets, viewId, sessions);
+        return new Membership(
+                clusterVersion, clusterId, configurationVersion, members, stillVoting, newSets, viewId, sessions);
     }
 
     public Membership withNextView(List<Session> newSessions) {
         return new Membership(
-                clusterId, configurationVersion, members, removedMembers, voterSets, viewId + 1, newSessions);
+                clusterVersion,
+                clusterId,
+                configurationVersion,
+                members,
+                removedMembers,
+                voterSets,
+                viewId + 1,
+                newSessions);
     }
 }

@@ -1,6 +1,7 @@
 package io.blipdb.group.format;
 
 import io.blipdb.group.Member;
+import io.blipdb.group.VersionRange;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -13,7 +14,8 @@ public final class MembershipCodec {
 
     public static byte[] encode(Membership membership) {
         ByteBuffer target = ByteBuffer.allocate(getSizeBytes(membership));
-        target.put(Payloads.MEMBERSHIP).putLong(membership.clusterId()).putLong(membership.configurationVersion());
+        target.put(Payloads.MEMBERSHIP).put((byte) membership.clusterVersion());
+        target.putLong(membership.clusterId()).putLong(membership.configurationVersion());
         writeMembers(target, membership.members());
         writeMembers(target, membership.removedMembers());
         Buffers.writeList(target, membership.voterSets(), set -> writeVoterSet(target, set));
@@ -29,7 +31,11 @@ public final class MembershipCodec {
 
     public static Membership decode(byte[] payload) {
         ByteBuffer source = ByteBuffer.wrap(payload, 1, payload.length - 1);
+        // The version comes first in all releases, and is checked before anything whose layout it may change.
+        int clusterVersion = Byte.toUnsignedInt(source.get());
+        VersionRange.checkSupported(clusterVersion);
         return new Membership(
+                clusterVersion,
                 source.getLong(),
                 source.getLong(),
                 readMembers(source),
@@ -89,7 +95,7 @@ public final class MembershipCodec {
 
     private static int getSizeBytes(Membership membership) {
         int sizeBytes =
-                1 + 3 * Long.BYTES + 2 * Integer.BYTES + membership.sessions().size() * SESSION_BYTES;
+                2 + 3 * Long.BYTES + 2 * Integer.BYTES + membership.sessions().size() * SESSION_BYTES;
         for (VoterSet set : membership.voterSets()) {
             sizeBytes += Integer.BYTES + set.voters().size() * VOTER_BYTES;
         }

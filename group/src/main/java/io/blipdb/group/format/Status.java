@@ -1,5 +1,6 @@
 package io.blipdb.group.format;
 
+import io.blipdb.group.VersionRange;
 import java.nio.ByteBuffer;
 
 /**
@@ -27,7 +28,8 @@ public record Status(
         LogPosition committed,
         long appliedSeqno,
         long sessionId,
-        long unreachableMask) {
+        long unreachableMask,
+        VersionRange supportedVersions) {
     /** The status of a member that was never heard. */
     public static final Status UNKNOWN = new Status(
             Role.STARTING,
@@ -42,9 +44,10 @@ public record Status(
             LogPosition.ZERO,
             0,
             Session.NONE,
-            0);
+            0,
+            VersionRange.UNKNOWN);
 
-    static final int SIZE_BYTES = 4 + 6 * Long.BYTES + 3 * LogPosition.SIZE_BYTES;
+    static final int SIZE_BYTES = 4 + 6 * Long.BYTES + 3 * LogPosition.SIZE_BYTES + VersionRange.SIZE_BYTES;
 
     void writeTo(ByteBuffer target) {
         target.put((byte) role.ordinal()).put((byte) fitness);
@@ -55,6 +58,7 @@ public record Status(
         acknowledged.writeTo(target);
         committed.writeTo(target);
         target.putLong(appliedSeqno).putLong(sessionId).putLong(unreachableMask);
+        supportedVersions.writeTo(target);
     }
 
     static Status readFrom(ByteBuffer source) {
@@ -71,6 +75,7 @@ public record Status(
                 LogPosition.readFrom(source),
                 source.getLong(),
                 source.getLong(),
-                source.getLong());
+                source.getLong(),
+                VersionRange.readFrom(source));
     }
 }

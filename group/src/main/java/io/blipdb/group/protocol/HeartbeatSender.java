@@ -1,5 +1,6 @@
 package io.blipdb.group.protocol;
 
+import io.blipdb.group.VersionRange;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Status;
 import io.blipdb.group.membership.PrimaryTracker;
@@ -72,6 +73,7 @@ final class HeartbeatSender {
                 replica.getCommitted(),
                 components.deliverer.getAppliedSeqno(),
                 primaryTracker.getSessionId(),
-                components.failureDetector.getUnreachableMask());
+                components.failureDetector.getUnreachableMask(),
+                VersionRange.SUPPORTED);
     }
 }

@@ -14,6 +14,7 @@ import io.blipdb.group.GroupListener;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.LogPin;
 import io.blipdb.group.Member;
+import io.blipdb.group.VersionRange;
 import io.blipdb.group.View;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
@@ -53,10 +54,10 @@ public final class ProtocolGroup implements Group, HostedProtocol {
         this.coreThread = coreThread;
         this.contextLoader = position -> NodeContext.load(config, log, transport, random, events, position);
         List<GroupStatus.MemberStatus> members = config.members().stream()
-                .map(member -> new GroupStatus.MemberStatus(member, false, false, 0, 0))
+                .map(member -> new GroupStatus.MemberStatus(member, false, false, 0, 0, VersionRange.UNKNOWN))
                 .toList();
         this.status = new GroupStatus(
-                Membership.NO_CLUSTER, false, "starting", new View(0, List.of()), 0, -1, 0, 0, 0, false, members);
+                Membership.NO_CLUSTER, 0, false, "starting", new View(0, List.of()), 0, -1, 0, 0, 0, false, members);
     }
 
     @Override

@@ -111,6 +111,7 @@ final class StatusPublisher {
         Replica replica = context.replica();
         return new GroupStatus(
                 replica.getClusterId(),
+                components.deliverer.getMembership().clusterVersion(),
                 components.primaryTracker.isPrimary(),
                 waitingReasons.describeObstacle(),
                 components.deliverer.getMembership().getView(),
@@ -132,6 +133,7 @@ final class StatusPublisher {
                 context.peers().isVoter(peer),
                 peer.isHeard(),
                 peer.getAcknowledged().seqno(),
-                peer.getStatus().appliedSeqno());
+                peer.getStatus().appliedSeqno(),
+                peer.getStatus().supportedVersions());
     }
 }

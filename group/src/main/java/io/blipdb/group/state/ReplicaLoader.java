@@ -101,7 +101,8 @@ final class ReplicaLoader {
                 | (replica.getMembership().clusterId() & LINEAGE_MASK);
         long seqno = log.getLastSeqno();
         Membership unformed = Membership.createUnformed(
-                clusterId, config.members(), replica.getMembership().viewId() + 1);
+                        clusterId, config.members(), replica.getMembership().viewId() + 1)
+                .withClusterVersion(replica.getMembership().clusterVersion());
         replica.promiseEpoch(Epochs.createNext(replica.getPromisedEpoch(), config.localId()));
         // The id changes first, so that a crash in between cannot leak the entry into the old cluster.
         replica.assignClusterId(clusterId);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.blipdb.group.Channel;
 import io.blipdb.group.Member;
+import io.blipdb.group.VersionRange;
 import io.blipdb.group.log.LogEntry;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -18,7 +19,20 @@ class FrameCodecTest {
     private static final LogPosition POSITION = new LogPosition(65, 7);
     private static final byte[] FRAGMENT = Payloads.createFragment(1, 2, 3, new byte[] {4, 5}, 0);
     private static final Status STATUS = new Status(
-            Role.CANDIDATE, 1, true, false, 2, 3, 4, POSITION, new LogPosition(5, 6), new LogPosition(7, 8), 9, 10, 11);
+            Role.CANDIDATE,
+            1,
+            true,
+            false,
+            2,
+            3,
+            4,
+            POSITION,
+            new LogPosition(5, 6),
+            new LogPosition(7, 8),
+            9,
+            10,
+            11,
+            new VersionRange(12, 200));
     private static final List<Message> MESSAGES = List.of(
             new Message.Heartbeat(1, 2, 3, STATUS, new Message.Echo(4, 5, true, 6, POSITION)),
             new Message.Acknowledgement(POSITION),

@@ -12,6 +12,7 @@ import io.blipdb.group.GroupListener;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.LogPin;
 import io.blipdb.group.Member;
+import io.blipdb.group.VersionRange;
 import io.blipdb.group.View;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -82,8 +83,20 @@ final class LoopbackGroup implements Group {
     @Override
     public GroupStatus getStatus() {
         long seqno = lastSeqno.get();
-        var memberStatus = new GroupStatus.MemberStatus(MEMBER, true, true, seqno, seqno);
-        return new GroupStatus(1, true, "", VIEW, 1, MEMBER.id(), seqno, seqno, 0, false, List.of(memberStatus));
+        var memberStatus = new GroupStatus.MemberStatus(MEMBER, true, true, seqno, seqno, VersionRange.SUPPORTED);
+        return new GroupStatus(
+                1,
+                VersionRange.SUPPORTED.newest(),
+                true,
+                "",
+                VIEW,
+                1,
+                MEMBER.id(),
+                seqno,
+                seqno,
+                0,
+                false,
+                List.of(memberStatus));
     }
 
     private void deliver(Delivery delivery) {

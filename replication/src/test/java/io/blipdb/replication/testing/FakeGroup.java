@@ -11,6 +11,7 @@ import io.blipdb.group.GroupListener;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.LogPin;
 import io.blipdb.group.Member;
+import io.blipdb.group.VersionRange;
 import io.blipdb.group.View;
 import java.util.ArrayList;
 import java.util.List;
@@ -154,10 +155,11 @@ public final class FakeGroup implements Group {
                         true,
                         member.connected,
                         0,
-                        member.deliveredSeqno))
+                        member.deliveredSeqno,
+                        VersionRange.SUPPORTED))
                 .toList();
         var view = new View(1, List.copyOf(shared.members.keySet()));
-        return new GroupStatus(1, primary, "", view, 1, shared.sequencerId, shared.log.size(), 0, 0, false, members);
+        return new GroupStatus(1, 1, primary, "", view, 1, shared.sequencerId, shared.log.size(), 0, 0, false, members);
     }
 
     private void deliverEntries() {

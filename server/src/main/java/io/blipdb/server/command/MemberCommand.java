@@ -2,6 +2,7 @@ package io.blipdb.server.command;
 
 import com.google.common.net.HostAndPort;
 import io.blipdb.group.Member;
+import io.blipdb.group.VersionRange;
 import io.blipdb.server.admin.ControlClient;
 import io.blipdb.server.admin.NodeControl.MemberChange;
 import io.blipdb.server.config.MemberSpecification;
@@ -33,7 +34,8 @@ public final class MemberCommand {
                 "IN VIEW",
                 "REACHABLE",
                 "SEQUENCER",
-                "APPLIED SEQNO");
+                "APPLIED SEQNO",
+                "CLUSTER VERSIONS");
         for (MemberState state : status.members()) {
             Member member = state.member();
             table.addRow(
@@ -46,7 +48,8 @@ public final class MemberCommand {
                     state.inView(),
                     state.reachable(),
                     member.name().equals(status.sequencer()),
-                    state.appliedSeqno());
+                    state.appliedSeqno(),
+                    state.supportedVersions().equals(VersionRange.UNKNOWN) ? "unknown" : state.supportedVersions());
         }
         table.printRows();
     }

@@ -1,6 +1,7 @@
 package io.blipdb.server.monitor;
 
 import io.blipdb.group.Member;
+import io.blipdb.group.VersionRange;
 import io.blipdb.group.transport.LinkState;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ public record NodeStatus(
         String name,
         boolean ready,
         String obstacle,
+        int clusterVersion,
         long viewId,
         long epoch,
         String sequencer,
@@ -27,5 +29,6 @@ public record NodeStatus(
             boolean reachable,
             long durableSeqno,
             long appliedSeqno,
+            VersionRange supportedVersions,
             Map<String, LinkState> incomingLinks) {}
 }

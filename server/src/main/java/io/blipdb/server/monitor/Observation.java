@@ -37,6 +37,7 @@ public record Observation(
                 local.name(),
                 isReady(),
                 describeObstacle(),
+                group.clusterVersion(),
                 group.view().id(),
                 group.epoch(),
                 getSequencerName(),
@@ -78,6 +79,7 @@ public record Observation(
                 isReachable,
                 status.durableSeqno(),
                 status.appliedSeqno(),
+                status.supportedVersions(),
                 incomingLinks);
     }
 }

@@ -20,6 +20,7 @@ public final class StatusVariables {
         replication.counters().forEach((name, value) -> variables.put("blipdb_" + name, value.toString()));
         variables.put("blipdb_node_name", observation.local().name());
         variables.put("blipdb_sequencer", observation.getSequencerName());
+        variables.put("blipdb_cluster_version", Integer.toString(group.clusterVersion()));
         variables.put("blipdb_epoch", Long.toString(group.epoch()));
         variables.put("blipdb_snapshot_transfers", Long.toString(replication.snapshotTransferCount()));
         variables.put("blipdb_log_size_bytes", Long.toString(observation.logSizeBytes()));

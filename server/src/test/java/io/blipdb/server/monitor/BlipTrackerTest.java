@@ -3,6 +3,7 @@ package io.blipdb.server.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.group.Member;
+import io.blipdb.group.VersionRange;
 import io.blipdb.group.transport.LinkState;
 import io.blipdb.server.monitor.NodeStatus.MemberState;
 import java.util.ArrayList;
@@ -93,6 +94,7 @@ class BlipTrackerTest {
                     true,
                     "",
                     1,
+                    1,
                     epoch,
                     "a",
                     seqno,
@@ -104,6 +106,7 @@ class BlipTrackerTest {
                                     true,
                                     seqno,
                                     seqno,
+                                    VersionRange.SUPPORTED,
                                     Map.of("b", link)),
                             new MemberState(
                                     new Member(1, "b", "", 0, "", 1),
@@ -112,6 +115,7 @@ class BlipTrackerTest {
                                     isInView && condition != PeerCondition.UNREACHABLE,
                                     peerSeqno,
                                     seqno,
+                                    VersionRange.SUPPORTED,
                                     Map.of())));
             tracker.trackSample(status, detector.findSymptoms(status, nowMillis), 1000 * commitMillis, nowMillis)
                     .ifPresent(reports::add);

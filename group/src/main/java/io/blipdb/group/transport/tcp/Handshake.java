@@ -2,13 +2,15 @@ package io.blipdb.group.transport.tcp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.blipdb.group.VersionRange;
 import io.blipdb.group.transport.MalformedPacketException;
 import io.blipdb.group.transport.TrafficClass;
 import io.blipdb.group.transport.Transport;
 import java.nio.ByteBuffer;
 
 /**
- * The first packet in each direction of a connection.
+ * The first packet in each direction of a connection. It starts with the cluster versions that the sender supports, and
+ * has the same layout in all releases, so that different releases connect if they share a version.
  *
  * @param processId random for each start, which exposes two processes that claim one member
  * @param rejection why the sender refuses the connection; empty if it does not
@@ -16,14 +18,13 @@ import java.nio.ByteBuffer;
 record Handshake(int senderId, int receiverId, TrafficClass trafficClass, long processId, String rejection) {
     static final int MAX_BYTES = 1024;
 
-    private static final int PROTOCOL_VERSION = 1;
-    private static final int FIXED_BYTES = Integer.BYTES + 3 + Long.BYTES;
+    private static final int FIXED_BYTES = VersionRange.SIZE_BYTES + 3 + Long.BYTES;
 
     byte[] encode() {
         byte[] text = rejection.getBytes(UTF_8);
-        return ByteBuffer.allocate(FIXED_BYTES + text.length)
-                .putInt(PROTOCOL_VERSION)
-                .put((byte) senderId)
+        ByteBuffer output = ByteBuffer.allocate(FIXED_BYTES + text.length);
+        VersionRange.SUPPORTED.writeTo(output);
+        return output.put((byte) senderId)
                 .put((byte) receiverId)
                 .put((byte) trafficClass.ordinal())
                 .putLong(processId)
@@ -35,10 +36,11 @@ record Handshake(int senderId, int receiverId, TrafficClass trafficClass, long p
         if (input.remaining() < FIXED_BYTES) {
             throw new MalformedPacketException("handshake is shorter than " + FIXED_BYTES + " bytes");
         }
-        int version = input.getInt();
-        if (version != PROTOCOL_VERSION) {
+        VersionRange versions = VersionRange.readFrom(input);
+        if (!versions.overlapsRange(VersionRange.SUPPORTED)) {
             throw new MalformedPacketException(
-                    "peer protocol version " + version + " is not supported; expected " + PROTOCOL_VERSION);
+                    "the peer supports cluster version %s, and this node %s; upgrade the earlier release"
+                            .formatted(versions, VersionRange.SUPPORTED));
         }
         int senderId = Byte.toUnsignedInt(input.get());
         int receiverId = Byte.toUnsignedInt(input.get());

@@ -1,0 +1,49 @@
+package io.blipdb.group;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The cluster versions that a release can run, both inclusive. The log records the cluster's version, which fixes
+ * everything that members must do alike: the formats that they exchange and store, the certification rules, and the
+ * sort keys of collations. A release that changes any of these adds a version, and keeps the earlier behavior until the
+ * log records the new one. See journal/cluster-version.md.
+ */
+public record VersionRange(int oldest, int newest) {
+    /** The versions of this release. */
+    public static final VersionRange SUPPORTED = new VersionRange(1, 1);
+
+    /** The range of a member that was never heard. */
+    public static final VersionRange UNKNOWN = new VersionRange(0, 0);
+
+    public static final int SIZE_BYTES = 2;
+
+    /** Reads the encoding that all releases share. */
+    public static VersionRange readFrom(ByteBuffer source) {
+        return new VersionRange(Byte.toUnsignedInt(source.get()), Byte.toUnsignedInt(source.get()));
+    }
+
+    public void writeTo(ByteBuffer target) {
+        target.put((byte) oldest).put((byte) newest);
+    }
+
+    public boolean overlapsRange(VersionRange other) {
+        return oldest <= other.newest && other.oldest <= newest;
+    }
+
+    /** Throws {@link IllegalArgumentException}, naming the remedy, unless this release can run {@code clusterVersion}. */
+    public static void checkSupported(int clusterVersion) {
+        checkArgument(
+                SUPPORTED.overlapsRange(new VersionRange(clusterVersion, clusterVersion)),
+                "the data has cluster version %s, but this release supports cluster version %s; install %s release",
+                clusterVersion,
+                SUPPORTED,
+                clusterVersion > SUPPORTED.newest ? "a later" : "an earlier");
+    }
+
+    @Override
+    public String toString() {
+        return oldest == newest ? Integer.toString(newest) : oldest + " to " + newest;
+    }
+}
