@@ -18,6 +18,8 @@ public record Frame(long clusterId, long incarnation, Message message) {
         BARRIER_REQUEST,
         BARRIER_REPLY,
         RECONFIGURATION,
-        DIRECT
+        DIRECT,
+        PAYLOAD_REQUEST,
+        PAYLOAD_REPLY
     }
 }

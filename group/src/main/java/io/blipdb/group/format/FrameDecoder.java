@@ -53,6 +53,8 @@ public final class FrameDecoder {
                         Buffers.readBoolean(source));
             case ENTRIES -> readEntries(source);
             case FETCH -> new Message.Fetch(source.getLong(), source.getLong());
+            case PAYLOAD_REQUEST -> new Message.PayloadRequest(source.get(), source.getLong(), source.getLong());
+            case PAYLOAD_REPLY -> new Message.PayloadReply(readFragments(source));
             case PRE_VOTE -> new Message.PreVote(source.getLong());
             case PRE_VOTE_GRANT -> new Message.PreVoteGrant(source.getLong(), source.getLong());
             case BARRIER_REQUEST -> new Message.BarrierRequest(source.getLong());
@@ -73,17 +75,21 @@ public final class FrameDecoder {
     }
 
     private static Message.Submission readSubmission(ByteBuffer source) {
-        Message.Submission submission = new Message.Submission(
+        return new Message.Submission(
                 source.getLong(),
                 source.getLong(),
                 source.getLong(),
                 Buffers.readBoolean(source),
-                Buffers.readList(source, () -> Buffers.readBytes(source)));
-        checkArgument(!submission.fragments().isEmpty(), "submission has no fragments");
-        for (byte[] fragment : submission.fragments()) {
-            checkArgument(Payloads.isFragment(fragment), "submission has a payload that is not a fragment");
+                readFragments(source));
+    }
+
+    private static List<byte[]> readFragments(ByteBuffer source) {
+        List<byte[]> fragments = Buffers.readList(source, () -> Buffers.readBytes(source));
+        checkArgument(!fragments.isEmpty(), "message has no fragments");
+        for (byte[] fragment : fragments) {
+            checkArgument(Payloads.isFragment(fragment), "message has a payload that is not a fragment");
         }
-        return submission;
+        return fragments;
     }
 
     private static Message.Entries readEntries(ByteBuffer source) {

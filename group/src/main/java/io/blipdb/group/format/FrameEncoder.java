@@ -36,6 +36,13 @@ public final class FrameEncoder {
                 allocateBuffer(Frame.Type.FETCH, 2 * Long.BYTES)
                         .putLong(fromSeqno)
                         .putLong(toSeqno);
+            case Message.PayloadRequest(int originId, long fromSeqno, long toSeqno) ->
+                allocateBuffer(Frame.Type.PAYLOAD_REQUEST, 1 + 2 * Long.BYTES)
+                        .put((byte) originId)
+                        .putLong(fromSeqno)
+                        .putLong(toSeqno);
+            case Message.PayloadReply(List<byte[]> fragments) ->
+                writeFragments(allocateBuffer(Frame.Type.PAYLOAD_REPLY, getFragmentsSizeBytes(fragments)), fragments);
             case Message.PreVote(long nonce) ->
                 allocateBuffer(Frame.Type.PRE_VOTE, Long.BYTES).putLong(nonce);
             case Message.PreVoteGrant(long nonce, long promisedEpoch) ->
@@ -67,14 +74,23 @@ public final class FrameEncoder {
     }
 
     private ByteBuffer writeSubmission(Message.Submission submission) {
-        int sizeBytes = 3 * Long.BYTES + 1 + Integer.BYTES;
-        for (byte[] fragment : submission.fragments()) {
-            sizeBytes += Integer.BYTES + fragment.length;
-        }
-        ByteBuffer target = allocateBuffer(Frame.Type.SUBMISSION, sizeBytes);
+        ByteBuffer target = allocateBuffer(
+                Frame.Type.SUBMISSION, 3 * Long.BYTES + 1 + getFragmentsSizeBytes(submission.fragments()));
         target.putLong(submission.epoch()).putLong(submission.attempt()).putLong(submission.baseCounter());
         Buffers.writeBoolean(target, submission.multicast());
-        Buffers.writeList(target, submission.fragments(), fragment -> Buffers.writeBytes(target, fragment));
+        return writeFragments(target, submission.fragments());
+    }
+
+    private static int getFragmentsSizeBytes(List<byte[]> fragments) {
+        int sizeBytes = Integer.BYTES;
+        for (byte[] fragment : fragments) {
+            sizeBytes += Integer.BYTES + fragment.length;
+        }
+        return sizeBytes;
+    }
+
+    private static ByteBuffer writeFragments(ByteBuffer target, List<byte[]> fragments) {
+        Buffers.writeList(target, fragments, fragment -> Buffers.writeBytes(target, fragment));
         return target;
     }
 

@@ -77,6 +77,12 @@ public sealed interface Message {
     /** Asks for a prefix of the inclusive range. */
     record Fetch(long fromSeqno, long toSeqno) implements Message {}
 
+    /** Asks the sequencer for one origin's fragments in a prefix of the inclusive range. */
+    record PayloadRequest(int originId, long fromSeqno, long toSeqno) implements Message {}
+
+    /** The answer to a {@link PayloadRequest}; never empty. */
+    record PayloadReply(List<byte[]> fragments) implements Message {}
+
     /** Asks whether the receiver would promise a new epoch now. It changes no state. */
     record PreVote(long nonce) implements Message {}
 

@@ -54,9 +54,14 @@ public final class CatchUp {
         return beyondRetention;
     }
 
+    /** Postpones fetching the end of the log, which the stream is about to supply. */
+    void recordStreamActivity() {
+        streamIdleTimer.reset();
+    }
+
     public void onEntries(Peer sender, Message.Entries entries) {
         if (entries.streamed()) {
-            streamIdleTimer.reset();
+            recordStreamActivity();
         } else {
             window.onReply(sender, entries);
         }

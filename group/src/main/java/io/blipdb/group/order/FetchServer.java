@@ -1,6 +1,7 @@
 package io.blipdb.group.order;
 
 import io.blipdb.group.format.Message;
+import io.blipdb.group.format.Payloads;
 import io.blipdb.group.log.Log;
 import io.blipdb.group.log.LogEntry;
 import io.blipdb.group.state.NodeContext;
@@ -13,6 +14,7 @@ import java.util.List;
 public final class FetchServer {
     private static final int MAX_QUEUED_REQUEST_COUNT = 256;
     private static final int MAX_DISK_READ_COUNT = 8;
+    private static final int MAX_PAYLOAD_SCAN_BYTES = 4 * Message.Entries.TARGET_SIZE_BYTES;
 
     private record Request(int memberId, Message.Fetch range, long receivedNanos) {}
 
@@ -31,6 +33,22 @@ public final class FetchServer {
                 request.memberId() == sender.getId() && request.range().fromSeqno() == range.fromSeqno());
         if (requests.size() < MAX_QUEUED_REQUEST_COUNT) {
             requests.add(new Request(sender.getId(), range, context.clock().getNowNanos()));
+        }
+    }
+
+    /** Answers at once from memory or not at all, since the sender falls back to a fetch. */
+    public void onPayloadRequest(Peer sender, Message.PayloadRequest request) {
+        List<byte[]> fragments = CachedEntries.readRange(
+                        log,
+                        request.fromSeqno(),
+                        Math.min(request.toSeqno(), log.getLastSeqno()),
+                        MAX_PAYLOAD_SCAN_BYTES)
+                .stream()
+                .map(LogEntry::payload)
+                .filter(payload -> Payloads.isFragment(payload) && Payloads.getOriginId(payload) == request.originId())
+                .toList();
+        if (!fragments.isEmpty() && context.messenger().isWritable(sender.getId())) {
+            context.messenger().sendMessage(sender.getId(), new Message.PayloadReply(fragments));
         }
     }
 

@@ -99,8 +99,8 @@ public final class Outbox {
     }
 
     public void onPathChanged(int memberId) {
-        if (memberId == Epochs.getOwnerId(epoch)) {
-            window.rewindSent();
+        if (memberId == Epochs.getOwnerId(epoch) && window.hasSent()) {
+            sendProbe();
         }
     }
 

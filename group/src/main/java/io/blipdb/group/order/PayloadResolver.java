@@ -1,83 +1,123 @@
 package io.blipdb.group.order;
 
+import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Payloads;
 import io.blipdb.group.format.Role;
 import io.blipdb.group.log.LogEntry;
+import io.blipdb.group.state.IntervalTimer;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
+import io.blipdb.group.state.ProtocolClock;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
- * Joins the fragment headers that the sequencer streams with the payloads that their origins send to every member. A
- * chunk whose payloads do not arrive in time is dropped, and {@link CatchUp} fetches it. See
- * journal/payload-dissemination.md.
+ * Joins the fragment headers that the sequencer streams with the payloads that their origins send to every member. It
+ * asks the sequencer for payloads that are lost or late. If that fails too, it drops the chunk, which {@link CatchUp}
+ * then fetches. See journal/payload-dissemination.md.
  */
 public final class PayloadResolver {
-    private static final long MAX_CACHED_BYTES = 16 << 20;
-
-    private record FragmentId(int originId, long joinViewId, long counter) {
-        FragmentId(byte[] fragment) {
-            this(Payloads.getOriginId(fragment), Payloads.getJoinViewId(fragment), Payloads.getCounter(fragment));
-        }
-    }
+    private static final int CHUNK_TIMEOUT_HEARTBEATS = 3;
 
     private record Chunk(Peer sender, Message.Entries entries, long receivedNanos) {}
 
     private final NodeContext context;
+    private final ProtocolClock clock;
+    private final long heartbeatNanos;
     private final CatchUp catchUp;
-    private final LinkedHashMap<FragmentId, byte[]> fragments = new LinkedHashMap<>();
+    private final PayloadCache cache = new PayloadCache();
     private final Deque<Chunk> chunks = new ArrayDeque<>();
-    private long cachedBytes;
+    private final Map<Integer, Origin> originsById = new HashMap<>();
 
     public PayloadResolver(NodeContext context, CatchUp catchUp) {
         this.context = context;
+        this.clock = context.clock();
+        this.heartbeatNanos = context.timeouts().heartbeatNanos();
         this.catchUp = catchUp;
     }
 
     public void onSubmission(Message.Submission submission) {
-        if (!submission.multicast() || context.replica().getRole() == Role.SEQUENCER) {
-            return;
+        if (submission.multicast() && context.replica().getRole() != Role.SEQUENCER) {
+            cache.addFragments(submission.fragments());
+            byte[] lastFragment = submission.fragments().getLast();
+            getOrigin(lastFragment).recordReceipt(lastFragment);
         }
-        for (byte[] fragment : submission.fragments()) {
-            cachedBytes += fragments.put(new FragmentId(fragment), fragment) == null ? fragment.length : 0;
-        }
-        while (cachedBytes > MAX_CACHED_BYTES) {
-            cachedBytes -= fragments.pollFirstEntry().getValue().length;
-        }
+    }
+
+    public void onPayloadReply(Message.PayloadReply reply) {
+        cache.addFragments(reply.fragments());
+        getOrigin(reply.fragments().getFirst()).requestTimer.expire();
     }
 
     public void onEntries(Peer sender, Message.Entries entries) {
         if (entries.streamed()) {
-            chunks.add(new Chunk(sender, entries, context.clock().getNowNanos()));
+            chunks.add(new Chunk(sender, entries, clock.getNowNanos()));
+            catchUp.recordStreamActivity();
         } else {
             catchUp.onEntries(sender, entries);
         }
     }
 
+    public void onPathChanged() {
+        originsById.values().forEach(origin -> origin.requestTimer.expire());
+    }
+
     public void advanceState() {
         while (!chunks.isEmpty()) {
             Chunk chunk = chunks.getFirst();
-            chunk.entries().entries().replaceAll(this::resolveEntry);
+            chunk.entries().entries().replaceAll(cache::resolveEntry);
             if (chunk.entries().entries().stream().noneMatch(entry -> Payloads.isReference(entry.payload()))) {
                 catchUp.onEntries(chunk.sender(), chunk.entries());
-            } else if (!context.clock()
-                    .hasElapsed(chunk.receivedNanos(), context.timeouts().heartbeatNanos())) {
+            } else if (!isObsolete(chunk)) {
+                requestOverduePayloads(chunk);
                 return;
             }
             chunks.removeFirst();
         }
     }
 
-    private LogEntry resolveEntry(LogEntry entry) {
-        byte[] fragment =
-                Payloads.isReference(entry.payload()) ? fragments.remove(new FragmentId(entry.payload())) : null;
-        if (fragment == null) {
-            return entry;
+    private boolean isObsolete(Chunk chunk) {
+        LogEntry last = chunk.entries().entries().getLast();
+        return last.epoch() < context.replica().getPromisedEpoch()
+                || context.replica().containsPosition(new LogPosition(last.epoch(), last.seqno()))
+                || clock.hasElapsed(chunk.receivedNanos(), CHUNK_TIMEOUT_HEARTBEATS * heartbeatNanos);
+    }
+
+    /** A request also covers the later chunks, which probably lack the same origin's payloads. */
+    private void requestOverduePayloads(Chunk chunk) {
+        for (LogEntry entry : chunk.entries().entries()) {
+            byte[] payload = entry.payload();
+            if (Payloads.isReference(payload) && getOrigin(payload).tryStartRequest(payload, chunk.receivedNanos())) {
+                long toSeqno = chunks.getLast().entries().getLastSeqno();
+                Message request = new Message.PayloadRequest(Payloads.getOriginId(payload), entry.seqno(), toSeqno);
+                context.messenger().sendMessage(chunk.sender().getId(), request);
+            }
         }
-        cachedBytes -= fragment.length;
-        return new LogEntry(entry.seqno(), entry.epoch(), fragment);
+    }
+
+    private Origin getOrigin(byte[] fragment) {
+        return originsById.computeIfAbsent(Payloads.getOriginId(fragment), _ -> new Origin());
+    }
+
+    /** What has arrived from one origin, which distinguishes a lost payload from one that is still in a queue. */
+    private final class Origin {
+        private final IntervalTimer requestTimer = new IntervalTimer(clock, 2 * heartbeatNanos);
+        private long lastCounter;
+        private long receivedNanos = ProtocolClock.NEVER;
+
+        void recordReceipt(byte[] fragment) {
+            lastCounter = Payloads.getCounter(fragment);
+            receivedNanos = clock.getNowNanos();
+        }
+
+        boolean tryStartRequest(byte[] reference, long waitStartNanos) {
+            boolean isOverdue = Payloads.getCounter(reference) <= lastCounter
+                    || clock.hasElapsed(Math.max(waitStartNanos, receivedNanos), heartbeatNanos / 2)
+                    || clock.hasElapsed(waitStartNanos, heartbeatNanos);
+            return isOverdue && requestTimer.tryAcquire();
+        }
     }
 }

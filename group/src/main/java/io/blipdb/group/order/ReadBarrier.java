@@ -66,6 +66,10 @@ public final class ReadBarrier {
         }
     }
 
+    public void onPathChanged() {
+        resendTimer.expire();
+    }
+
     public void advanceState() {
         completeRounds();
         while (!waiting.isEmpty() && unansweredRounds.size() < MAX_UNANSWERED_ROUND_COUNT) {

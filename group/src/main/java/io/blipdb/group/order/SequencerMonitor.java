@@ -17,6 +17,9 @@ public final class SequencerMonitor {
     /** One recent epoch change is forgotten per this many handover timeouts. */
     private static final int BACKOFF_DECAY_TIMEOUTS = 30;
 
+    /** A sequencer without a route is suspected after this fraction of the timeout. */
+    private static final int UNREACHABLE_TIMEOUT_DIVISOR = 10;
+
     private final NodeContext context;
     private final Replica replica;
     private final Peers peers;
@@ -26,6 +29,7 @@ public final class SequencerMonitor {
     private final ConditionTimer unfitTimer;
     private long observedEpoch;
     private long confirmedNanos;
+    private long reachableNanos = ProtocolClock.NEVER;
     private int recentEpochCount;
 
     public SequencerMonitor(NodeContext context, Outbox outbox) {
@@ -67,6 +71,7 @@ public final class SequencerMonitor {
         }
         observedEpoch = epoch;
         confirmedNanos = clock.getNowNanos();
+        reachableNanos = ProtocolClock.NEVER;
         unfitTimer.reset();
     }
 
@@ -83,8 +88,21 @@ public final class SequencerMonitor {
             // An echo, not just a heartbeat: a sequencer that sends but cannot receive is useless too.
             confirmedNanos = Math.max(confirmedNanos, owner.getEchoNanos());
         }
-        return clock.hasElapsed(confirmedNanos, getSilenceTimeoutNanos(status))
+        return hasLostRoute(owner)
+                || clock.hasElapsed(confirmedNanos, getSilenceTimeoutNanos(status))
                 || outbox.getUnorderedAgeNanos() >= 2 * getTimeoutNanos();
+    }
+
+    /**
+     * The transport sees every packet and combines all members' reports, so it finds a failure long before heartbeats
+     * do. The short delay lets the reports of a partial cut arrive. An echo after the loss overrules the transport.
+     */
+    private boolean hasLostRoute(Peer owner) {
+        if (context.messenger().isReachable(owner.getId())) {
+            reachableNanos = clock.getNowNanos();
+        }
+        return confirmedNanos <= reachableNanos
+                && clock.hasElapsed(reachableNanos, getTimeoutNanos() / UNREACHABLE_TIMEOUT_DIVISOR);
     }
 
     /** A needless handover costs milliseconds and a late one its whole delay, so this timeout at most doubles. */

@@ -69,6 +69,8 @@ final class MessageDispatcher {
             case Message.Heartbeat heartbeat -> onHeartbeat(sender, heartbeat);
             case Message.SubmissionReply reply -> components.outbox.onSubmissionReply(reply);
             case Message.Fetch fetch -> components.fetchServer.onFetch(sender, fetch);
+            case Message.PayloadRequest request -> components.fetchServer.onPayloadRequest(sender, request);
+            case Message.PayloadReply reply -> components.resolver.onPayloadReply(reply);
             case Message.PreVote preVote -> components.election.onPreVote(sender, preVote);
             case Message.PreVoteGrant grant -> components.election.onPreVoteGrant(sender, grant);
             case Message.Reconfiguration request -> components.planner.onReconfiguration(request);

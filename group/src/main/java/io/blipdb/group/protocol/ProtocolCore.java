@@ -44,6 +44,8 @@ final class ProtocolCore implements HostedProtocol {
         heartbeats.requestHeartbeat();
         components.outbox.onPathChanged(memberId);
         components.catchUp.onPathChanged(memberId);
+        components.resolver.onPathChanged();
+        components.barrier.onPathChanged();
     }
 
     @Override
@@ -82,7 +84,9 @@ final class ProtocolCore implements HostedProtocol {
 
     @Override
     public long getBatchingIntervalNanos() {
-        return batchingPolicy.getIntervalNanos();
+        // A handover is a dozen serial steps with nothing to batch.
+        boolean isHandover = components.election.isSuspecting() || context.findSequencer() == null;
+        return isHandover ? 0 : batchingPolicy.getIntervalNanos();
     }
 
     /** Each step can use what the earlier ones produced, so nothing waits for another iteration of the event loop. */

@@ -129,6 +129,7 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
                     protocol.onTick(nowNanos);
                 }
             }
+            transport.flushOutput();
             if (protocol != null) {
                 protocol.flushOutput();
             }

@@ -55,6 +55,10 @@ public final class Messenger {
         return peers.getPeer(memberId).isLocal() || transport.isWritable(memberId);
     }
 
+    public boolean isReachable(int memberId) {
+        return transport.isReachable(memberId);
+    }
+
     public int countDirectLinks() {
         return transport.countDirectLinks(peers.getLocal().getId());
     }

@@ -7,28 +7,48 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * collapses TCP's window, and the retransmission timeout that follows is silence.
  */
 final class LinkMonitor {
-    /** Three missed probes, and early enough for a relay to carry heartbeats before the sequencer is suspected. */
-    private static final long SILENCE_TIMEOUT_NANOS = MILLISECONDS.toNanos(45);
+    /** Just under four ticks of the event loop. See journal/failure-detection.md. */
+    private static final long MIN_CONTROL_TIMEOUT_NANOS = MILLISECONDS.toNanos(18);
+
+    /** Early enough for a relay to carry heartbeats before the handover timeout. */
+    private static final long MAX_CONTROL_TIMEOUT_NANOS = MILLISECONDS.toNanos(60);
+
+    /** The bulk connection is probed less often, and under overload it stalls for longer without any fault. */
+    private static final long BULK_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
+
+    /** How soon after the end of a stall a pause notice must arrive to account for it. */
+    private static final long PAUSE_NOTICE_TIMEOUT_NANOS = MILLISECONDS.toNanos(20);
 
     private static final long MIN_HOLD_DOWN_NANOS = MILLISECONDS.toNanos(500);
     private static final long MAX_HOLD_DOWN_NANOS = MILLISECONDS.toNanos(4000);
 
-    private final long[] silenceNanosByClass = {SILENCE_TIMEOUT_NANOS + 1, SILENCE_TIMEOUT_NANOS + 1};
+    private final SilenceTimer controlTimer = new SilenceTimer(MIN_CONTROL_TIMEOUT_NANOS, MAX_CONTROL_TIMEOUT_NANOS);
+    private final SilenceTimer bulkTimer = new SilenceTimer(BULK_TIMEOUT_NANOS, BULK_TIMEOUT_NANOS);
     private long uptimeNanos;
 
     /** The uptime after which the link is stable again. It doubles while stalls repeat. */
     private long holdDownNanos;
 
+    private boolean wasStableBeforeStall;
+
     void recordReceipt(TrafficClass trafficClass) {
-        silenceNanosByClass[trafficClass.ordinal()] = 0;
+        getTimer(trafficClass).recordReceipt();
+    }
+
+    /** Records that the neighbor's thread did not run, so the stall that has just ended was not the link's. */
+    void recordPauseNotice() {
+        if (wasStableBeforeStall && uptimeNanos < PAUSE_NOTICE_TIMEOUT_NANOS) {
+            clearHoldDown();
+        }
     }
 
     void advanceTime(long elapsedNanos) {
-        silenceNanosByClass[0] += elapsedNanos;
-        silenceNanosByClass[1] += elapsedNanos;
+        controlTimer.advanceTime(elapsedNanos);
+        bulkTimer.advanceTime(elapsedNanos);
         if (getState() != LinkState.SILENT) {
             uptimeNanos += elapsedNanos;
         } else if (uptimeNanos > 0) {
+            wasStableBeforeStall = uptimeNanos >= holdDownNanos;
             boolean isRepeatedStall = uptimeNanos < 2 * MAX_HOLD_DOWN_NANOS;
             holdDownNanos =
                     Math.clamp(isRepeatedStall ? 2 * holdDownNanos : 0, MIN_HOLD_DOWN_NANOS, MAX_HOLD_DOWN_NANOS);
@@ -42,7 +62,7 @@ final class LinkMonitor {
     }
 
     boolean isSilent(TrafficClass trafficClass) {
-        return silenceNanosByClass[trafficClass.ordinal()] > SILENCE_TIMEOUT_NANOS;
+        return getTimer(trafficClass).isExpired();
     }
 
     LinkState getState() {
@@ -50,5 +70,9 @@ final class LinkMonitor {
             return LinkState.SILENT;
         }
         return uptimeNanos >= holdDownNanos ? LinkState.UP : LinkState.UNSTABLE;
+    }
+
+    private SilenceTimer getTimer(TrafficClass trafficClass) {
+        return trafficClass == TrafficClass.CONTROL ? controlTimer : bulkTimer;
     }
 }

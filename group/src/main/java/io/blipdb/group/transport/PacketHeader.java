@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
  */
 final class PacketHeader {
     static final int PROBE_PATH_LENGTH = 0;
+    static final int PAUSE_NOTICE_PATH_LENGTH = 1;
     static final int DIRECT_PATH_LENGTH = 2;
 
     private PacketHeader() {}

@@ -15,35 +15,32 @@ import org.jspecify.annotations.Nullable;
  * has no clock, thread or I/O of its own.
  */
 public final class RoutingTransport implements Transport, LinkListener {
-    /** Just under three ticks of the event loop. */
-    private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(14);
-
     /** A longer gap between ticks is a pause of this process, which says nothing about the links. */
-    private static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(15);
+    private static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(10);
 
-    private static final byte[] PROBE_HEADER = PacketHeader.encodePath();
-    private static final byte[] NO_REPORTS = {};
+    private static final int DIRECT_PATH_HASH = 0;
 
     private record Route(int neighborId, byte[] header) {}
 
     private final int localId;
     private final Links links;
     private final LinkStateDatabase database;
+    private final ProbeSender probes;
+    private final int[] inboundPathHashes = new int[MAX_MEMBER_COUNT];
     private final LinkMonitor[] monitors = new LinkMonitor[MAX_MEMBER_COUNT];
     private final Route[] routes = new Route[MAX_MEMBER_COUNT];
     private @Nullable TransportListener listener;
     private volatile Topology topology;
-    private byte[] encodedReports = NO_REPORTS;
     private long neighborMask;
-    private long bulkSentMask;
+    private long heardMask;
     private long changedPathMask;
     private long lastTickNanos;
-    private long nanosUntilProbe;
 
     public RoutingTransport(int localId, Links links) {
         this.localId = localId;
         this.links = links;
         database = new LinkStateDatabase(localId);
+        probes = new ProbeSender(links);
         topology = database.computeTopology();
         Arrays.setAll(monitors, _ -> new LinkMonitor());
         Arrays.setAll(routes, this::computeRoute);
@@ -59,20 +56,25 @@ public final class RoutingTransport implements Transport, LinkListener {
         return topology;
     }
 
-    /** Updates link states and routes, and sends the probes that are due. Call it about every 5 ms. */
+    /** Updates the link states and then calls {@link #flushOutput}. Call it about every 5 ms. */
     public void onTick(long nowNanos) {
+        if (nowNanos - lastTickNanos > MAX_TICK_NANOS) {
+            probes.requestPauseNotice();
+        }
         long elapsedNanos = Math.clamp(nowNanos - lastTickNanos, 0, MAX_TICK_NANOS);
         lastTickNanos = nowNanos;
-        nanosUntilProbe -= elapsedNanos;
+        probes.advanceTime(elapsedNanos);
         updateLocalReport(elapsedNanos);
+        flushOutput();
+    }
+
+    /** Updates the routes, forwards new reports and reports changed paths. Call it after each batch of packets. */
+    public void flushOutput() {
         if (database.pollChange()) {
-            encodedReports = database.encodeReports();
+            probes.setReports(database.encodeReports());
             updateRoutes();
-            nanosUntilProbe = 0;
         }
-        if (nanosUntilProbe <= 0) {
-            sendProbes();
-        }
+        probes.sendDueProbes(neighborMask, heardMask);
         for (; changedPathMask != 0; changedPathMask &= changedPathMask - 1) {
             requireNonNull(listener).onPathChanged(Long.numberOfTrailingZeros(changedPathMask));
         }
@@ -90,12 +92,17 @@ public final class RoutingTransport implements Transport, LinkListener {
     @Override
     public void send(int memberId, TrafficClass trafficClass, byte[] frame) {
         checkArgument(frame.length <= MAX_FRAME_BYTES, "frame of %s bytes exceeds %s", frame.length, MAX_FRAME_BYTES);
-        sendPacket(routes[memberId].neighborId(), trafficClass, routes[memberId].header(), frame);
+        links.send(routes[memberId].neighborId(), trafficClass, routes[memberId].header(), frame);
     }
 
     @Override
     public boolean isWritable(int memberId) {
         return links.isWritable(routes[memberId].neighborId());
+    }
+
+    @Override
+    public boolean isReachable(int memberId) {
+        return topology.isReachable(memberId);
     }
 
     @Override
@@ -117,7 +124,8 @@ public final class RoutingTransport implements Transport, LinkListener {
         int pathLength = PacketHeader.readByteBelow(packet, MAX_MEMBER_COUNT + 1);
         switch (pathLength) {
             case PacketHeader.PROBE_PATH_LENGTH -> database.mergeReports(packet);
-            case PacketHeader.DIRECT_PATH_LENGTH -> requireNonNull(listener).onFrame(neighborId, packet);
+            case PacketHeader.PAUSE_NOTICE_PATH_LENGTH -> monitors[neighborId].recordPauseNotice();
+            case PacketHeader.DIRECT_PATH_LENGTH -> deliverFrame(neighborId, DIRECT_PATH_HASH, packet);
             default -> relayOrDeliverFrame(PacketHeader.readPath(packet, pathLength), trafficClass, packet);
         }
     }
@@ -131,8 +139,7 @@ public final class RoutingTransport implements Transport, LinkListener {
     @Override
     public void onConnectionChanged(int neighborId) {
         neighborMask |= 1L << neighborId;
-        nanosUntilProbe = 0;
-        bulkSentMask = 0;
+        probes.requestReports();
         for (int memberId = 0; memberId < MAX_MEMBER_COUNT; memberId++) {
             // An unreachable member is reported once, when both of its connections work again.
             if (routes[memberId].neighborId() == neighborId && topology.isReachable(memberId)) {
@@ -153,23 +160,24 @@ public final class RoutingTransport implements Transport, LinkListener {
             throw new MalformedPacketException("path " + Arrays.toString(path) + " does not lead to member " + localId);
         }
         if (localIndex == path.length - 1) {
-            requireNonNull(listener).onFrame(path[0], frame);
+            deliverFrame(path[0], Arrays.hashCode(path), frame);
         } else {
             byte[] body = new byte[frame.remaining()];
             frame.get(body);
-            sendPacket(path[localIndex + 1], trafficClass, PacketHeader.encodePath(path), body);
+            links.send(path[localIndex + 1], trafficClass, PacketHeader.encodePath(path), body);
         }
     }
 
-    private void sendPacket(int neighborId, TrafficClass trafficClass, byte[] header, byte[] body) {
-        if (trafficClass == TrafficClass.BULK) {
-            bulkSentMask |= 1L << neighborId;
+    private void deliverFrame(int originId, int pathHash, ByteBuffer frame) {
+        if (inboundPathHashes[originId] != pathHash) {
+            inboundPathHashes[originId] = pathHash;
+            changedPathMask |= 1L << originId;
         }
-        links.send(neighborId, trafficClass, header, body);
+        requireNonNull(listener).onFrame(originId, frame);
     }
 
     private void updateLocalReport(long elapsedNanos) {
-        long heardMask = 0;
+        heardMask = 0;
         long stableMask = 0;
         for (long remaining = neighborMask; remaining != 0; remaining &= remaining - 1) {
             int neighborId = Long.numberOfTrailingZeros(remaining);
@@ -201,17 +209,5 @@ public final class RoutingTransport implements Transport, LinkListener {
     private Route computeRoute(int memberId) {
         int[] path = topology.getPath(memberId);
         return new Route(path[1], PacketHeader.encodePath(path));
-    }
-
-    private void sendProbes() {
-        for (long remaining = neighborMask; remaining != 0; remaining &= remaining - 1) {
-            int neighborId = Long.numberOfTrailingZeros(remaining);
-            links.send(neighborId, TrafficClass.CONTROL, PROBE_HEADER, encodedReports);
-            if ((bulkSentMask & (1L << neighborId)) == 0) {
-                links.send(neighborId, TrafficClass.BULK, PROBE_HEADER, NO_REPORTS);
-            }
-        }
-        bulkSentMask = 0;
-        nanosUntilProbe = PROBE_INTERVAL_NANOS;
     }
 }

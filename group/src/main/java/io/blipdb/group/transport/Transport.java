@@ -28,6 +28,9 @@ public interface Transport {
     /** Returns whether the path to the member is connected and its bulk queue has room. Poll it before bulk sends. */
     boolean isWritable(int memberId);
 
+    /** Returns whether a route to the member is known to carry packets in both directions. */
+    boolean isReachable(int memberId);
+
     /** Returns how many stable direct links the member, which may be the local one, is known to have. */
     int countDirectLinks(int memberId);
 }

@@ -8,8 +8,8 @@ public interface TransportListener {
     void onFrame(int senderId, ByteBuffer frame);
 
     /**
-     * Reports a new connection or route to the member: earlier frames may be lost, so resending now saves a timeout.
-     * It is only a hint, since a loss at a relay is not reported.
+     * Reports a new connection or route to or from the member: earlier frames may be lost, so repeating a request now
+     * saves a timeout. It is only a hint, since a loss at a relay is not reported.
      */
     void onPathChanged(int memberId);
 }

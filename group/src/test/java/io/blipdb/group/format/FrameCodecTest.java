@@ -40,6 +40,8 @@ class FrameCodecTest {
             new Message.SubmissionReply(1, 2, 3, 4, true),
             new Message.Entries(true, POSITION, 1, new LogPosition(130, 9), 2, List.of(new LogEntry(8, 130, FRAGMENT))),
             new Message.Fetch(1, 2),
+            new Message.PayloadRequest(1, 2, 3),
+            new Message.PayloadReply(List.of(FRAGMENT)),
             new Message.PreVote(1),
             new Message.PreVoteGrant(1, 2),
             new Message.BarrierRequest(1),

@@ -126,6 +126,7 @@ public final class NodeProcess {
     }
 
     private void flushGroup() {
+        transport.flushOutput();
         group.flushOutput();
     }
 

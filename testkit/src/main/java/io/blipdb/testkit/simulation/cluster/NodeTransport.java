@@ -54,6 +54,12 @@ final class NodeTransport implements Transport, Links {
         }
     }
 
+    void flushOutput() {
+        if (router != null) {
+            router.flushOutput();
+        }
+    }
+
     @Override
     public void setPeers(List<PeerAddress> peers) {
         peerIds.clear();
@@ -75,6 +81,11 @@ final class NodeTransport implements Transport, Links {
     @Override
     public boolean isWritable(int memberId) {
         return network.getLink(nodeId, memberId).isWritable();
+    }
+
+    @Override
+    public boolean isReachable(int memberId) {
+        return peerIds.get(memberId);
     }
 
     @Override
