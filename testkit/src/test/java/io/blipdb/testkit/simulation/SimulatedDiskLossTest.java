@@ -86,12 +86,15 @@ class SimulatedDiskLossTest {
     void storeThatIsAheadOfADivergentLogReplacesThatLog() {
         try (var test = new ScriptedCluster(3)) {
             SimulatedNode targetNode = test.getSequencer();
+            // An entry in flight at the isolation would later have to be read from the stalled device.
+            test.simulation.getWorkload().stop();
             Operation delayedCommit = new Operation(Operation.Kind.INSERT, 0, 0, MILLISECONDS.toNanos(100));
             for (int index = 0; index < 2000; index++) {
                 test.simulation.getWorkload().submitTransaction(targetNode, delayedCommit);
             }
             test.runForMillis(50);
             Runnable endIsolation = test.network.isolateNode(targetNode);
+            test.startLoad();
             test.runForMillis(500);
             test.simulation.awaitCondition(
                     "a restart needs no replay from the log, whose device will be stalled",
