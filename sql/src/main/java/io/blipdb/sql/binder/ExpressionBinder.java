@@ -5,6 +5,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.BindingContext;
 import io.blipdb.sql.expression.CachedValue;
+import io.blipdb.sql.expression.ChargedValue;
 import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.ParameterValue;
@@ -27,6 +28,7 @@ import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.LogicalOperator;
 import io.blipdb.sql.parser.tree.UnaryOperator;
 import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -176,10 +178,9 @@ public final class ExpressionBinder {
     }
 
     private Expression bindCast(Expression operand, DataType target) {
-        return Casts.createCast(
-                operand,
-                DataTypes.resolveCastTarget(target, context.getConnectionCollation(), operand.type()),
-                target.length() != null);
+        SqlType type = DataTypes.resolveCastTarget(target, context.getConnectionCollation(), operand.type());
+        Expression cast = Casts.createCast(operand, type, target.length() != null);
+        return ChargedValue.chargeIfLarge(cast, cast);
     }
 
     private Expression bindSortKey(ExpressionNode key, List<Expression> arguments) {

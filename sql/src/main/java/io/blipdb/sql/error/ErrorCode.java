@@ -64,6 +64,7 @@ public enum ErrorCode {
     UNKNOWN_TABLE(1109, "42S02", "Unknown table '%s' in %s"),
     FIELD_SPECIFIED_TWICE(1110, "42000", "Column '%s' specified twice"),
     INVALID_GROUP_FUNC_USE(1111, "HY000", "Invalid use of group function"),
+    RECORD_FILE_FULL(1114, "HY000", "The table '%s' is full"),
     UNKNOWN_CHARACTER_SET(1115, "42000", "Unknown character set: '%s'"),
     TOO_MANY_TABLES(1116, "HY000", "Too many tables; a join can use at most %s tables"),
     TOO_MANY_FIELDS(1117, "HY000", "Too many columns"),
@@ -145,6 +146,7 @@ public enum ErrorCode {
     QUERY_INTERRUPTED(1317, "70100", "Query execution was interrupted"),
     SP_UNDECLARED_VAR(1327, "42000", "Undeclared variable: %s"),
     SP_FETCH_NO_DATA(1329, "02000", "No data - zero rows fetched, selected, or processed"),
+    VIEW_NO_EXPLAIN(1345, "HY000", "EXPLAIN/SHOW can not be issued; lacking privileges for underlying table"),
     WRONG_OBJECT(1347, "HY000", "'%s.%s' is not %s"),
     VIEW_SELECT_VARIABLE(1351, "HY000", "View's SELECT contains a variable or parameter"),
     VIEW_WRONG_LIST(
@@ -300,7 +302,13 @@ public enum ErrorCode {
     REGEXP_ILLEGAL_ARGUMENT(3685, "HY000", "Illegal argument to a regular expression."),
     REGEXP_INDEX_OUTOFBOUNDS_ERROR(3686, "HY000", "Index out of bounds in regular expression search."),
     REGEXP_RULE_SYNTAX(3688, "HY000", "Syntax error in regular expression on line %s, character %s."),
+    REGEXP_MISMATCHED_PAREN(3691, "HY000", "Mismatched parenthesis in regular expression."),
+    REGEXP_MAX_LT_MIN(3693, "HY000", "The maximum is less than the minimum in a {min,max} interval."),
+    REGEXP_MISSING_CLOSE_BRACKET(3696, "HY000", "The regular expression contains an unclosed bracket expression."),
+    REGEXP_INVALID_RANGE(
+            3697, "HY000", "The regular expression contains an [x-y] character range where x comes after y."),
     REGEXP_TIME_OUT(3699, "HY000", "Timeout exceeded in regular expression match."),
+    REGEXP_PATTERN_TOO_BIG(3700, "HY000", "The regular expression pattern exceeds limits on size or complexity."),
     FK_CANNOT_DROP_PARENT(
             3730, "HY000", "Cannot drop table '%s' referenced by a foreign key constraint '%s' on table '%s'."),
     FK_NO_COLUMN_PARENT(

@@ -2,7 +2,9 @@ package io.blipdb.sql.executor;
 
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import java.util.IdentityHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the heap that one session's statement holds in sorts, groups, joins and materialized results. All accounts of
@@ -16,11 +18,15 @@ public final class MemoryAccount {
     /** A row is held as stored, as decoded, and in an output buffer that grows by doubling. */
     private static final int ROW_COPY_COUNT = 4;
 
+    /** Smaller values are of the order of the plan nodes that compute them, which are charged by their tokens. */
+    private static final long MIN_CHARGED_VALUE_BYTES = 1024;
+
     private static final AtomicLong PROCESS_AVAILABLE_BYTES = new AtomicLong(PROCESS_LIMIT_BYTES);
 
     private final AtomicLong availableBytes;
     private long usedBytes;
     private long borrowedBytes;
+    private @Nullable IdentityHashMap<Object, Long> largestValueBytes;
     private long largestRowBytes = CHUNK_BYTES / ROW_COPY_COUNT;
 
     /** Creates an account that draws on a third of the heap, shared with every other such account. */
@@ -48,6 +54,21 @@ public final class MemoryAccount {
         }
     }
 
+    /** Reserves for the largest value that {@code producer} has computed so far, and for its transient copies. */
+    public void reserveForComputedValue(Object producer, long sizeBytes) {
+        if (sizeBytes < MIN_CHARGED_VALUE_BYTES) {
+            return;
+        }
+        if (largestValueBytes == null) {
+            largestValueBytes = new IdentityHashMap<>();
+        }
+        long growthBytes = sizeBytes - largestValueBytes.getOrDefault(producer, 0L);
+        if (growthBytes > 0) {
+            largestValueBytes.put(producer, sizeBytes);
+            reserve(ROW_COPY_COUNT * growthBytes);
+        }
+    }
+
     public void release(long sizeBytes) {
         usedBytes -= sizeBytes;
         if (borrowedBytes > usedBytes) {
@@ -64,6 +85,7 @@ public final class MemoryAccount {
     /** Releases everything. The session calls it after each execution, whether or not that succeeded. */
     public void reset() {
         release(usedBytes);
+        largestValueBytes = null;
         largestRowBytes = CHUNK_BYTES / ROW_COPY_COUNT;
     }
 
@@ -73,7 +95,7 @@ public final class MemoryAccount {
             throw SqlException.withMessage(
                     ErrorCode.OUT_OF_SORTMEMORY,
                     "Out of query memory: this statement buffers " + (usedBytes >> 20)
-                            + " MiB for sorts, groups, joins and large rows, and all statements together may use a third of the heap."
+                            + " MiB for sorts, groups, joins, computed values and large rows, and all statements together may use a third of the heap."
                             + " Add an index or a LIMIT, or increase the heap size");
         }
     }

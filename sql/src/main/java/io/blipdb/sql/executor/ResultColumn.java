@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor;
 
+import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.type.SqlType;
 import org.jspecify.annotations.Nullable;
 
@@ -27,5 +28,24 @@ public record ResultColumn(
     /** Creates a nullable computed column. */
     public ResultColumn(String name, SqlType type) {
         this(name, type, true, null);
+    }
+
+    /** Describes this column as one of {@code view}, whose users must not learn the names in its definition. */
+    public ResultColumn asColumnOf(QualifiedName view) {
+        return origin == null
+                ? this
+                : new ResultColumn(
+                        name,
+                        type,
+                        nullable,
+                        new Origin(
+                                view.database(),
+                                view.name(),
+                                view.name(),
+                                name,
+                                origin.primaryKey,
+                                origin.uniqueKey,
+                                origin.multipleKey,
+                                origin.autoIncrement));
     }
 }

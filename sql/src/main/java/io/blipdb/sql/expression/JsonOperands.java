@@ -12,9 +12,12 @@ public final class JsonOperands {
 
     /** Takes a JSON value, or a string to parse; {@code argumentNumber} and {@code functionName} appear in errors. */
     public static Operand<JsonValue> asDocument(Expression expression, int argumentNumber, String functionName) {
-        return Operand.asValue(expression).mapCached((value, _) -> switch (value) {
+        return Operand.asValue(expression).mapCached((value, context) -> switch (value) {
             case JsonValue document -> document;
-            case String text -> JsonReader.parseArgument(text, argumentNumber, functionName);
+            case String text -> {
+                context.reserveValueMemory(expression, JsonReader.estimateDocumentBytes(text));
+                yield JsonReader.parseArgument(text, argumentNumber, functionName);
+            }
             case byte[] _ -> throw new SqlException(ErrorCode.INVALID_JSON_CHARSET, "binary");
             default -> throw new SqlException(ErrorCode.INVALID_TYPE_FOR_JSON, argumentNumber, functionName);
         });

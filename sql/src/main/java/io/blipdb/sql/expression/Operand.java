@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.ZeroDates;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -91,10 +92,13 @@ public final class Operand<T> {
                 .withInheritedNullability()
                 .build(operands.stream().map(Operand::expression).toList(), (row, context) -> {
                     List<T> values = new ArrayList<>(operands.size());
+                    long sizeBytes = 0;
                     for (Operand<T> operand : operands) {
                         T value = operand.evaluate(row, context);
                         if (value != null) {
                             values.add(value);
+                            sizeBytes += Values.estimateSizeBytes(value);
+                            context.reserveValueMemory(operands, sizeBytes);
                         } else if (!skipsNull) {
                             return null;
                         }

@@ -2,6 +2,7 @@ package io.blipdb.sql.expression;
 
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypedValue;
+import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.Conversions;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ public record UserVariableValue(String name, SqlType type) implements Expression
     @Override
     public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
         TypedValue current = context.getSession().getUserVariable(name);
+        context.reserveValueMemory(this, Values.estimateSizeBytes(current.value()));
         return Conversions.convert(current.value(), current.type(), type, context);
     }
 

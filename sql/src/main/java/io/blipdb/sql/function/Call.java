@@ -126,7 +126,9 @@ public record Call(String name, List<Expression> arguments, Collation connection
     public boolean checkResultLength(long length, EvaluationContext context) {
         if (length > MAX_RESULT_LENGTH) {
             context.reportInvalidData(ErrorCode.WARN_ALLOWED_PACKET_OVERFLOWED, name, MAX_RESULT_LENGTH);
+            return false;
         }
-        return length <= MAX_RESULT_LENGTH;
+        context.reserveValueMemory(this, length);
+        return true;
     }
 }

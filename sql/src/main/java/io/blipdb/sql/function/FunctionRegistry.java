@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.ChargedValue;
 import io.blipdb.sql.expression.Expression;
 import java.util.Collections;
 import java.util.HashMap;
@@ -45,6 +46,6 @@ public final class FunctionRegistry {
                     : new SqlException(ErrorCode.SP_DOES_NOT_EXIST, "FUNCTION", call.name());
         }
         call.checkArgumentCount(call.size() >= definition.minArguments() && call.size() <= definition.maxArguments());
-        return definition.factory().apply(call);
+        return ChargedValue.chargeIfLarge(definition.factory().apply(call), call);
     }
 }

@@ -1,5 +1,7 @@
 package io.blipdb.sql.planner;
 
+import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
@@ -7,6 +9,7 @@ import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.QueryStatement;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.SelectIntoStatement;
+import io.blipdb.sql.executor.operator.ChargedRows;
 import io.blipdb.sql.executor.operator.ClientRows;
 import io.blipdb.sql.executor.operator.CountingSlice;
 import io.blipdb.sql.executor.operator.RowLimit;
@@ -79,14 +82,23 @@ public final class QueryPlanner {
         List<@Nullable Object[]> rows = state.getExplanation().createRows();
         FrameSlots slots =
                 new FrameSlots(IntStream.range(0, Explanation.COLUMNS.size()).toArray());
-        RowSource source = (frame, execution, consumer) -> slots.replayRows(rows, frame, execution, consumer);
+        List<RequiredPrivilege> viewPrivileges = state.getExplanation().getViewPrivileges();
+        RowSource source = (frame, execution, consumer) -> {
+            Account reader = execution.getSessionMetadata().getAccount();
+            if (!viewPrivileges.stream()
+                    .allMatch(required -> reader.hasPrivilege(required.privilege(), required.scope()))) {
+                throw new SqlException(ErrorCode.VIEW_NO_EXPLAIN);
+            }
+            return slots.replayRows(rows, frame, execution, consumer);
+        };
         return new QueryStatement(state.getStatementKind(), Explanation.COLUMNS, source, slots, slots.size());
     }
 
     private static ExecutableStatement planWithOperator(
             Query query, PlanningState state, UnaryOperator<RowSource> operator) {
         Relation relation = new QueryBinder(state).bindStatement(query);
-        RowSource source = operator.apply(relation.planAccess(List.of()).buildSource());
+        RowSource source =
+                ChargedRows.of(operator.apply(relation.planAccess(List.of()).buildSource()), relation.getValues());
         return new QueryStatement(
                 state.getStatementKind(),
                 relation.getColumns().stream().map(RelationColumn::description).toList(),

@@ -181,6 +181,11 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
+    public void reserveValueMemory(Object producer, long sizeBytes) {
+        memoryAccount.reserveForComputedValue(producer, sizeBytes);
+    }
+
+    @Override
     public long getSelectLimit() {
         return state.getVariables().getInteger(SystemVariable.SQL_SELECT_LIMIT);
     }

@@ -260,6 +260,7 @@ public final class Session implements AutoCloseable {
 
     private void releaseResources() {
         state.getTransaction().rollback();
+        state.getUserVariables().clear();
         userLocks.abandonLocks();
         tableLocks.abandonLocks();
         preparedStatements.closeNamedStatements();

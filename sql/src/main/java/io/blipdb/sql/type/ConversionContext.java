@@ -21,6 +21,12 @@ public interface ConversionContext {
 
     void addWarning(ErrorCode code, String message);
 
+    /**
+     * Charges the statement for a computed value, or fails it if the node has no memory left. A {@code producer} holds
+     * one value at a time, so only its largest counts.
+     */
+    default void reserveValueMemory(Object producer, long sizeBytes) {}
+
     /** Records a condition of the level Note. */
     default void addNote(ErrorCode code, String message) {
         addWarning(code, message);

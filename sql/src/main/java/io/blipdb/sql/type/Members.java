@@ -46,7 +46,8 @@ public final class Members {
         return index;
     }
 
-    public static List<String> splitSet(String value) {
-        return value.isEmpty() ? List.of() : COMMA_SPLITTER.splitToList(value);
+    /** Splits lazily, because a list of short members is many times the size of {@code value}. */
+    public static Iterable<String> splitSet(String value) {
+        return value.isEmpty() ? List.of() : COMMA_SPLITTER.split(value);
     }
 }

@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.variable.SessionMemory;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
 import java.util.ArrayList;
@@ -16,6 +17,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -85,6 +88,34 @@ class ExpressionLimitTest {
     void oversizedStringIsNullWithAWarning(String expression) {
         assertThat(connection.query("SELECT " + expression)).containsExactly("NULL");
         assertThat(connection.query("SHOW WARNINGS")).singleElement().asString().contains("1301");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT %s", "SELECT JSON_LENGTH(JSON_ARRAY(%s))"})
+    void valuesThatTogetherExceedTheMemoryLimitFailOnlyTheirStatement(String template) {
+        connection.execute("SET @text = REPEAT('a', 4000000)");
+
+        assertThat(connection.getErrorNumber(template.formatted(String.join(", ", Collections.nCopies(4000, "@text")))))
+                .isEqualTo(1038);
+        assertThat(connection.queryRow("SELECT LENGTH(UPPER(@text))")).isEqualTo("4000000");
+    }
+
+    @Test
+    void userVariablesOfAllConnectionsShareOneLimit() {
+        String assignments = IntStream.range(0, 16)
+                .mapToObj(index -> "SET @copy" + index + " = @text")
+                .collect(Collectors.joining("; ", "SET @text = REPEAT('a', 1000000); ", ""));
+        List<TestConnection> holders = new ArrayList<>();
+        int errorNumber = 0;
+        while (errorNumber == 0 && holders.size() <= SessionMemory.PROCESS_LIMIT_BYTES / 16_000_000) {
+            holders.add(database.connect());
+            errorNumber = holders.getLast().getErrorNumber(assignments);
+        }
+
+        assertThat(errorNumber).isEqualTo(3170);
+        assertThat(connection.getErrorNumber("SET @small = 1")).isZero();
+        holders.getFirst().close();
+        assertThat(holders.getLast().getErrorNumber(assignments)).isZero();
     }
 
     @Test

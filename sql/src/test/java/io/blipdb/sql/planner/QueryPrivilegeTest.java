@@ -32,6 +32,21 @@ class QueryPrivilegeTest extends SeatFixture {
                 .isEqualTo(TABLE_ACCESS_DENIED);
     }
 
+    @Test
+    void explainOfAViewNeedsThePrivilegesToSeeItsDefinitionAndItsTables() {
+        first.execute("CREATE VIEW seat_count AS SELECT COUNT(*) FROM seats");
+        TestConnection clerk = connectWithSelectOn("seat_count");
+        String explain = "EXPLAIN SELECT * FROM seat_count";
+        assertThat(first.getErrorNumber(explain)).isZero();
+        assertThat(clerk.getErrorNumber(explain)).isEqualTo(1345);
+
+        first.execute("GRANT SHOW VIEW ON test.seat_count TO clerk");
+        assertThat(clerk.getErrorNumber(explain)).isEqualTo(1345);
+
+        first.execute("GRANT SELECT ON test.seats TO clerk");
+        assertThat(clerk.getErrorNumber(explain)).isZero();
+    }
+
     private TestConnection connectWithSelectOn(String table) {
         first.execute("CREATE USER clerk; GRANT SELECT ON test." + table + " TO clerk");
         return database.connect("clerk", "", "test");

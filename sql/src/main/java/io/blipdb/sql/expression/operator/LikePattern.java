@@ -47,7 +47,11 @@ public final class LikePattern {
         Collation collation = Coercions.resolveCollation(List.of(operand, pattern), "like", Collation.DEFAULT);
         Operand<LikePattern> compiled = Operand.ofAll(
                         List.of(Operand.asString(pattern, collation), Operand.asString(escape, collation)))
-                .mapCached((texts, _) -> compile(texts.getFirst(), parseEscape(texts.getLast())));
+                .mapCached((texts, context) -> {
+                    context.reserveValueMemory(
+                            pattern, (long) Integer.BYTES * texts.getFirst().length());
+                    return compile(texts.getFirst(), parseEscape(texts.getLast()));
+                });
         return Derivation.of(SqlType.PREDICATE)
                 .apply(
                         Operand.asString(operand, collation),

@@ -2,6 +2,7 @@ package io.blipdb.sql.function.json;
 
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.JsonOperands;
 import io.blipdb.sql.expression.Operand;
@@ -69,9 +70,9 @@ public final class JsonInspection {
                 call -> Derivation.of(SqlType.PREDICATE)
                         .apply(
                                 Operand.asValue(call.get(0)),
-                                (value, _) -> Logic.toValue(
+                                (value, context) -> Logic.toValue(
                                         value instanceof String text
-                                                ? isValidText(text)
+                                                ? isValidText(text, call, context)
                                                 : value instanceof JsonValue)));
     }
 
@@ -92,7 +93,8 @@ public final class JsonInspection {
                         });
     }
 
-    private static boolean isValidText(String text) {
+    private static boolean isValidText(String text, Call call, EvaluationContext context) {
+        context.reserveValueMemory(call, JsonReader.estimateDocumentBytes(text));
         try {
             JsonReader.parseArgument(text, 1, "json_valid");
             return true;

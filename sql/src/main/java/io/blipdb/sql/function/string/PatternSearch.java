@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class PatternSearch {
     private static final long BASE_READ_LIMIT = 2_000_000;
     private static final long READ_LIMIT_PER_CHARACTER = 100;
+
+    /** A compiled pattern takes about a hundred bytes for each character. */
+    private static final int MAX_PATTERN_LENGTH = 65_535;
+
     private static final Pattern POSIX_CLASS = Pattern.compile("\\[:([a-z]+):]");
 
     private final String text;
@@ -39,14 +43,28 @@ final class PatternSearch {
                 default -> throw new SqlException(ErrorCode.WRONG_ARGUMENTS, functionName);
             };
         }
-        if (pattern.isEmpty()) {
+        if (pattern.length() > MAX_PATTERN_LENGTH) {
+            throw new SqlException(ErrorCode.REGEXP_PATTERN_TOO_BIG);
+        }
+        // Java would read the word boundaries of MySQL 5.7 as character classes.
+        if (pattern.isEmpty() || pattern.contains("[[:<:]]") || pattern.contains("[[:>:]]")) {
             throw new SqlException(ErrorCode.REGEXP_ILLEGAL_ARGUMENT);
         }
         try {
             return Pattern.compile(POSIX_CLASS.matcher(pattern).replaceAll("\\\\p{$1}"), flags);
         } catch (PatternSyntaxException e) {
-            throw new SqlException(ErrorCode.REGEXP_RULE_SYNTAX, 1, e.getIndex() + 1).withCause(e);
+            throw createSyntaxError(e).withCause(e);
         }
+    }
+
+    private static SqlException createSyntaxError(PatternSyntaxException cause) {
+        return switch (cause.getDescription()) {
+            case "Unclosed group", "Unmatched closing ')'" -> new SqlException(ErrorCode.REGEXP_MISMATCHED_PAREN);
+            case "Illegal repetition range" -> new SqlException(ErrorCode.REGEXP_MAX_LT_MIN);
+            case "Unclosed character class" -> new SqlException(ErrorCode.REGEXP_MISSING_CLOSE_BRACKET);
+            case "Illegal character range" -> new SqlException(ErrorCode.REGEXP_INVALID_RANGE);
+            default -> new SqlException(ErrorCode.REGEXP_RULE_SYNTAX, 1, cause.getIndex() + 1);
+        };
     }
 
     /** Skips the text before the 1-based {@code position}. */

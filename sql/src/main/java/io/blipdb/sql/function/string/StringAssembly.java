@@ -1,6 +1,5 @@
 package io.blipdb.sql.function.string;
 
-import com.google.common.base.Splitter;
 import com.google.common.math.LongMath;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.EvaluationContext;
@@ -98,10 +97,17 @@ public final class StringAssembly {
                         call.asString(0, collation),
                         call.asString(1, collation),
                         call.asString(2, collation),
-                        (text, target, replacement, context) -> target.isEmpty()
-                                ? text
-                                : joinParts(
-                                        call, replacement, Splitter.on(target).splitToList(text), context));
+                        (text, target, replacement, context) ->
+                                target.isEmpty() ? text : replaceAll(call, text, target, replacement, context));
+    }
+
+    private static @Nullable String replaceAll(
+            Call call, String text, String target, String replacement, EvaluationContext context) {
+        long length = text.length();
+        for (int index = text.indexOf(target); index >= 0; index = text.indexOf(target, index + target.length())) {
+            length += replacement.length() - target.length();
+        }
+        return call.checkResultLength(length, context) ? text.replace(target, replacement) : null;
     }
 
     private static Expression bindInsert(Call call) {

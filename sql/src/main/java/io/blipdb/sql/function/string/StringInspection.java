@@ -123,10 +123,11 @@ public final class StringInspection {
         boolean usesDeclaredOrder =
                 setType.kind() == TypeKind.SET && call.get(0).variability().isFixedInStatement();
         return deriveNumber().apply(call.asString(0, collation), call.asString(1, collation), (target, text, _) -> {
-            List<String> members = Members.splitSet(text);
+            Iterable<String> members = Members.splitSet(text);
             // The commas make trailing spaces significant under every collation.
             int index = Iterables.indexOf(members, member -> collation.compare(member + ",", target + ",") == 0);
-            return (index >= 0 && usesDeclaredOrder ? Members.findIndex(setType, members.get(index)) : index) + 1L;
+            return (index >= 0 && usesDeclaredOrder ? Members.findIndex(setType, Iterables.get(members, index)) : index)
+                    + 1L;
         });
     }
 

@@ -27,8 +27,10 @@ record Interval(long amount, ChronoUnit unit) {
             ChronoUnit.MINUTES,
             ChronoUnit.SECONDS,
             ChronoUnit.MICROS);
-    private static final Splitter NUMBER_SPLITTER =
-            Splitter.on(CharMatcher.inRange('0', '9').negate()).omitEmptyStrings();
+    private static final Splitter NUMBER_SPLITTER = Splitter.on(
+                    CharMatcher.inRange('0', '9').negate())
+            .omitEmptyStrings()
+            .limit(FIELDS.size() + 1);
     static final int MONTHS_PER_QUARTER = 3;
 
     /** Returns the fields that {@code unit} spans, largest first. A quarter is counted in months. */

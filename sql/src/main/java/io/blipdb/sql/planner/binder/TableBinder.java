@@ -3,6 +3,7 @@ package io.blipdb.sql.planner.binder;
 import com.google.common.collect.Lists;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
+import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.binder.DataTypes;
 import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.QualifiedName;
@@ -150,8 +151,12 @@ final class TableBinder {
             return bindVirtualTable(virtualTable);
         }
         state.markDataRead();
+        if (!environment.views().isEmpty()) {
+            state.getExplanation().requireViewPrivilege(Privilege.SELECT, name);
+        }
         View view = context.getCatalog().findView(name);
         if (view != null) {
+            state.getExplanation().requireViewPrivilege(Privilege.SHOW_VIEW, name);
             environment.requireSelectPrivilege(name, context);
             context.recordDescriptorRead(CatalogKeys.encodeViewKey(name));
             return bindView(view, locking);
@@ -197,7 +202,11 @@ final class TableBinder {
                     ? createViewError(ErrorCode.VIEW_INVALID, view).withCause(error)
                     : error;
         }
-        return renameColumns(query, view.columnNames());
+        return new DerivedRelation(
+                query,
+                renameColumns(query, view.columnNames()).getColumns().stream()
+                        .map(column -> new RelationColumn(column.description().asColumnOf(view.name()), column.slot()))
+                        .toList());
     }
 
     private static SqlException createViewError(ErrorCode code, View view) {

@@ -1,5 +1,8 @@
 package io.blipdb.sql.planner.optimizer;
 
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.planner.SourceTable;
@@ -57,7 +60,17 @@ public final class Explanation {
     private final IdentityHashMap<Relation, Set<String>> relationNotes = new IdentityHashMap<>();
     private final Map<Block, Set<String>> blockNotes = new HashMap<>();
 
+    private final Set<RequiredPrivilege> viewPrivileges = new HashSet<>();
     private int alternativeDepth;
+
+    /** Records a privilege that the reader needs because the rows reveal the definition of a view. */
+    public void requireViewPrivilege(Privilege privilege, QualifiedName object) {
+        viewPrivileges.add(RequiredPrivilege.ofTable(privilege, object.database(), object.name()));
+    }
+
+    public List<RequiredPrivilege> getViewPrivileges() {
+        return List.copyOf(viewPrivileges);
+    }
 
     /** Builds a plan that an execution may choose instead of the explained one, without adding its notes. */
     RowSource buildUnexplained(Plan alternative) {

@@ -8,6 +8,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypedValue;
+import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.TextFormat;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -23,11 +24,11 @@ import java.util.Map;
 public final class UserVariables {
     private static final int MAX_NAME_LENGTH = 64;
     private static final int ENTRY_OVERHEAD_BYTES = 256;
-    private static final long MAX_TOTAL_BYTES = 128L << 20;
+    private static final long MAX_TOTAL_BYTES = Math.min(128L << 20, SessionMemory.PROCESS_LIMIT_BYTES / 2);
 
     private final Map<String, TypedValue> values = new HashMap<>();
     private final Map<String, TypedValue> valuesBeforeStatement = new HashMap<>();
-    private long totalBytes;
+    private final SessionMemory memory = new SessionMemory();
 
     public TypedValue getValue(String name) {
         return values.getOrDefault(name.toLowerCase(Locale.ROOT), TypedValue.NULL);
@@ -38,10 +39,7 @@ public final class UserVariables {
             throw new SqlException(ErrorCode.ILLEGAL_USER_VAR, name);
         }
         TypedValue previousValue = getValue(name);
-        if (totalBytes + estimateBytes(value) - estimateBytes(previousValue) > MAX_TOTAL_BYTES) {
-            throw new SqlException(
-                    ErrorCode.CAPACITY_EXCEEDED, MAX_TOTAL_BYTES, "user variables", "Set unused variables to NULL.");
-        }
+        checkCapacity(estimateBytes(value) - estimateBytes(previousValue));
         String key = name.toLowerCase(Locale.ROOT);
         valuesBeforeStatement.putIfAbsent(key, previousValue);
         storeValue(key, exposeAllDigits(value));
@@ -64,6 +62,24 @@ public final class UserVariables {
         commitAssignments();
     }
 
+    /** Removes all variables and returns their memory. */
+    public void clear() {
+        values.clear();
+        commitAssignments();
+        memory.addUsage(-memory.getUsedBytes());
+    }
+
+    private void checkCapacity(long additionalBytes) {
+        boolean exceedsSessionLimit = memory.getUsedBytes() + additionalBytes > MAX_TOTAL_BYTES;
+        if (exceedsSessionLimit || !memory.canHold(additionalBytes)) {
+            throw new SqlException(
+                    ErrorCode.CAPACITY_EXCEEDED,
+                    exceedsSessionLimit ? MAX_TOTAL_BYTES : SessionMemory.PROCESS_LIMIT_BYTES,
+                    exceedsSessionLimit ? "user variables" : "user variables and temporary tables of all connections",
+                    "Set unused variables to NULL.");
+        }
+    }
+
     /** A variable shows the digits that a quotient carries beyond the scale of its type. */
     private static TypedValue exposeAllDigits(TypedValue value) {
         if (!(value.value() instanceof BigDecimal number)) {
@@ -76,15 +92,10 @@ public final class UserVariables {
 
     private void storeValue(String key, TypedValue value) {
         TypedValue previousValue = value.value() == null ? values.remove(key) : values.put(key, value);
-        totalBytes += estimateBytes(value) - estimateBytes(requireNonNullElse(previousValue, TypedValue.NULL));
+        memory.addUsage(estimateBytes(value) - estimateBytes(requireNonNullElse(previousValue, TypedValue.NULL)));
     }
 
     private static long estimateBytes(TypedValue value) {
-        return switch (value.value()) {
-            case null -> 0;
-            case String text -> (long) ENTRY_OVERHEAD_BYTES + text.length();
-            case byte[] bytes -> (long) ENTRY_OVERHEAD_BYTES + bytes.length;
-            default -> ENTRY_OVERHEAD_BYTES;
-        };
+        return value.value() == null ? 0 : ENTRY_OVERHEAD_BYTES + Values.estimateSizeBytes(value.value());
     }
 }

@@ -89,7 +89,10 @@ final class StringAssignment {
                 new SqlException(ErrorCode.INVALID_JSON_TEXT, reason, position, assigned.columnName());
         return switch (assigned.value()) {
             case JsonValue document -> document;
-            case String text -> JsonReader.parseDocument(text, errorFactory);
+            case String text -> {
+                assigned.context().reserveValueMemory(assigned.columnName(), JsonReader.estimateDocumentBytes(text));
+                yield JsonReader.parseDocument(text, errorFactory);
+            }
             case byte[] _ -> throw new SqlException(ErrorCode.INVALID_JSON_CHARSET, "binary");
             default -> throw errorFactory.apply("not a JSON text, may need CAST", 0L);
         };

@@ -1,5 +1,6 @@
 package io.blipdb.sql.type.json;
 
+import com.google.common.base.CharMatcher;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.NumericRange;
@@ -21,7 +22,15 @@ import tools.jackson.core.json.JsonFactory;
 public final class JsonReader {
     private static final JsonFactory FACTORY = new JsonFactory();
 
+    private static final CharMatcher VALUE_DELIMITER = CharMatcher.anyOf(",[{").precomputed();
+    private static final long NODE_BYTES = 32;
+
     private JsonReader() {}
+
+    /** Estimates the size of the parsed form of {@code text}, which for small elements is many times its own. */
+    public static long estimateDocumentBytes(String text) {
+        return text.length() + NODE_BYTES * VALUE_DELIMITER.countIn(text);
+    }
 
     /** Parses {@code text}, or throws the error that {@code errorFactory} builds from a reason and a position. */
     public static JsonValue parseDocument(String text, BiFunction<String, Long, SqlException> errorFactory) {
