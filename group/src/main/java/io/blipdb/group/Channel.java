@@ -4,8 +4,13 @@ package io.blipdb.group;
 public enum Channel {
     /** Small messages that never queue behind payloads. */
     LOCKS,
-    /** Bulk data. The receiver should request chunks of about 256 KiB and bound how many are outstanding. */
+    /** The negotiation of a full copy. */
     STATE_TRANSFER,
     /** Small messages of administrative commands. */
-    ADMIN
+    ADMIN,
+    /**
+     * The chunks of a full copy and their requests, of which the receiver must bound how many are outstanding. Where
+     * possible they bypass the group's thread and connections, so they may be delivered on another thread.
+     */
+    TRANSFER_CHUNKS
 }

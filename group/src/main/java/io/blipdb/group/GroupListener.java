@@ -26,6 +26,6 @@ public interface GroupListener {
     /** Reports the sequencer of a new epoch. Soft state kept at the previous sequencer is obsolete. */
     void onSequencerChanged(int sequencerId, long epoch);
 
-    /** Receives a payload of {@link Group#send}. */
+    /** Receives a payload of {@link Group#send}; for {@link Channel#TRANSFER_CHUNKS}, on any thread. */
     void onDirectMessage(int senderId, Channel channel, byte[] payload);
 }

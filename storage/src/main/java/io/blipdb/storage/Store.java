@@ -41,8 +41,7 @@ public interface Store extends AutoCloseable {
      */
     RecoveryPoint createCheckpoint(Path directory);
 
-    /** Reads all of a checkpoint, and throws if it is damaged or has an unknown format. */
-    void verifyCheckpoint(Path directory);
+    CheckpointFormat getCheckpointFormat();
 
     /** Atomically replaces the contents by the checkpoint in {@code directory}, and removes it. Snapshots stay valid. */
     void installCheckpoint(Path directory);

@@ -1,5 +1,6 @@
 package io.blipdb.group.protocol;
 
+import io.blipdb.group.transport.TransferPath;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProtocolGroup implements Group, HostedProtocol {
     private final GroupConfig config;
+    private final TransferPath transferPath;
     private final Executor coreThread;
     private final Function<DeliveryPosition, NodeContext> contextLoader;
     private @Nullable ProtocolCore core;
@@ -47,10 +49,12 @@ public final class ProtocolGroup implements Group, HostedProtocol {
             GroupConfig config,
             Log log,
             Transport transport,
+            TransferPath transferPath,
             Executor coreThread,
             RandomGenerator random,
             Consumer<GroupEvent> events) {
         this.config = config;
+        this.transferPath = transferPath;
         this.coreThread = coreThread;
         this.contextLoader = position -> NodeContext.load(config, log, transport, random, events, position);
         List<GroupStatus.MemberStatus> members = config.members().stream()
@@ -67,6 +71,7 @@ public final class ProtocolGroup implements Group, HostedProtocol {
 
     @Override
     public void start(DeliveryPosition position, GroupListener listener) {
+        transferPath.setReceiver((senderId, payload) -> listener.onDirectMessage(senderId, Channel.TRANSFER_CHUNKS, payload));
         coreThread.execute(() -> {
             checkState(core == null, "the group is already started");
             core = new ProtocolCore(
@@ -117,6 +122,9 @@ public final class ProtocolGroup implements Group, HostedProtocol {
     public void send(int memberId, Channel channel, byte[] payload) {
         Objects.checkIndex(memberId, Member.ID_LIMIT);
         checkPayloadSize(payload, MAX_DIRECT_MESSAGE_BYTES);
+        if (channel == Channel.TRANSFER_CHUNKS && transferPath.trySend(memberId, payload)) {
+ return;
+ }
         coreThread.execute(() -> {
             if (getComponents().isIncarnationDurable()) {
                 getComponents().context.messenger().sendMessage(memberId, new Message.Direct(channel, payload));

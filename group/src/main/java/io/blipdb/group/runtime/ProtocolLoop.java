@@ -1,5 +1,7 @@
 package io.blipdb.group.runtime;
 
+import io.blipdb.group.transport.TransferPath;
+import io.blipdb.group.transport.tcp.TransferLinks;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -34,17 +36,19 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
     private final Thread thread;
     private final ManualIoEventLoop eventLoop;
     private final TcpLinks links;
+    private final TransferLinks transferLinks;
     private final RoutingTransport transport;
     private final Consumer<Throwable> onFailure;
     private @Nullable HostedProtocol protocol;
     private volatile boolean isRunning = true;
     private int port;
 
-    private ProtocolLoop(int localId, PeerTls tls, Consumer<Throwable> onFailure) {
+    private ProtocolLoop(int localId, InetSocketAddress address, PeerTls tls, Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
         thread = new FastThreadLocalThread(this::runLoop, "group");
         eventLoop = new ManualIoEventLoop(thread, SocketBackend.createIoHandlerFactory());
-        links = new TcpLinks(localId, tls, eventLoop);
+        transferLinks = new TransferLinks(tls, address.getAddress());
+        links = new TcpLinks(localId, tls, eventLoop, transferLinks);
         transport = new RoutingTransport(localId, links);
         transport.setListener(new GuardedListener());
     }
@@ -52,7 +56,7 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
     /** Starts the thread and listens on {@code address}. Frames are dropped until {@link #attachProtocol}. */
     public static ProtocolLoop start(int localId, InetSocketAddress address, PeerTls tls, Consumer<Throwable> onFailure)
             throws IOException {
-        ProtocolLoop loop = new ProtocolLoop(localId, tls, onFailure);
+        ProtocolLoop loop = new ProtocolLoop(localId, address, tls, onFailure);
         ChannelFuture binding = loop.links.bind(address, loop.transport);
         loop.thread.start();
         if (!binding.awaitUninterruptibly().isSuccess()) {
@@ -72,6 +76,10 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
 
     public RoutingTransport getTransport() {
         return transport;
+    }
+
+    public TransferPath getTransferPath() {
+        return transferLinks;
     }
 
     /** Starts driving {@code hostedProtocol}. */
@@ -95,6 +103,7 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
     public void close() {
         isRunning = false;
         Uninterruptibles.joinUninterruptibly(thread);
+        transferLinks.close();
     }
 
     private void runLoop() {

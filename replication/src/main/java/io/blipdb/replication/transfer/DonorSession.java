@@ -1,5 +1,6 @@
 package io.blipdb.replication.transfer;
 
+import static java.util.Objects.requireNonNull;
 import com.google.common.io.MoreFiles;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.LogPin;
@@ -19,9 +20,6 @@ final class DonorSession implements AutoCloseable {
 
     /** A joiner that restarts within this time resumes its transfer. */
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
-
-    /** The pinned log and the checkpoint's links grow with the load, and must not stop the donor by filling its disk. */
-    private static final long MIN_FREE_BYTES = 1L << 30;
 
     private final TransferContext context;
     private final int joinerId;
@@ -50,12 +48,11 @@ final class DonorSession implements AutoCloseable {
         }
         checkpointSeqno = context.store().createCheckpoint(directory).seqno();
         manifest = Manifest.describeDirectory(
-                checkpointId, context.group().getLocalMemberId(), checkpointSeqno, directory);
+                checkpointId, context.group().getLocalMemberId(), checkpointSeqno, directory, context.store().getCheckpointFormat());
         LOGGER.info(
-                "Sending a full copy of {} MiB at seqno {} to member {}",
+                "Sending a full copy of {} MiB at seqno {} to {}",
                 manifest.getTotalBytes() >> 20,
-                checkpointSeqno,
-                joinerId);
+                checkpointSeqno, context.getMemberName(joinerId));
         sendManifest();
     }
 
@@ -66,12 +63,13 @@ final class DonorSession implements AutoCloseable {
         }
     }
 
+    boolean hasCheckpoint(long requestedId) {
+        return manifest != null && requestedId == checkpointId;
+    }
+
     void sendChunk(TransferMessage.ChunkRequest request) {
-        if (manifest == null || request.checkpointId() != checkpointId) {
-            return;
-        }
         lastActivityNanos = context.ticker().read();
-        Path file = directory.resolve(manifest.files().get(request.fileIndex()).name());
+        Path file = directory.resolve(requireNonNull(manifest).files().get(request.fileIndex()).name());
         byte[] bytes = Directories.executeUnchecked(() -> MoreFiles.asByteSource(file)
                 .slice(request.offset(), TransferMessage.CHUNK_BYTES)
                 .read());
@@ -93,12 +91,8 @@ final class DonorSession implements AutoCloseable {
         return finished;
     }
 
-    /** Returns whether the joiner has caught up or has made no progress for the idle timeout, or the disk is nearly full. */
+    /** Returns whether the joiner has caught up or has made no progress for the idle timeout. */
     boolean checkExpired() {
-        if (isDiskNearlyFull()) {
-            LOGGER.warn("Stopped the full copy for member {}, because the local disk is nearly full", joinerId);
-            return true;
-        }
         GroupStatus status = context.group().getStatus();
         for (GroupStatus.MemberStatus member : status.members()) {
             if (finished && member.member().id() == joinerId && member.appliedSeqno() > joinerAppliedSeqno) {
@@ -112,15 +106,6 @@ final class DonorSession implements AutoCloseable {
                                 >= Math.max(checkpointSeqno, context.store().getDurableSeqno())
                         && status.view().memberIds().contains(joinerId))
                 || context.ticker().read() - lastActivityNanos > IDLE_TIMEOUT_NANOS;
-    }
-
-    private boolean isDiskNearlyFull() {
-        Path directory = context.directory();
-        return Files.exists(directory)
-                && Directories.executeUnchecked(() -> {
-                    FileStore volume = Files.getFileStore(directory);
-                    return volume.getUsableSpace() < Math.min(MIN_FREE_BYTES, volume.getTotalSpace() / 20);
-                });
     }
 
     @Override

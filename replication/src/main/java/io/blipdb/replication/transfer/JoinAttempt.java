@@ -1,5 +1,9 @@
 package io.blipdb.replication.transfer;
 
+import java.io.IOException;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.storage.Directories;
 import java.io.UncheckedIOException;
@@ -12,15 +16,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt to fetch a checkpoint from one donor and install it. */
 final class JoinAttempt {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StateTransfer.class);
     private static final long REPEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** Longer than a blip, because a change of donor discards what was received. */
-    private static final long DONOR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(12);
+    /** The donor no longer has the checkpoint, but may offer one with mostly the same files. */
+    static final class CheckpointLostException extends IOException {
+        private static final long serialVersionUID = 1;
 
-    /** An unreachable donor is given up this soon while little is discarded: a quorum may be waiting for the joiner. */
-    private static final long UNREACHABLE_DONOR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    private static final long MAX_DISCARDED_BYTES = 256 << 20;
+        CheckpointLostException() {
+            super("it has restarted or discarded the checkpoint");
+        }
+    }
 
     private final TransferContext context;
     private final int donorId;
@@ -54,7 +60,7 @@ final class JoinAttempt {
 
     private CompletableFuture<DeliveryPosition> installFiles(Path files) {
         sendFinished(download.join().getManifest());
-        return CompletableFuture.runAsync(() -> context.store().verifyCheckpoint(files), context.workerExecutor())
+        return CompletableFuture.runAsync(() -> context.store().getCheckpointFormat().verifyDirectory(files), context.workerExecutor())
                 .thenCompose(_ -> context.installer().apply(files))
                 .whenCompleteAsync((_, _) -> Directories.deleteRecursively(directory), context.executor());
     }
@@ -63,12 +69,15 @@ final class JoinAttempt {
         return downloader == null ? TransferProgress.NONE : downloader.getProgress();
     }
 
-    /** Handles a manifest or chunk, or with null only the passage of time. */
+    int getDonorId() {
+ return donorId;
+ }
+
+ /** Handles a message of the donor, or with null only the passage of time. */
     void advanceDownload(@Nullable TransferMessage message) {
         if (download.isDone()) {
             if (download.state() == Future.State.SUCCESS && isRepeatDue()) {
-                // Verifying a large copy outlasts the donor's idle timeout, which would release the log that follows
-                // it.
+                // A slow installation could outlast the donor's idle timeout, which releases its pinned log.
                 sendFinished(download.resultNow().getManifest());
             }
             return;
@@ -78,16 +87,23 @@ final class JoinAttempt {
                 lastProgressNanos = context.ticker().read();
             }
             sendRequests();
-        } catch (UncheckedIOException | TimeoutException failure) {
+        } catch (IOException | UncheckedIOException | CompletionException | TimeoutException failure) {
             download.completeExceptionally(failure);
         }
     }
 
-    private boolean acceptMessage(@Nullable TransferMessage message) {
+    private boolean acceptMessage(@Nullable TransferMessage message) throws IOException {
+        if (message instanceof TransferMessage.Refusal(String reason)) {
+            throw new IOException(reason);
+        }
         if (downloader != null) {
+            if (message instanceof TransferMessage.UnknownCheckpoint(long checkpointId)
+                    && checkpointId == downloader.getManifest().checkpointId()) {
+                throw new CheckpointLostException();
+            }
             return message instanceof TransferMessage.Chunk chunk && downloader.acceptChunk(chunk);
         }
-        if (!(message instanceof Manifest manifest) || manifest.donorId() != donorId) {
+        if (!(message instanceof Manifest manifest)) {
             return false;
         }
         if (manifest.seqno() <= localSeqno) {
@@ -96,7 +112,8 @@ final class JoinAttempt {
             return false;
         }
         downloader = new ChunkDownloader(
-                context, manifest, new IncomingCheckpoint(directory, manifest, context.workerExecutor()));
+                context, manifest, new IncomingCheckpoint(context, directory, manifest));
+        LOGGER.info("Receiving a full copy of {} MiB at seqno {} from {}; {} MiB are already here", manifest.getTotalBytes() >> 20, manifest.seqno(), context.getMemberName(donorId), getProgress().receivedBytes() >> 20);
         return true;
     }
 
@@ -104,7 +121,7 @@ final class JoinAttempt {
         long nowNanos = context.ticker().read();
         if (downloader != null && downloader.isComplete()) {
             download.complete(downloader);
-        } else if (nowNanos - lastProgressNanos > getDonorTimeoutNanos()) {
+        } else if (nowNanos - lastProgressNanos > DonorTimeout.computeTimeout(context.group().getStatus(), donorId, getProgress().receivedBytes()).toNanos()) {
             throw new TimeoutException(
                     "no progress for " + TimeUnit.NANOSECONDS.toSeconds(nowNanos - lastProgressNanos) + " s");
         } else if (downloader != null) {
@@ -112,13 +129,6 @@ final class JoinAttempt {
         } else if (isRepeatDue()) {
             requestManifest();
         }
-    }
-
-    private long getDonorTimeoutNanos() {
-        boolean worthWaiting = getProgress().receivedBytes() > MAX_DISCARDED_BYTES
-                || context.group().getStatus().members().stream()
-                        .anyMatch(status -> status.member().id() == donorId && status.reachable());
-        return worthWaiting ? DONOR_TIMEOUT_NANOS : UNREACHABLE_DONOR_TIMEOUT_NANOS;
     }
 
     private boolean isRepeatDue() {

@@ -1,5 +1,6 @@
 package io.blipdb.replication.transfer;
 
+import io.blipdb.storage.CheckpointFormat;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.storage.Directories;
@@ -7,19 +8,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** The files of one checkpoint. {@code checkpointId} is unique, so files received under it can be reused. */
+/** The files of one checkpoint, whose {@code checkpointId} is unique. */
 record Manifest(long checkpointId, int donorId, long seqno, List<FileEntry> files) implements TransferMessage {
-    record FileEntry(String name, long sizeBytes) {
+    /** Equal entries name equal contents, also across checkpoints, so a received file can be reused. */
+    record FileEntry(String name, long sizeBytes, long fingerprint) {
         FileEntry {
             checkArgument(name.matches("\\w[\\w.-]{0,99}"), "Invalid checkpoint file name '%s'", name);
             checkArgument(sizeBytes >= 0, "File %s has a negative size", name);
         }
     }
 
-    static Manifest describeDirectory(long checkpointId, int donorId, long seqno, Path directory) {
+    static Manifest describeDirectory(long checkpointId, int donorId, long seqno, Path directory, CheckpointFormat format) {
         List<FileEntry> files = Directories.listEntries(directory).stream()
                 .map(file -> new FileEntry(
-                        file.getFileName().toString(), Directories.executeUnchecked(() -> Files.size(file))))
+                        file.getFileName().toString(), Directories.executeUnchecked(() -> Files.size(file)), format.computeFingerprint(file)))
                 .toList();
         return new Manifest(checkpointId, donorId, seqno, files);
     }

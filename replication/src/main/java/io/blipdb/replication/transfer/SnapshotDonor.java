@@ -1,5 +1,7 @@
 package io.blipdb.replication.transfer;
 
+import java.nio.file.FileStore;
+import java.nio.file.Files;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.storage.Directories;
@@ -14,6 +16,9 @@ import org.slf4j.LoggerFactory;
 /** Serves checkpoints to joiners. A failure ends only the joiner's session, and the joiner tries another donor. */
 final class SnapshotDonor {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotDonor.class);
+
+    /** The pinned log and the checkpoint's links grow with the load, and must not stop the donor by filling its disk. */
+    private static final long MIN_FREE_BYTES = 1L << 30;
 
     private final TransferContext context;
     private final Path directory;
@@ -32,11 +37,24 @@ final class SnapshotDonor {
             return;
         }
         closeSession(joinerId);
+        if (isDiskNearlyFull()) {
+            new TransferMessage.Refusal("its disk is nearly full").sendTo(context.group(), joinerId);
+            return;
+        }
         var session = new DonorSession(context, joinerId, directory);
         sessions.put(joinerId, session);
         context.flushRequester()
                 .get()
                 .thenRunAsync(() -> executeInSession(joinerId, _ -> session.createCheckpoint()), context.executor());
+    }
+
+    void handleChunkRequest(int joinerId, TransferMessage.ChunkRequest request) {
+        DonorSession session = sessions.get(joinerId);
+        if (session != null && session.hasCheckpoint(request.checkpointId())) {
+            executeInSession(joinerId, _ -> session.sendChunk(request));
+        } else {
+            new TransferMessage.UnknownCheckpoint(request.checkpointId()).sendTo(context.group(), joinerId);
+        }
     }
 
     void executeInSession(int joinerId, Consumer<DonorSession> action) {
@@ -46,17 +64,27 @@ final class SnapshotDonor {
                 action.accept(session);
             }
         } catch (RuntimeException failure) {
-            LOGGER.warn("Stopped sending a full copy to member {}: {}", joinerId, failure.toString());
+            LOGGER.warn("Stopped sending a full copy to {}: {}", context.getMemberName(joinerId), failure.toString());
             closeSession(joinerId);
         }
     }
 
     void onTick() {
         for (int joinerId : List.copyOf(sessions.keySet())) {
-            if (requireNonNull(sessions.get(joinerId)).checkExpired()) {
+            if (isDiskNearlyFull()) {
+                LOGGER.warn("Stopped the full copy for {}, because the local disk is nearly full", context.getMemberName(joinerId));
+                closeSession(joinerId);
+            } else if (requireNonNull(sessions.get(joinerId)).checkExpired()) {
                 closeSession(joinerId);
             }
         }
+    }
+
+    private boolean isDiskNearlyFull() {
+        return Directories.executeUnchecked(() -> {
+            FileStore volume = Files.getFileStore(Files.createDirectories(directory));
+            return volume.getUsableSpace() < Math.min(MIN_FREE_BYTES, volume.getTotalSpace() / 20);
+        });
     }
 
     private void closeSession(int joinerId) {

@@ -1,5 +1,6 @@
 package io.blipdb.replication.transfer;
 
+import java.nio.file.FileSystemException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -29,6 +30,7 @@ public final class StateTransfer {
     private final Path incomingDirectory;
     private final Set<Integer> failedDonorIds = new HashSet<>();
     private @Nullable Retry retry;
+    private long lastInterruptionBytes;
     private boolean incomingFilesPossible = true;
     private volatile @Nullable JoinAttempt attempt;
     private volatile TransferProgress progress = TransferProgress.NONE;
@@ -51,9 +53,7 @@ public final class StateTransfer {
     public void receiveSnapshot(List<Integer> donorIds, DeliveryPosition position) {
         int donorId = chooseDonor(donorIds);
         LOGGER.info(
-                "No peer's log reaches back to seqno {}; requesting a full copy from member {}",
-                position.seqno(),
-                donorId);
+                "No peer's log reaches back to seqno {}; requesting a full copy from {}", position.seqno(), context.getMemberName(donorId));
         var started = new JoinAttempt(context, donorId, position.seqno(), incomingDirectory);
         attempt = started;
         incomingFilesPossible = true;
@@ -64,11 +64,7 @@ public final class StateTransfer {
                             if (failure == null) {
                                 resumeDelivery(requireNonNull(installed));
                             } else {
-                                LOGGER.warn(
-                                        "The full copy from member {} failed: {}",
-                                        donorId,
-                                        Throwables.getRootCause(failure).toString());
-                                failedDonorIds.add(donorId);
+recordFailure(started, Throwables.getRootCause(failure));
                                 retry = new Retry(position, context.ticker().read());
                             }
                         },
@@ -80,10 +76,15 @@ public final class StateTransfer {
         switch (message) {
             case TransferMessage.ManifestRequest _ -> donor.handleManifestRequest(senderId);
             case TransferMessage.ChunkRequest request ->
-                donor.executeInSession(senderId, session -> session.sendChunk(request));
+                donor.handleChunkRequest(senderId, request);
             case TransferMessage.Finished(long checkpointId) ->
                 donor.executeInSession(senderId, session -> session.finishCheckpoint(checkpointId));
-            case Manifest _, TransferMessage.Chunk _ -> advanceAttempt(message);
+            case Manifest _, TransferMessage.Chunk _, TransferMessage.UnknownCheckpoint _, TransferMessage.Refusal _ -> {
+    JoinAttempt current = attempt;
+    if (current != null && current.getDonorId() == senderId) {
+        advanceAttempt(message);
+    }
+}
         }
     }
 
@@ -112,9 +113,21 @@ public final class StateTransfer {
         }
     }
 
+    private void recordFailure(JoinAttempt failed, Throwable cause) {
+        // The message of a FileSystemException is only the path; its class names the cause.
+        LOGGER.warn("The full copy from {} failed: {}", context.getMemberName(failed.getDonorId()), cause instanceof FileSystemException ? cause.toString() : cause.getMessage());
+        // Requiring progress keeps a donor that fails at the same file each time from being asked forever.
+        long receivedBytes = failed.getProgress().receivedBytes();
+        if (!(cause instanceof JoinAttempt.CheckpointLostException) || receivedBytes <= lastInterruptionBytes) {
+            failedDonorIds.add(failed.getDonorId());
+        }
+        lastInterruptionBytes = failedDonorIds.contains(failed.getDonorId()) ? 0 : receivedBytes;
+    }
+
     private void resumeDelivery(DeliveryPosition installed) {
         LOGGER.info("Installed a full copy at seqno {}", installed.seqno());
         failedDonorIds.clear();
+        lastInterruptionBytes = 0;
         context.counters().increment(Counter.SNAPSHOTS_RECEIVED);
         context.group().installSnapshot(installed);
     }

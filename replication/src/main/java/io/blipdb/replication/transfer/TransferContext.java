@@ -1,5 +1,7 @@
 package io.blipdb.replication.transfer;
 
+import io.blipdb.group.GroupStatus;
+import io.blipdb.group.Member;
 import com.google.common.base.Ticker;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.Group;
@@ -31,4 +33,13 @@ public record TransferContext(
         Counters counters,
         LongSupplier uniqueIds,
         Supplier<CompletableFuture<DeliveryPosition>> flushRequester,
-        Function<Path, CompletableFuture<DeliveryPosition>> installer) {}
+        Function<Path, CompletableFuture<DeliveryPosition>> installer) {
+    String getMemberName(int memberId) {
+        return group.getStatus().members().stream()
+                .map(GroupStatus.MemberStatus::member)
+                .filter(member -> member.id() == memberId)
+                .map(Member::name)
+                .findFirst()
+                .orElse("member " + memberId);
+    }
+}

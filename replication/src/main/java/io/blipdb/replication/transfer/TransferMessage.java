@@ -14,7 +14,9 @@ sealed interface TransferMessage
                 TransferMessage.ManifestRequest,
                 TransferMessage.ChunkRequest,
                 TransferMessage.Chunk,
-                TransferMessage.Finished {
+                TransferMessage.Finished,
+ TransferMessage.UnknownCheckpoint,
+ TransferMessage.Refusal {
     int FORMAT_VERSION = 1;
     int CHUNK_BYTES = 256 << 10;
 
@@ -36,12 +38,19 @@ sealed interface TransferMessage
     /** The joiner has no further use for the checkpoint. */
     record Finished(long checkpointId) implements TransferMessage {}
 
+    /** The donor has restarted or ended the session. It may offer a new checkpoint. */
+    record UnknownCheckpoint(long checkpointId) implements TransferMessage {}
+
+    /** The donor offers no checkpoint. */
+    record Refusal(String reason) implements TransferMessage {}
+
     default void sendTo(Group group, int memberId) {
-        group.send(memberId, Channel.STATE_TRANSFER, encode());
+        boolean isChunkTraffic = this instanceof ChunkRequest || this instanceof Chunk;
+ group.send(memberId, isChunkTraffic ? Channel.TRANSFER_CHUNKS : Channel.STATE_TRANSFER, encode());
     }
 
     default byte[] encode() {
-        var writer = new BinaryWriter(64).writeByte(FORMAT_VERSION);
+        var writer = new BinaryWriter(64 + (this instanceof Chunk chunk ? chunk.bytes().length : 0)).writeByte(FORMAT_VERSION);
         switch (this) {
             case ManifestRequest _ -> writer.writeByte('m');
             case Manifest manifest -> {
@@ -49,7 +58,7 @@ sealed interface TransferMessage
                 writer.writeVarint(manifest.seqno());
                 writer.writeList(
                         manifest.files(),
-                        file -> writer.writeArray(file.name().getBytes(UTF_8)).writeVarint(file.sizeBytes()));
+                        file -> writer.writeArray(file.name().getBytes(UTF_8)).writeVarint(file.sizeBytes()).writeLong(file.fingerprint()));
             }
             case ChunkRequest request -> writeRequest(writer.writeByte('c'), request);
             case Chunk chunk -> {
@@ -57,6 +66,8 @@ sealed interface TransferMessage
                 writer.writeLong(chunk.checksum()).writeArray(chunk.bytes());
             }
             case Finished(long checkpointId) -> writer.writeByte('F').writeLong(checkpointId);
+ case UnknownCheckpoint(long checkpointId) -> writer.writeByte('U').writeLong(checkpointId);
+ case Refusal(String reason) -> writer.writeByte('R').writeArray(reason.getBytes(UTF_8));
         }
         return writer.toByteArray();
     }
@@ -76,6 +87,8 @@ sealed interface TransferMessage
             case 'c' -> readRequest(reader);
             case 'C' -> new Chunk(readRequest(reader), reader.readLong(), reader.readArray());
             case 'F' -> new Finished(reader.readLong());
+ case 'U' -> new UnknownCheckpoint(reader.readLong());
+ case 'R' -> new Refusal(new String(reader.readArray(), UTF_8));
             default -> throw new IllegalArgumentException("Unknown state transfer message type " + type);
         };
     }
@@ -91,6 +104,6 @@ sealed interface TransferMessage
     }
 
     private static Manifest.FileEntry readFile(BinaryReader reader) {
-        return new Manifest.FileEntry(new String(reader.readArray(), UTF_8), reader.readVarint());
+        return new Manifest.FileEntry(new String(reader.readArray(), UTF_8), reader.readVarint(), reader.readLong());
     }
 }

@@ -1,5 +1,6 @@
 package io.blipdb.storage.buffer;
 
+import io.blipdb.storage.CheckpointFormat;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.storage.Mutation;
@@ -140,8 +141,8 @@ public final class BufferedStore implements Store {
     }
 
     @Override
-    public void verifyCheckpoint(Path directory) {
-        backingStore.verifyCheckpoint(directory);
+    public CheckpointFormat getCheckpointFormat() {
+        return backingStore.getCheckpointFormat();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.blipdb.storage.memory;
 
+import io.blipdb.storage.CheckpointFormat;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.storage.Directories;
@@ -84,8 +85,8 @@ public final class MemoryStore implements Store {
     }
 
     @Override
-    public void verifyCheckpoint(Path directory) {
-        requireNonNull(MemoryImage.readFrom(directory));
+    public CheckpointFormat getCheckpointFormat() {
+        return new MemoryCheckpointFormat();
     }
 
     @Override

@@ -56,7 +56,7 @@ final class Checkpoints {
                 target, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         for (String file : liveFiles.files) {
             String name = Path.of(file).getFileName().toString();
-            if (name.endsWith(".sst")) {
+            if (RocksCheckpointFormat.isTableFile(Path.of(name))) {
                 linkOrCopy(source.resolve(name), target.resolve(name));
             } else if (name.startsWith("MANIFEST")) {
                 // The manifest keeps growing; only this prefix describes the listed files.

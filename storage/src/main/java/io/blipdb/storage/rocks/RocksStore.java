@@ -1,5 +1,6 @@
 package io.blipdb.storage.rocks;
 
+import io.blipdb.storage.CheckpointFormat;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -146,8 +147,8 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public void verifyCheckpoint(Path checkpoint) {
-        Checkpoints.readRecoveryPoint(checkpoint, true);
+    public CheckpointFormat getCheckpointFormat() {
+        return new RocksCheckpointFormat();
     }
 
     @Override

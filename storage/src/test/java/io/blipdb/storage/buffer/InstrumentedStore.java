@@ -1,5 +1,6 @@
 package io.blipdb.storage.buffer;
 
+import io.blipdb.storage.CheckpointFormat;
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.RecoveryPoint;
 import io.blipdb.storage.SizeEstimate;
@@ -82,8 +83,8 @@ final class InstrumentedStore implements Store {
     }
 
     @Override
-    public void verifyCheckpoint(Path directory) {
-        contents.verifyCheckpoint(directory);
+    public CheckpointFormat getCheckpointFormat() {
+        return contents.getCheckpointFormat();
     }
 
     @Override

@@ -1,5 +1,10 @@
 package io.blipdb.group.transport.tcp;
 
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ChannelFactory;
+import java.net.InetAddress;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,7 +20,24 @@ final class Channels {
     private static final WriteBufferWaterMark WATER_MARK =
             new WriteBufferWaterMark(Connection.WRITABLE_LIMIT_BYTES / 2, Connection.WRITABLE_LIMIT_BYTES);
 
+    /** Ends an attempt before the kernel repeats its SYN, which newer attempts make pointless. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 900;
+
     private Channels() {}
+
+    static Bootstrap createBootstrap(EventLoop eventLoop, InetAddress sourceAddress) {
+        return new Bootstrap()
+                .group(eventLoop)
+                .channelFactory((ChannelFactory<Channel>) SocketBackend::createChannel)
+                .localAddress(sourceAddress, 0)
+                .disableResolver()
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
+    }
+
+    /** Returns the subject of the certificate that the other end has presented. */
+    static String getPeerSubject(Channel channel) throws SSLPeerUnverifiedException {
+        return channel.pipeline().get(SslHandler.class).engine().getSession().getPeerPrincipal().getName();
+    }
 
     static ChannelInitializer<Channel> createInitializer(
             SslContext sslContext, Supplier<ChannelHandler> handlerFactory) {

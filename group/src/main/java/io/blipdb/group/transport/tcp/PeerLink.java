@@ -88,9 +88,7 @@ final class PeerLink {
     /** Adopts {@code channel} as the newest connection, or throws with the reason for refusing it. */
     Connection acceptHandshake(Channel channel, Handshake handshake) throws IOException {
         Connection connection = new Connection(channel, handshake.processId());
-        Principal principal =
-                channel.pipeline().get(SslHandler.class).engine().getSession().getPeerPrincipal();
-        String rejection = findRejection(handshake, principal.getName());
+        String rejection = findRejection(handshake, Channels.getPeerSubject(channel));
         if (!connection.wasDialedLocally()) {
             sendHandshake(channel, rejection);
         }

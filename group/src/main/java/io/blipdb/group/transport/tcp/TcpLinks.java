@@ -25,15 +25,13 @@ import org.jspecify.annotations.Nullable;
 
 /** {@link Links} over TCP. It is confined to {@code eventLoop}, whose shutdown closes all of its sockets. */
 public final class TcpLinks implements Links {
-    /** Ends an attempt before the kernel repeats its SYN, which newer attempts make pointless. */
-    private static final int CONNECT_TIMEOUT_MILLIS = 900;
-
     private static final Executor RESOLVER = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("peer-resolver").daemon().factory());
 
     private final int localId;
     private final PeerTls tls;
     private final EventLoop eventLoop;
+    private final TransferLinks transferLinks;
     private final @Nullable PeerLink[] linksByIndex =
             new PeerLink[TrafficClass.values().length * Transport.MAX_MEMBER_COUNT];
 
@@ -42,34 +40,31 @@ public final class TcpLinks implements Links {
 
     private @Nullable LinkContext context;
 
-    public TcpLinks(int localId, PeerTls tls, EventLoop eventLoop) {
+    public TcpLinks(int localId, PeerTls tls, EventLoop eventLoop, TransferLinks transferLinks) {
         this.localId = localId;
         this.tls = tls;
         this.eventLoop = eventLoop;
+        this.transferLinks = transferLinks;
     }
 
     /** Listens on {@code address}, which is also the source address of dials. Call it before anything else. */
     public ChannelFuture bind(InetSocketAddress address, LinkListener listener) {
-        Bootstrap bootstrap = new Bootstrap()
-                .group(eventLoop)
-                .channelFactory((ChannelFactory<Channel>) SocketBackend::createChannel)
-                .localAddress(address.getAddress(), 0)
-                .disableResolver()
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
+        Bootstrap bootstrap = Channels.createBootstrap(eventLoop, address.getAddress());
         ThrottledWarnings warnings = new ThrottledWarnings();
         context = new LinkContext(localId, new SecureRandom().nextLong(), tls, bootstrap, RESOLVER, listener, warnings);
         return new ServerBootstrap()
                 .group(eventLoop)
                 .channelFactory((ChannelFactory<ServerChannel>) SocketBackend::createServerChannel)
-                .childHandler(Channels.createInitializer(
+                .childHandler(ConnectionSelector.createInitializer(Channels.createInitializer(
                         tls.serverContext(),
                         () -> new PacketDecoder(
-                                handshake -> getLink(handshake.senderId(), handshake.trafficClass()), warnings)))
+                                handshake -> getLink(handshake.senderId(), handshake.trafficClass()), warnings)), transferLinks))
                 .bind(address);
     }
 
     @Override
     public void setPeers(List<PeerAddress> peers) {
+        transferLinks.setPeers(peers);
         links.forEach(link -> link.setAddress(null));
         for (PeerAddress peer : peers) {
             if (peer.memberId() != localId) {

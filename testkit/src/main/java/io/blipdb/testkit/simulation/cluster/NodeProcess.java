@@ -1,5 +1,6 @@
 package io.blipdb.testkit.simulation.cluster;
 
+import io.blipdb.group.transport.TransferPath;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.google.common.base.Ticker;
@@ -46,7 +47,7 @@ public final class NodeProcess {
         clientThread = createThread(gate, WAKE_UP_NANOS);
         transport = new NodeTransport(node.getId(), context);
         group = new ProtocolGroup(
-                config, openLog(), transport.getTransport(), coreThread, scheduler.getRandom(), node::recordGroupEvent);
+                config, openLog(), transport.getTransport(), TransferPath.NONE, coreThread, scheduler.getRandom(), node::recordGroupEvent);
         transport.startReceiving(group, coreThread);
         replica = createReplica(context.variant().decorateGroup(new ObservedGroup(group, node, context, coreThread)));
         replica.start();

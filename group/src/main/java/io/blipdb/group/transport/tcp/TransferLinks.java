@@ -1,0 +1,130 @@
+package io.blipdb.group.transport.tcp;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.blipdb.group.transport.PeerAddress;
+import io.blipdb.group.transport.TransferPath;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+
+/**
+ * Connections for full copies, on a thread of their own. On the protocol's connections, chunks would delay entries and
+ * be lost at each of the redials that a saturated link provokes. A connection is dialed on demand and closes when idle.
+ */
+public final class TransferLinks implements TransferPath, AutoCloseable {
+    private static final long DIAL_INTERVAL_MILLIS = 1000;
+
+    private final EventLoop eventLoop = new MultiThreadIoEventLoopGroup(
+                    1, new DefaultThreadFactory("peer-transfer", true), SocketBackend.createIoHandlerFactory())
+            .next();
+    private final ThrottledWarnings warnings = new ThrottledWarnings();
+    private final Map<Integer, Channel> channelsByMemberId = new ConcurrentHashMap<>();
+    private final Set<Integer> recentlyDialedIds = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, HostResolver> resolversByMemberId = new HashMap<>();
+    private final PeerTls tls;
+    private final Bootstrap bootstrap;
+    private volatile List<PeerAddress> peers = List.of();
+    private volatile BiConsumer<Integer, byte[]> receiver = (_, _) -> {};
+
+    public TransferLinks(PeerTls tls, InetAddress sourceAddress) {
+        this.tls = tls;
+        bootstrap = Channels.createBootstrap(eventLoop, sourceAddress);
+    }
+
+    @Override
+    public void setReceiver(BiConsumer<Integer, byte[]> receiver) {
+        this.receiver = receiver;
+    }
+
+    @Override
+    public boolean trySend(int memberId, byte[] payload) {
+        Channel channel = channelsByMemberId.get(memberId);
+        if (channel != null) {
+            TransferConnection.sendPayload(channel, payload);
+        } else if (!eventLoop.isShuttingDown() && recentlyDialedIds.add(memberId)) {
+            eventLoop.execute(() -> peers.stream().filter(peer -> peer.memberId() == memberId).forEach(this::dialPeer));
+            eventLoop.schedule(() -> recentlyDialedIds.remove(memberId), DIAL_INTERVAL_MILLIS, MILLISECONDS);
+        }
+        return channel != null;
+    }
+
+    @Override
+    public void close() {
+        eventLoop.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly();
+    }
+
+    void setPeers(List<PeerAddress> peers) {
+        this.peers = List.copyOf(peers);
+    }
+
+    /** Moves an accepted {@code channel}, from which {@code input} was already read, to the transfer thread. */
+    void adoptChannel(Channel channel, ByteBuf input) {
+        channel.config().setAutoRead(false);
+        channel.deregister().addListener(_ -> eventLoop.register(channel).addListener(registration -> {
+            if (registration.isSuccess()) {
+                startTls(channel, tls.serverContext());
+                channel.pipeline().fireChannelRead(input).fireChannelReadComplete();
+                channel.config().setAutoRead(true);
+            } else {
+                input.release();
+            }
+        }));
+    }
+
+    /** Makes {@code channel} the one to send on, and returns the id of the member that {@code subject} names. */
+    OptionalInt registerChannel(Channel channel, String subject) {
+        OptionalInt memberId = peers.stream()
+                .filter(peer -> subject.equals("CN=" + peer.name()))
+                .mapToInt(PeerAddress::memberId)
+                .findFirst();
+        memberId.ifPresent(id -> {
+            channelsByMemberId.put(id, channel);
+            channel.closeFuture().addListener(_ -> channelsByMemberId.remove(id, channel));
+        });
+        return memberId;
+    }
+
+    /** Replies take the connection of the request, so that both ends settle on one if both have dialed. */
+    void deliverPayload(int senderId, Channel channel, byte[] payload) {
+        if (channel.isActive()) {
+            channelsByMemberId.put(senderId, channel);
+        }
+        receiver.accept(senderId, payload);
+    }
+
+    private void dialPeer(PeerAddress peer) {
+        InetAddress address = resolversByMemberId
+                .computeIfAbsent(peer.memberId(), _ -> new HostResolver(Thread::startVirtualThread, warnings))
+                .refreshAddress(peer.host());
+        if (address == null) {
+            return;
+        }
+        ChannelFuture connecting = bootstrap.clone().handler(new ChannelInboundHandlerAdapter()).connect(address, peer.port());
+        connecting.addListener(result -> {
+            if (result.isSuccess()) {
+                connecting.channel().write(Unpooled.wrappedBuffer(new byte[] {ConnectionSelector.TRANSFER_MARKER}));
+                startTls(connecting.channel(), tls.clientContext());
+            }
+        });
+    }
+
+    private void startTls(Channel channel, SslContext sslContext) {
+        channel.pipeline().addLast(Channels.createInitializer(sslContext, () -> new TransferConnection(this)));
+    }
+}

@@ -1,0 +1,36 @@
+package io.blipdb.replication.transfer;
+
+import com.google.common.collect.Comparators;
+import io.blipdb.group.GroupStatus;
+import io.blipdb.group.GroupStatus.MemberStatus;
+import java.time.Duration;
+
+/**
+ * How long a joiner waits for a donor that makes no progress. Another donor has other files, so a change discards what
+ * was received. Waiting for about as long as it takes to receive that again at most doubles the better choice's cost.
+ */
+final class DonorTimeout {
+    private static final long ASSUMED_BYTES_PER_SECOND = 64 << 20;
+    private static final long NEGLIGIBLE_BYTES = 256 << 20;
+    private static final int OUTAGE_DIVISOR = 4;
+    private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration BLIP_TIMEOUT = Duration.ofSeconds(12);
+
+    /** Covers the reboot of a machine. */
+    private static final Duration MAX_TIMEOUT = Duration.ofMinutes(10);
+
+    private DonorTimeout() {}
+
+    static Duration computeTimeout(GroupStatus status, int donorId, long receivedBytes) {
+        if (receivedBytes <= NEGLIGIBLE_BYTES) {
+            boolean isDonorReachable = status.members().stream()
+                    .anyMatch(member -> member.member().id() == donorId && member.reachable());
+            return isDonorReachable ? BLIP_TIMEOUT : MIN_TIMEOUT;
+        }
+        // Without a majority of other members, the whole cluster may be waiting for the joiner.
+        long otherReachableCount = status.members().stream().filter(MemberStatus::reachable).count() - 1;
+        int divisor = 2 * otherReachableCount > status.members().size() ? 1 : OUTAGE_DIVISOR;
+        Duration timeout = Duration.ofSeconds(receivedBytes / ASSUMED_BYTES_PER_SECOND / divisor);
+        return Comparators.min(Comparators.max(timeout, BLIP_TIMEOUT), MAX_TIMEOUT);
+    }
+}
