@@ -1,5 +1,7 @@
 package io.blipdb.mysql;
 
+import java.util.function.Function;
+import io.blipdb.sql.account.AuthenticationPlugin;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
@@ -23,6 +25,7 @@ final class Authenticator {
     private final Challenge challenge = new Challenge();
     private boolean isEncrypted;
     private boolean isAuthenticated;
+    private boolean hasSentKeyRequest;
 
     Authenticator(Connection connection, ConnectionOutput output, ServerResources resources) {
         this.connection = connection;
@@ -45,7 +48,12 @@ final class Authenticator {
     void changeUser(PayloadReader reader) {
         LoginRequest request = LoginRequest.readChangeUser(reader, getCapabilities());
         isAuthenticated = false;
-        logIn(request, getCapabilities().contains(Capabilities.PLUGIN_AUTH));
+        if (hasSentKeyRequest) {
+ // Some drivers answer the most recent nonce, which was not a random one.
+ repeatChallenge(request, challenge.createProof(request.pluginName(), request.response()), request.pluginName());
+} else {
+ startLogin(request);
+}
     }
 
     private void readHandshakeResponse(byte[] payload) {
@@ -63,14 +71,15 @@ final class Authenticator {
             throw new SqlException(ErrorCode.SECURE_TRANSPORT_REQUIRED);
         } else {
             output.getSession().setMultiStatementsAllowed(capabilities.contains(Capabilities.MULTI_STATEMENTS));
-            logIn(
-                    LoginRequest.readHandshakeResponse(reader, capabilities),
-                    capabilities.contains(Capabilities.PLUGIN_AUTH));
+            startLogin(LoginRequest.readHandshakeResponse(reader, capabilities));
         }
     }
 
-    private void logIn(LoginRequest request, boolean canSwitchPlugin) {
-        PasswordProof proof = challenge.createProof(request.pluginName(), request.response());
+    private void startLogin(LoginRequest request) {
+        logIn(request, challenge.createProof(request.pluginName(), request.response()), request.pluginName());
+    }
+
+    private void logIn(LoginRequest request, PasswordProof proof, String activePluginName) {
         Login login = new Login(
                 request.user(),
                 proof,
@@ -78,27 +87,32 @@ final class Authenticator {
                 Collation.findById(request.collationId()).orElse(Collation.DEFAULT),
                 getCapabilities().contains(Capabilities.INTERACTIVE),
                 isEncrypted);
-        output.getSession()
-                .logIn(
-                        login,
-                        result -> {
-                            if (!(result instanceof Login.PluginMismatch(String requiredPluginName))) {
-                                isAuthenticated = true;
-                                Challenge.writeAcceptance(output.getPackets(), proof);
-                                output.finishWithOk();
-                            } else if (canSwitchPlugin) {
-                                switchPlugin(request, requiredPluginName);
-                            } else {
-                                connection.closeWithError(new SqlException(ErrorCode.NOT_SUPPORTED_AUTH_MODE));
-                            }
-                        },
-                        connection::closeWithError);
+        output.getSession().logIn(login, result -> handleResult(result, request, proof, activePluginName), connection::closeWithError);
     }
 
-    private void switchPlugin(LoginRequest request, String pluginName) {
-        challenge.writePluginSwitch(output.getPackets(), pluginName);
+    private void handleResult(Login.Result result, LoginRequest request, PasswordProof proof, String activePluginName) {
+        if (result instanceof Login.Accepted) {
+            isAuthenticated = true;
+            Challenge.writeAcceptance(output.getPackets(), proof, activePluginName);
+            output.finishWithOk();
+        } else if (!getCapabilities().contains(Capabilities.PLUGIN_AUTH)) {
+            connection.closeWithError(new SqlException(ErrorCode.NOT_SUPPORTED_AUTH_MODE));
+        } else if (result instanceof Login.PluginMismatch(String pluginName)) {
+            repeatChallenge(request, proof, pluginName);
+        } else if (result instanceof Login.KeyRequest(byte[] nonce)) {
+            hasSentKeyRequest = true;
+            sendChallenge(request, AuthenticationPlugin.CACHING_SHA2_PASSWORD.getPluginName(), nonce, proof::withKeyResponse);
+        }
+    }
+
+    private void repeatChallenge(LoginRequest request, PasswordProof proof, String pluginName) {
+        sendChallenge(request, pluginName, proof.nonce(), response -> proof.withResponse(pluginName, response));
+    }
+
+    private void sendChallenge(LoginRequest request, String pluginName, byte[] nonce, Function<byte[], PasswordProof> proofFactory) {
+        Challenge.writePluginSwitch(output.getPackets(), pluginName, nonce);
         output.sendPackets();
-        connection.expectPayload(response -> logIn(request.withResponse(pluginName, response), false));
+        connection.expectPayload(response -> logIn(request, proofFactory.apply(response), pluginName));
     }
 
     private Capabilities getCapabilities() {

@@ -13,7 +13,7 @@ public final class Challenge {
     private static final String CACHING_SHA2_PASSWORD = AuthenticationPlugin.CACHING_SHA2_PASSWORD.getPluginName();
 
     private static final int PROTOCOL_VERSION = 10;
-    private static final int NONCE_BYTES = 20;
+    private static final int NONCE_BYTES = AuthenticationPlugin.NONCE_BYTES;
     private static final int NONCE_FIRST_PART_BYTES = 8;
     private static final int RESERVED_BYTES = 10;
     private static final int STATUS_AUTOCOMMIT = 2;
@@ -21,14 +21,12 @@ public final class Challenge {
     private static final byte[] FAST_AUTHENTICATION_SUCCESS = {1, 3};
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    private final byte[] nonce = new byte[NONCE_BYTES];
+    private final byte[] nonce;
 
     public Challenge() {
-        RANDOM.nextBytes(nonce);
-        for (int i = 0; i < nonce.length; i++) {
-            // Drivers read the nonce as a zero-terminated ASCII string. Six bits a byte leave 120 random bits.
-            nonce[i] = (byte) ('0' + (nonce[i] & 0x3F));
-        }
+        byte[] randomBytes = new byte[NONCE_BYTES];
+        RANDOM.nextBytes(randomBytes);
+        nonce = AuthenticationPlugin.encodeNonce(randomBytes);
     }
 
     public void writeGreeting(PacketWriter writer, long connectionId, int capabilityFlags) {
@@ -50,8 +48,8 @@ public final class Challenge {
         writer.endPacket();
     }
 
-    /** Asks the client to answer this challenge again with the plugin called {@code pluginName}. */
-    public void writePluginSwitch(PacketWriter writer, String pluginName) {
+    /** Asks the client to answer {@code nonce} with the plugin called {@code pluginName}. */
+    public static void writePluginSwitch(PacketWriter writer, String pluginName, byte[] nonce) {
         writer.startPacket();
         writer.writeByte(PLUGIN_SWITCH_HEADER);
         writer.writeTerminatedString(pluginName);
@@ -60,9 +58,9 @@ public final class Challenge {
         writer.endPacket();
     }
 
-    /** Writes what the plugin of an accepted {@code proof} expects before the OK packet. */
-    public static void writeAcceptance(PacketWriter writer, PasswordProof proof) {
-        if (!proof.isEmpty() && proof.getPluginName().equals(CACHING_SHA2_PASSWORD)) {
+    /** Writes what the plugin that answered last for an accepted {@code proof} expects before the OK packet. */
+    public static void writeAcceptance(PacketWriter writer, PasswordProof proof, String pluginName) {
+        if (!proof.isEmpty() && pluginName.equals(CACHING_SHA2_PASSWORD)) {
             writer.startPacket();
             writer.writeBytes(FAST_AUTHENTICATION_SUCCESS);
             writer.endPacket();
@@ -70,6 +68,6 @@ public final class Challenge {
     }
 
     public PasswordProof createProof(String pluginName, byte[] response) {
-        return new ScrambledPassword(pluginName, nonce, response);
+        return new PasswordProof(pluginName, nonce, response, null);
     }
 }

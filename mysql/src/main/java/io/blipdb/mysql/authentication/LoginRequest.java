@@ -38,11 +38,6 @@ public record LoginRequest(String user, byte[] response, String database, int co
         return new LoginRequest(user, response, database, collationId, readPluginName(reader, capabilities));
     }
 
-    /** Returns this request with the client's answer to a plugin switch. */
-    public LoginRequest withResponse(String newPluginName, byte[] newResponse) {
-        return new LoginRequest(user, newResponse, database, collationId, newPluginName);
-    }
-
     private static byte[] readShortResponse(PayloadReader reader, Capabilities capabilities) {
         return capabilities.contains(Capabilities.SECURE_CONNECTION)
                 ? reader.readBytes(reader.readByte())

@@ -1,37 +1,42 @@
 package io.blipdb.sql.account;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.blipdb.sql.account.AuthenticationPlugin.CACHING_SHA2_PASSWORD;
 
-import com.google.common.hash.HashFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A password verifier.
  *
- * @param digest the plugin's hash function applied twice to the UTF-8 password, or empty if there is no password
+ * @param digest the plugin's digest; empty if there is no password or if it is {@code encrypted}
  * @param configured whether the password comes from the node's configuration, in which case it is never stored
  */
-public record Credential(AuthenticationPlugin plugin, byte[] digest, boolean configured) {
+public record Credential(
+        AuthenticationPlugin plugin, byte[] digest, @Nullable EncryptedDigests encrypted, boolean configured) {
     /** The stored form of a configured credential. Its digest matches no password. */
-    public static final Credential CONFIGURED_PLACEHOLDER =
-            new Credential(AuthenticationPlugin.CACHING_SHA2_PASSWORD, new byte[1], true);
+    public static final Credential CONFIGURED_PLACEHOLDER = new Credential(CACHING_SHA2_PASSWORD, new byte[1], null, true);
 
-    public Credential(AuthenticationPlugin plugin, byte[] digest) {
-        this(plugin, digest, false);
+    public static final Credential NO_PASSWORD = ofDigest(CACHING_SHA2_PASSWORD, new byte[0]);
+
+    public static Credential ofDigest(AuthenticationPlugin plugin, byte[] digest) {
+        return new Credential(plugin, digest, null, false);
     }
 
     public static Credential ofConfiguredPassword(String password) {
-        Credential credential = ofPassword(AuthenticationPlugin.CACHING_SHA2_PASSWORD, password);
-        return new Credential(credential.plugin(), credential.digest(), true);
+        byte[] digest = password.isEmpty() ? new byte[0] : CACHING_SHA2_PASSWORD.computeDigest(password);
+        return new Credential(CACHING_SHA2_PASSWORD, digest, null, true);
     }
 
-    public static Credential ofPassword(AuthenticationPlugin plugin, String password) {
+    /** Returns the form to store. It is slow for caching_sha2_password; mysql_native_password is unsalted, as in MySQL. */
+    public static Credential ofPassword(AuthenticationPlugin plugin, String user, String password) {
         if (password.isEmpty()) {
-            return new Credential(plugin, new byte[0]);
+            return ofDigest(plugin, new byte[0]);
         }
-        HashFunction function = plugin.getHashFunction();
-        return new Credential(
-                plugin,
-                function.hashBytes(function.hashString(password, UTF_8).asBytes())
-                        .asBytes());
+        return plugin == CACHING_SHA2_PASSWORD
+                ? new Credential(plugin, new byte[0], EncryptedDigests.create(user, password), false)
+                : ofDigest(plugin, plugin.computeDigest(password));
+    }
+
+    public boolean hasPassword() {
+        return digest.length > 0 || encrypted != null;
     }
 }

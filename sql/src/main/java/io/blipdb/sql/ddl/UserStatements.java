@@ -47,10 +47,9 @@ final class UserStatements {
                         if (editor.findAccount(name) != null) {
                             skippedNames.add(name);
                         } else {
-                            Credential noPassword =
-                                    Credential.ofPassword(AuthenticationPlugin.CACHING_SHA2_PASSWORD, "");
+                            
                             editor.putAccount(applySpecification(
-                                    new Account(name, noPassword, false, false, List.of()), user, statement.options()));
+                                    new Account(name, Credential.NO_PASSWORD, false, false, List.of()), user, statement.options()));
                         }
                     }
                 });
@@ -163,23 +162,24 @@ final class UserStatements {
     private static Account applySpecification(Account account, UserSpecification user, AccountOptions options) {
         return new Account(
                 account.name(),
-                createCredential(user, account.credential()),
+                createCredential(user, account),
                 requireNonNullElse(options.locked(), account.locked()),
                 requireNonNullElse(options.requireTls(), account.tlsRequired()),
                 account.grants());
     }
 
-    private static Credential createCredential(UserSpecification user, Credential current) {
+    private static Credential createCredential(UserSpecification user, Account account) {
+ Credential current = account.credential();
         AuthenticationPlugin plugin = user.plugin() == null ? current.plugin() : getPlugin(user.plugin());
         String hash = user.passwordHash();
-        if (user.plugin() != null && user.password() == null && hash == null && current.digest().length > 0) {
+        if (user.plugin() != null && user.password() == null && hash == null && current.hasPassword()) {
             // MySQL empties and expires the password. Without expiry, that would open the account to everyone.
             throw SqlException.unsupported("changing the plugin of an account without BY 'password'");
         }
         if (hash == null || hash.isEmpty()) {
             return user.plugin() == null && user.password() == null
                     ? current
-                    : Credential.ofPassword(plugin, requireNonNullElse(user.password(), ""));
+                    : Credential.ofPassword(plugin, account.name().user(), requireNonNullElse(user.password(), ""));
         }
         if (plugin != AuthenticationPlugin.MYSQL_NATIVE_PASSWORD) {
             throw SqlException.unsupported("IDENTIFIED WITH caching_sha2_password AS");
@@ -187,13 +187,11 @@ final class UserStatements {
         if (!NATIVE_PASSWORD_HASH.matcher(hash).matches()) {
             throw new SqlException(ErrorCode.PASSWORD_FORMAT);
         }
-        return new Credential(plugin, HexFormat.of().parseHex(hash.substring(1)));
+        return Credential.ofDigest(plugin, HexFormat.of().parseHex(hash.substring(1)));
     }
 
     private static AuthenticationPlugin getPlugin(String name) {
-        return Arrays.stream(AuthenticationPlugin.values())
-                .filter(plugin -> plugin.getPluginName().equalsIgnoreCase(name))
-                .findFirst()
+        return AuthenticationPlugin.findByName(name)
                 .orElseThrow(() -> new SqlException(ErrorCode.PLUGIN_IS_NOT_LOADED, name));
     }
 }

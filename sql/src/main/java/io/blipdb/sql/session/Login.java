@@ -1,5 +1,8 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.account.DigestCache;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
@@ -36,21 +39,21 @@ public record Login(
     /** The client has to repeat its proof with the plugin called {@code pluginName}. */
     public record PluginMismatch(String pluginName) implements Result {}
 
-    Result verify(Catalog catalog, InetAddress address) {
+    /** The client has to answer {@code nonce} with caching_sha2_password, which yields the proof's key response. */
+    public record KeyRequest(byte[] nonce) implements Result {}
+
+    /** The login has to be verified again after {@code decryption}. The session does that itself. */
+    record Pending(CompletableFuture<Void> decryption) implements Result {}
+
+    Result verify(Catalog catalog, InetAddress address, DigestCache digests) {
         Account account = catalog.getAccounts().findAccount(user, address);
-        // An unknown user goes through the same exchange as one with the default plugin and a wrong password.
-        AuthenticationPlugin plugin = account == null
-                ? AuthenticationPlugin.CACHING_SHA2_PASSWORD
-                : account.credential().plugin();
-        boolean isPasswordless = account != null && account.credential().digest().length == 0;
-        if (!proof.getPluginName().equals(plugin.getPluginName()) && !(isPasswordless && proof.isEmpty())) {
-            return new PluginMismatch(plugin.getPluginName());
+        PasswordCheck check = new PasswordCheck(user, address, proof, digests);
+        Optional<Result> nextStep = check.findNextStep(account == null ? null : account.credential());
+        if (nextStep.isPresent()) {
+            return nextStep.get();
         }
-        if (account == null
-                || !(isPasswordless ? proof.isEmpty() : proof.matchesCredential(account.credential()))
-                || (account.tlsRequired() && !encrypted)) {
-            throw new SqlException(
-                    ErrorCode.ACCESS_DENIED_ERROR, user, address.getHostAddress(), proof.isEmpty() ? "NO" : "YES");
+        if (account == null || (account.tlsRequired() && !encrypted)) {
+            throw check.createAccessError();
         }
         if (account.locked()) {
             throw new SqlException(ErrorCode.ACCOUNT_HAS_BEEN_LOCKED, user, address.getHostAddress());

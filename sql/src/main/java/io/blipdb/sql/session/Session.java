@@ -74,9 +74,9 @@ public final class Session implements AutoCloseable {
         CatalogTask<Login.Result> verification = new CatalogTask<>(
                 engine,
                 eventLoop,
-                (catalog, _) -> login.verify(catalog, client.getAddress().getAddress()));
+                (catalog, _) -> login.verify(catalog, client.getAddress().getAddress(), engine.getDigests()));
         deliverOutcome(
-                barrier.thenCompose(_ -> verification.start()),
+                barrier.thenCompose(_ -> verifyLogin(verification)),
                 result -> {
                     if (result instanceof Login.Accepted accepted) {
                         acceptLogin(login, accepted);
@@ -183,10 +183,10 @@ public final class Session implements AutoCloseable {
     /** Returns the session's account in {@code catalog}. A dropped account has no privileges. */
     Account getAccount(Catalog catalog) {
         if (account == null || accountCatalogVersion != catalog.getVersion()) {
-            Credential noCredential = Credential.ofPassword(AuthenticationPlugin.CACHING_SHA2_PASSWORD, "");
+            
             account = requireNonNullElse(
                     catalog.getAccounts().findAccount(accountName),
-                    new Account(accountName, noCredential, true, false, List.of()));
+                    new Account(accountName, Credential.NO_PASSWORD, true, false, List.of()));
             accountCatalogVersion = catalog.getVersion();
         }
         return account;
@@ -237,6 +237,12 @@ public final class Session implements AutoCloseable {
             close();
         }
         return !isClosed;
+    }
+
+    private static CompletableFuture<Login.Result> verifyLogin(CatalogTask<Login.Result> verification) {
+        return verification.start().thenCompose(result -> result instanceof Login.Pending pending
+                ? pending.decryption().thenCompose(_ -> verifyLogin(verification))
+                : CompletableFuture.completedFuture(result));
     }
 
     private void acceptLogin(Login login, Login.Accepted accepted) {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.account.DigestCache;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Credential;
@@ -32,6 +33,7 @@ public final class SqlEngine implements AutoCloseable {
     private final NamedLockService namedLocks;
     private final NamedLockService tableLocks;
     private final WorkerPool workers;
+    private final DigestCache digests = new DigestCache();
     private final SessionRegistry sessions = new SessionRegistry();
     private final SystemVariables globalVariables = SystemVariables.createGlobalScope();
     private final LongAdder[] counters =
@@ -99,6 +101,7 @@ public final class SqlEngine implements AutoCloseable {
         catalogService.close();
         namedLocks.close();
         tableLocks.close();
+        digests.close();
         workers.close();
     }
 
@@ -114,6 +117,10 @@ public final class SqlEngine implements AutoCloseable {
     TransactionManager getTransactionManager() {
         return transactionManager;
     }
+
+    DigestCache getDigests() {
+ return digests;
+ }
 
     LocalCatalog getLocalCatalog() {
         return localCatalog;

@@ -20,7 +20,7 @@ class AccountsTest {
         "100.3.0.1, %"
     })
     void mostSpecificHostPatternIsChosen(String address, String expectedHost) {
-        Credential credential = Credential.ofPassword(AuthenticationPlugin.MYSQL_NATIVE_PASSWORD, "secret");
+        Credential credential = Credential.NO_PASSWORD;
         Accounts accounts =
                 new Accounts(Stream.of("%", "10.%", "10.1.2.0/24", "10.2.0.0/255.255.0.0", "10.1.2.3", "localhost")
                         .map(host -> new Account(new AccountName("clerk", host), credential, false, false, List.of()))

@@ -1,5 +1,9 @@
 package io.blipdb.sql.ddl;
 
+import io.blipdb.sql.account.AuthenticationPlugin;
+import io.blipdb.sql.account.EncryptedDigests;
+import io.blipdb.sql.session.Login;
+import io.blipdb.sql.session.PasswordProof;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -149,15 +153,47 @@ class AccountStatementsTest {
     void rootPasswordFollowsTheConfigurationUntilAlterUserChangesIt() {
         Credential regenerated = Credential.ofConfiguredPassword("regenerated");
         CatalogCache restoredCatalog = new CatalogCache(database.getTransactionManager(), regenerated);
-        assertThat(getRootDigest(restoredCatalog)).isEqualTo(regenerated.digest());
+        assertThat(getRootCredential(restoredCatalog)).isSameAs(regenerated);
         root.execute("ALTER USER root IDENTIFIED BY 'changed'");
-        assertThat(getRootDigest(restoredCatalog))
-                .isEqualTo(Credential.ofConfiguredPassword("changed").digest());
+        assertThat(getRootCredential(restoredCatalog).configured()).isFalse();
+        assertThat(database.connect("root", "changed", null).queryRow("SELECT CURRENT_USER()")).isEqualTo("root@%");
     }
 
-    private static byte[] getRootDigest(CatalogCache cache) {
-        return requireNonNull(cache.getLocalCatalog().getAccounts().findAccount(AccountName.ROOT))
-                .credential()
-                .digest();
+    @Test
+    void equalPasswordsAreStoredDifferentlyAndWithoutTheirDigest() {
+        CatalogCache cache = new CatalogCache(database.getTransactionManager(), Credential.NO_PASSWORD);
+        root.execute("ALTER USER root IDENTIFIED BY 'same'");
+        Credential first = getRootCredential(cache);
+        root.execute("ALTER USER root IDENTIFIED BY 'same'");
+
+        assertThat(first.digest()).isEmpty();
+        assertThat(getRootCredential(cache).encrypted().ciphertexts()).doesNotContainAnyElementsOf(first.encrypted().ciphertexts());
+    }
+
+    @Test
+    void keyResponseWithoutAnAnswerToTheRandomNonceIsRefused() {
+        root.execute("CREATE USER cashier IDENTIFIED BY 'secret'");
+        AuthenticationPlugin plugin = AuthenticationPlugin.CACHING_SHA2_PASSWORD;
+        byte[] keyResponse = plugin.computeResponse("secret", EncryptedDigests.deriveNonce("cashier"));
+        byte[] nonce = new byte[AuthenticationPlugin.NONCE_BYTES];
+        PasswordProof stale = new PasswordProof(plugin.getPluginName(), nonce, keyResponse, keyResponse);
+
+        assertThatThrownBy(() -> root.logIn("cashier", stale)).hasMessageContaining("Access denied");
+        assertThat(root.logIn("cashier", stale.withResponse(plugin.getPluginName(), plugin.computeResponse("secret", nonce))))
+                .isInstanceOf(Login.Accepted.class);
+    }
+
+    @Test
+    void renamedAccountKeepsItsPasswordAndAChangedOneInvalidatesTheCachedDigest() {
+        root.execute("CREATE USER cashier IDENTIFIED BY 'first'; RENAME USER cashier TO teller");
+        database.connect("teller", "first", null).close();
+        root.execute("ALTER USER teller IDENTIFIED BY 'second'");
+
+        assertThatThrownBy(() -> database.connect("teller", "first", null)).hasMessageContaining("Access denied");
+        database.connect("teller", "second", null).close();
+    }
+
+    private static Credential getRootCredential(CatalogCache cache) {
+        return requireNonNull(cache.getLocalCatalog().getAccounts().findAccount(AccountName.ROOT)).credential();
     }
 }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.testing;
 
+import io.blipdb.sql.account.AuthenticationPlugin;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Iterables;
 import io.blipdb.replication.BlockingTransactions;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A session that runs SQL text. A failed statement throws its {@link SqlException}. */
 public final class TestConnection implements AutoCloseable {
+    private static final byte[] NONCE = new byte[AuthenticationPlugin.NONCE_BYTES];
+
     private final RecordingClient client;
 
     public TestConnection(SqlEngine engine) {
@@ -24,12 +27,22 @@ public final class TestConnection implements AutoCloseable {
     }
 
     public void logIn(String user, String password, @Nullable String database) {
-        Login.Result result = new Login.PluginMismatch("");
-        while (result instanceof Login.PluginMismatch(String pluginName)) {
-            Login login =
-                    new Login(user, new PlainPassword(pluginName, password), database, Collation.DEFAULT, false, false);
-            result = awaitResult(client.logIn(login));
+        PasswordProof proof = new PasswordProof("", NONCE, new byte[0], null);
+        while (true) {
+            Login.Result result = awaitResult(client.logIn(new Login(user, proof, database, Collation.DEFAULT, false, false)));
+            if (result instanceof Login.PluginMismatch(String pluginName)) {
+                proof = proof.withResponse(pluginName, computeResponse(pluginName, password, NONCE));
+            } else if (result instanceof Login.KeyRequest(byte[] nonce)) {
+                proof = proof.withKeyResponse(computeResponse("caching_sha2_password", password, nonce));
+            } else {
+                return;
+            }
         }
+    }
+
+    /** Presents {@code proof} once. */
+    public Login.Result logIn(String user, PasswordProof proof) {
+        return awaitResult(client.logIn(new Login(user, proof, null, Collation.DEFAULT, false, false)));
     }
 
     /** Runs one or more statements, separated by semicolons, and returns the answer to the last. */
@@ -91,21 +104,7 @@ public final class TestConnection implements AutoCloseable {
         return future.join();
     }
 
-    private record PlainPassword(String pluginName, String password) implements PasswordProof {
-        @Override
-        public String getPluginName() {
-            return pluginName;
-        }
-
-        @Override
-        public boolean isEmpty() {
-            return password.isEmpty();
-        }
-
-        @Override
-        public boolean matchesCredential(Credential credential) {
-            return Arrays.equals(
-                    Credential.ofPassword(credential.plugin(), password).digest(), credential.digest());
-        }
+    private static byte[] computeResponse(String pluginName, String password, byte[] nonce) {
+        return password.isEmpty() ? new byte[0] : AuthenticationPlugin.findByName(pluginName).orElseThrow().computeResponse(password, nonce);
     }
 }

@@ -35,7 +35,7 @@ final class PausedChange {
         TransactionManager manager = database.getTransactionManager();
         transactions = new CatalogTransactions(
                 manager,
-                new CatalogCache(manager, Credential.ofPassword(AuthenticationPlugin.CACHING_SHA2_PASSWORD, "")));
+                new CatalogCache(manager, Credential.NO_PASSWORD));
         var alter = (SchemaStatement.AlterTable)
                 SqlParser.parsePrepared(sql, ParserOptions.DEFAULT).statement();
         var context = new StrictEvaluationContext(ZoneOffset.UTC, Instant.EPOCH, _ -> false);

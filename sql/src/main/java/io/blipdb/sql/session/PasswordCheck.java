@@ -1,0 +1,72 @@
+package io.blipdb.sql.session;
+
+import static io.blipdb.sql.account.AuthenticationPlugin.CACHING_SHA2_PASSWORD;
+
+import io.blipdb.sql.account.AuthenticationPlugin;
+import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.account.DigestCache;
+import io.blipdb.sql.account.EncryptedDigests;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import java.net.InetAddress;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the proof of one login with a credential. */
+record PasswordCheck(String user, InetAddress address, PasswordProof proof, DigestCache digests) {
+    /**
+     * Returns nothing if the proof is valid, or else what is needed to decide that. Throws if it is invalid. An unknown
+     * user, whose {@code credential} is null, goes through the same exchange as one with a wrong password.
+     */
+    Optional<Login.Result> findNextStep(@Nullable Credential credential) {
+        if (credential == null || credential.encrypted() != null) {
+            return checkEncryptedDigests(credential == null ? null : credential.encrypted());
+        }
+        AuthenticationPlugin plugin = credential.plugin();
+        if (!credential.hasPassword() && proof.isEmpty()) {
+            return Optional.empty();
+        }
+        if (!usesPlugin(plugin)) {
+            return Optional.of(new Login.PluginMismatch(plugin.getPluginName()));
+        }
+        if (!plugin.isValidResponse(proof.response(), credential.digest(), proof.nonce())) {
+            throw createAccessError();
+        }
+        return Optional.empty();
+    }
+
+    SqlException createAccessError() {
+        return new SqlException(ErrorCode.ACCESS_DENIED_ERROR, user, address.getHostAddress(), proof.isEmpty() ? "NO" : "YES");
+    }
+
+    /** Accepts a response of either plugin, because most drivers answer only one further challenge. */
+    private Optional<Login.Result> checkEncryptedDigests(@Nullable EncryptedDigests encrypted) {
+        if (proof.isEmpty() && usesPlugin(CACHING_SHA2_PASSWORD)) {
+            throw createAccessError();
+        }
+        byte[] keyResponse = proof.keyResponse();
+        if (encrypted != null && keyResponse != null) {
+            CompletableFuture<Void> decryption = digests.startDecryption(encrypted, keyResponse);
+            if (!decryption.isDone()) {
+                return Optional.of(new Login.Pending(decryption));
+            }
+        }
+        AuthenticationPlugin plugin = AuthenticationPlugin.findByName(proof.pluginName()).orElse(CACHING_SHA2_PASSWORD);
+        byte[] digest = encrypted == null ? null : digests.findDigest(encrypted, plugin);
+        if (digest != null && (proof.isEmpty() || !usesPlugin(plugin))) {
+            return Optional.of(new Login.PluginMismatch(CACHING_SHA2_PASSWORD.getPluginName()));
+        }
+        if (digest != null && plugin.isValidResponse(proof.response(), digest, proof.nonce())) {
+            return Optional.empty();
+        }
+        if (keyResponse != null) {
+            throw createAccessError();
+        }
+        return Optional.of(new Login.KeyRequest(encrypted == null ? EncryptedDigests.deriveNonce(user) : encrypted.nonce()));
+    }
+
+    private boolean usesPlugin(AuthenticationPlugin plugin) {
+        return proof.pluginName().equals(plugin.getPluginName());
+    }
+}
