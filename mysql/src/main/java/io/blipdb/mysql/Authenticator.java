@@ -1,7 +1,5 @@
 package io.blipdb.mysql;
 
-import java.util.function.Function;
-import io.blipdb.sql.account.AuthenticationPlugin;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
@@ -9,12 +7,14 @@ import io.blipdb.mysql.authentication.Challenge;
 import io.blipdb.mysql.authentication.LoginRequest;
 import io.blipdb.mysql.packet.Capabilities;
 import io.blipdb.mysql.packet.PayloadReader;
+import io.blipdb.sql.account.AuthenticationPlugin;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.Login;
 import io.blipdb.sql.session.PasswordProof;
 import io.blipdb.sql.type.Collation;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /** Runs the connection phase: greeting, optional TLS upgrade, login and plugin switch. Any failure closes the connection. */
 final class Authenticator {
@@ -49,11 +49,12 @@ final class Authenticator {
         LoginRequest request = LoginRequest.readChangeUser(reader, getCapabilities());
         isAuthenticated = false;
         if (hasSentKeyRequest) {
- // Some drivers answer the most recent nonce, which was not a random one.
- repeatChallenge(request, challenge.createProof(request.pluginName(), request.response()), request.pluginName());
-} else {
- startLogin(request);
-}
+            // Some drivers answer the most recent nonce, which was not a random one.
+            repeatChallenge(
+                    request, challenge.createProof(request.pluginName(), request.response()), request.pluginName());
+        } else {
+            startLogin(request);
+        }
     }
 
     private void readHandshakeResponse(byte[] payload) {
@@ -87,7 +88,11 @@ final class Authenticator {
                 Collation.findById(request.collationId()).orElse(Collation.DEFAULT),
                 getCapabilities().contains(Capabilities.INTERACTIVE),
                 isEncrypted);
-        output.getSession().logIn(login, result -> handleResult(result, request, proof, activePluginName), connection::closeWithError);
+        output.getSession()
+                .logIn(
+                        login,
+                        result -> handleResult(result, request, proof, activePluginName),
+                        connection::closeWithError);
     }
 
     private void handleResult(Login.Result result, LoginRequest request, PasswordProof proof, String activePluginName) {
@@ -101,7 +106,8 @@ final class Authenticator {
             repeatChallenge(request, proof, pluginName);
         } else if (result instanceof Login.KeyRequest(byte[] nonce)) {
             hasSentKeyRequest = true;
-            sendChallenge(request, AuthenticationPlugin.CACHING_SHA2_PASSWORD.getPluginName(), nonce, proof::withKeyResponse);
+            sendChallenge(
+                    request, AuthenticationPlugin.CACHING_SHA2_PASSWORD.getPluginName(), nonce, proof::withKeyResponse);
         }
     }
 
@@ -109,7 +115,8 @@ final class Authenticator {
         sendChallenge(request, pluginName, proof.nonce(), response -> proof.withResponse(pluginName, response));
     }
 
-    private void sendChallenge(LoginRequest request, String pluginName, byte[] nonce, Function<byte[], PasswordProof> proofFactory) {
+    private void sendChallenge(
+            LoginRequest request, String pluginName, byte[] nonce, Function<byte[], PasswordProof> proofFactory) {
         Challenge.writePluginSwitch(output.getPackets(), pluginName, nonce);
         output.sendPackets();
         connection.expectPayload(response -> logIn(request, proofFactory.apply(response), pluginName));

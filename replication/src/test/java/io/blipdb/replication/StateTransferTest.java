@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.testing.ClusterFixture;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -71,14 +72,41 @@ class StateTransferTest extends ClusterFixture {
     }
 
     @Test
-    void joinerChangesDonorWhenTheDonorCrashes() {
+    void joinerChangesDonorWhenTheDonorStaysDown() {
         cluster.awaitSuccess(cluster.getNode(0).getCore().flushStore());
         cluster.restartNode(JOINER);
         waitForHalfOfTheData();
+        cluster.getNode(0).crash();
+        cluster.advanceTime(Duration.ofSeconds(2));
         cluster.restartNode(0);
 
         assertTransferCompleted();
-        assertThat(cluster.getNode(1).getCounter("snapshot_bytes_sent")).isGreaterThan(DATA_BYTES);
+        assertThat(cluster.getNode(0).getCounter("snapshot_bytes_sent")).isZero();
+        assertThat(cluster.getNode(1).getCounter("snapshot_bytes_sent")).isGreaterThan(DATA_BYTES / 2);
+    }
+
+    @Test
+    void restartedDonorSendsOnlyTheFilesThatAreMissingOrChanged() {
+        cluster.restartNode(JOINER);
+        cluster.waitUntil(() -> cluster.getNode(JOINER).getCounter("snapshot_received_bytes") > DATA_BYTES * 3L / 4);
+        cluster.commitOn(0, writer -> writeRow(writer, 1, 10));
+        cluster.restartNode(0);
+
+        assertTransferCompleted();
+        assertThat(cluster.getNode(0).getCounter("snapshot_bytes_sent")).isBetween(1L, DATA_BYTES * 3L / 4);
+        assertThat(cluster.getNode(1).getCounter("snapshot_bytes_sent")).isZero();
+    }
+
+    @Test
+    void fileOfTheSameNameAndSizeIsNotReusedIfItsContentHasChanged() {
+        byte[] changedValue = new byte[DATA_BYTES];
+        Arrays.fill(changedValue, (byte) 1);
+        cluster.restartNode(JOINER);
+        waitForHalfOfTheData();
+        cluster.commitOn(0, writer -> writer.put(createKey(OTHER_TABLE, 0), changedValue, ColumnMask.ALL));
+        cluster.restartNode(0);
+
+        assertTransferCompleted();
     }
 
     @Test

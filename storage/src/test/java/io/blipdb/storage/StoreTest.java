@@ -138,6 +138,33 @@ class StoreTest {
     }
 
     @Test
+    void tableFileKeepsItsFingerprintAcrossCheckpointsButNotAcrossStores() throws IOException {
+        try (Store store = openFilledStore("store");
+                Store other = openFilledStore("other")) {
+            CheckpointFormat format = store.getCheckpointFormat();
+            store.createCheckpoint(directory.resolve("checkpoint"));
+
+            assertThat(format.computeFingerprint(findFile(directory.resolve("checkpoint"), ".sst")))
+                    .isEqualTo(format.computeFingerprint(findFile(directory.resolve("store"), ".sst")))
+                    .isNotEqualTo(format.computeFingerprint(findFile(directory.resolve("other"), ".sst")));
+        }
+    }
+
+    @Test
+    void damagedOrMissingFileOfACheckpointFailsVerification() throws IOException {
+        Path checkpoint = createCheckpoint();
+        Path file = findFile(checkpoint, ".sst");
+        try (Store joiner = openStore("joiner")) {
+            CheckpointFormat format = joiner.getCheckpointFormat();
+            format.verifyFile(file);
+            damageFile(file);
+            assertThatThrownBy(() -> format.verifyFile(file)).hasMessageContaining("is corrupt");
+            Files.delete(file);
+            assertThatThrownBy(() -> format.verifyDirectory(checkpoint)).isInstanceOf(StorageException.class);
+        }
+    }
+
+    @Test
     void damagedBackupIsNotRestored() throws IOException {
         Path checkpoint = createCheckpoint();
         damageFile(findFile(checkpoint, ".sst"));

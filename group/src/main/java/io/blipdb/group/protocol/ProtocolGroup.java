@@ -1,6 +1,5 @@
 package io.blipdb.group.protocol;
 
-import io.blipdb.group.transport.TransferPath;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -21,6 +20,7 @@ import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.log.Log;
 import io.blipdb.group.state.NodeContext;
+import io.blipdb.group.transport.TransferPath;
 import io.blipdb.group.transport.Transport;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -71,7 +71,8 @@ public final class ProtocolGroup implements Group, HostedProtocol {
 
     @Override
     public void start(DeliveryPosition position, GroupListener listener) {
-        transferPath.setReceiver((senderId, payload) -> listener.onDirectMessage(senderId, Channel.TRANSFER_CHUNKS, payload));
+        transferPath.setReceiver(
+                (senderId, payload) -> listener.onDirectMessage(senderId, Channel.TRANSFER_CHUNKS, payload));
         coreThread.execute(() -> {
             checkState(core == null, "the group is already started");
             core = new ProtocolCore(
@@ -123,8 +124,8 @@ public final class ProtocolGroup implements Group, HostedProtocol {
         Objects.checkIndex(memberId, Member.ID_LIMIT);
         checkPayloadSize(payload, MAX_DIRECT_MESSAGE_BYTES);
         if (channel == Channel.TRANSFER_CHUNKS && transferPath.trySend(memberId, payload)) {
- return;
- }
+            return;
+        }
         coreThread.execute(() -> {
             if (getComponents().isIncarnationDurable()) {
                 getComponents().context.messenger().sendMessage(memberId, new Message.Direct(channel, payload));

@@ -63,7 +63,8 @@ public final class GroupRuntime implements Closeable {
             loop.close();
             throw e;
         }
-        group = new ProtocolGroup(config, log, loop.getTransport(), loop.getTransferPath(), loop, new SecureRandom(), events);
+        group = new ProtocolGroup(
+                config, log, loop.getTransport(), loop.getTransferPath(), loop, new SecureRandom(), events);
         loop.attachProtocol(group);
         allocator.scheduleWithFixedDelay(() -> measureFreeSpace(options.logDirectory()), 0, 1, TimeUnit.SECONDS);
     }

@@ -1,16 +1,16 @@
 package io.blipdb.group.runtime;
 
-import io.blipdb.group.transport.TransferPath;
-import io.blipdb.group.transport.tcp.TransferLinks;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.group.protocol.HostedProtocol;
 import io.blipdb.group.transport.RoutingTransport;
+import io.blipdb.group.transport.TransferPath;
 import io.blipdb.group.transport.TransportListener;
 import io.blipdb.group.transport.tcp.PeerTls;
 import io.blipdb.group.transport.tcp.SocketBackend;
 import io.blipdb.group.transport.tcp.TcpLinks;
+import io.blipdb.group.transport.tcp.TransferLinks;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;

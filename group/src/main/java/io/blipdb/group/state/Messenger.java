@@ -70,7 +70,8 @@ public final class Messenger {
     private static TrafficClass classifyMessage(Message message) {
         boolean bulk = message instanceof Message.Submission
                 || message instanceof Message.Entries
-                || (message instanceof Message.Direct direct && (direct.channel() == Channel.STATE_TRANSFER || direct.channel() == Channel.TRANSFER_CHUNKS));
+                || (message instanceof Message.Direct direct
+                        && (direct.channel() == Channel.STATE_TRANSFER || direct.channel() == Channel.TRANSFER_CHUNKS));
         return bulk ? TrafficClass.BULK : TrafficClass.CONTROL;
     }
 }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,42 @@ class ProtocolLoopTest {
 
         first.close();
         duplicate.sendUntilReceived(second, CONTROL, new byte[] {2});
+    }
+
+    @Test
+    void transferPathCarriesRequestsAndRepliesOffTheGroupThread() throws Exception {
+        byte[] chunk = new byte[1 << 20];
+        new Random(1).nextBytes(chunk);
+        var threadName = new CompletableFuture<String>();
+        var reply = new CompletableFuture<byte[]>();
+        first.setPeer(1, second.loop.getPort());
+        first.loop.getTransferPath().setReceiver((senderId, _) -> {
+            threadName.complete(Thread.currentThread().getName());
+            first.loop.getTransferPath().trySend(senderId, chunk);
+        });
+        second.loop.getTransferPath().setReceiver((_, payload) -> reply.complete(payload));
+
+        while (!reply.isDone()) {
+            second.loop.getTransferPath().trySend(0, new byte[] {1});
+            second.awaitTicks(20);
+        }
+
+        assertThat(reply.get()).isEqualTo(chunk);
+        assertThat(threadName.get()).startsWith("peer-transfer");
+    }
+
+    @Test
+    void transferPathRefusesACertificateThatNamesNoMember() throws Exception {
+        LoopbackMember stranger = startMember(0, "node7", authority);
+        second.loop.getTransferPath().setReceiver((_, payload) -> second.frames.add(payload));
+        stranger.setPeer(1, second.loop.getPort());
+
+        for (int attempt = 0; attempt < 300; attempt++) {
+            stranger.loop.getTransferPath().trySend(1, new byte[] {1});
+            stranger.awaitTicks(1);
+        }
+
+        assertThat(second.frames).isEmpty();
     }
 
     @Test

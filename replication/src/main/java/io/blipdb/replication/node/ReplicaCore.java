@@ -234,7 +234,8 @@ public final class ReplicaCore {
         public void onDirectMessage(int senderId, Channel channel, byte[] payload) {
             switch (channel) {
                 case LOCKS -> dispatchMessage(controlExecutor, services.locks()::handleFrame, senderId, payload);
-                case STATE_TRANSFER, TRANSFER_CHUNKS -> dispatchMessage(transferExecutor, transfer::handleMessage, senderId, payload);
+                case STATE_TRANSFER, TRANSFER_CHUNKS ->
+                    dispatchMessage(transferExecutor, transfer::handleMessage, senderId, payload);
                 case ADMIN -> dispatchMessage(applyExecutor, verifier::handleMessage, senderId, payload);
             }
         }

@@ -1,13 +1,12 @@
 package io.blipdb.replication.transfer;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.MoreFiles;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.LogPin;
 import io.blipdb.replication.metrics.Counter;
 import io.blipdb.storage.Directories;
-import java.nio.file.FileStore;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -48,11 +47,16 @@ final class DonorSession implements AutoCloseable {
         }
         checkpointSeqno = context.store().createCheckpoint(directory).seqno();
         manifest = Manifest.describeDirectory(
-                checkpointId, context.group().getLocalMemberId(), checkpointSeqno, directory, context.store().getCheckpointFormat());
+                checkpointId,
+                context.group().getLocalMemberId(),
+                checkpointSeqno,
+                directory,
+                context.store().getCheckpointFormat());
         LOGGER.info(
                 "Sending a full copy of {} MiB at seqno {} to {}",
                 manifest.getTotalBytes() >> 20,
-                checkpointSeqno, context.getMemberName(joinerId));
+                checkpointSeqno,
+                context.getMemberName(joinerId));
         sendManifest();
     }
 
@@ -69,7 +73,8 @@ final class DonorSession implements AutoCloseable {
 
     void sendChunk(TransferMessage.ChunkRequest request) {
         lastActivityNanos = context.ticker().read();
-        Path file = directory.resolve(requireNonNull(manifest).files().get(request.fileIndex()).name());
+        Path file = directory.resolve(
+                requireNonNull(manifest).files().get(request.fileIndex()).name());
         byte[] bytes = Directories.executeUnchecked(() -> MoreFiles.asByteSource(file)
                 .slice(request.offset(), TransferMessage.CHUNK_BYTES)
                 .read());

@@ -1,9 +1,9 @@
 package io.blipdb.replication.transfer;
 
 import com.google.common.collect.Comparators;
-import io.blipdb.group.GroupStatus;
 import io.blipdb.group.GroupStatus.MemberStatus;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * How long a joiner waits for a donor that makes no progress. Another donor has other files, so a change discards what
@@ -21,15 +21,16 @@ final class DonorTimeout {
 
     private DonorTimeout() {}
 
-    static Duration computeTimeout(GroupStatus status, int donorId, long receivedBytes) {
+    static Duration computeTimeout(List<MemberStatus> members, int donorId, long receivedBytes) {
         if (receivedBytes <= NEGLIGIBLE_BYTES) {
-            boolean isDonorReachable = status.members().stream()
-                    .anyMatch(member -> member.member().id() == donorId && member.reachable());
+            boolean isDonorReachable =
+                    members.stream().anyMatch(member -> member.member().id() == donorId && member.reachable());
             return isDonorReachable ? BLIP_TIMEOUT : MIN_TIMEOUT;
         }
         // Without a majority of other members, the whole cluster may be waiting for the joiner.
-        long otherReachableCount = status.members().stream().filter(MemberStatus::reachable).count() - 1;
-        int divisor = 2 * otherReachableCount > status.members().size() ? 1 : OUTAGE_DIVISOR;
+        long otherReachableCount =
+                members.stream().filter(MemberStatus::reachable).count() - 1;
+        int divisor = 2 * otherReachableCount > members.size() ? 1 : OUTAGE_DIVISOR;
         Duration timeout = Duration.ofSeconds(receivedBytes / ASSUMED_BYTES_PER_SECOND / divisor);
         return Comparators.min(Comparators.max(timeout, BLIP_TIMEOUT), MAX_TIMEOUT);
     }

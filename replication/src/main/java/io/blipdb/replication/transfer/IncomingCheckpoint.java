@@ -1,19 +1,18 @@
 package io.blipdb.replication.transfer;
 
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import com.google.common.collect.Sets;
-import java.util.concurrent.CompletionException;
 import io.blipdb.storage.Directories;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 
 /**
  * The received part of a checkpoint. A file moves from {@code partial} to {@code complete} only after its fsync and
@@ -64,8 +63,8 @@ final class IncomingCheckpoint {
     /** Takes the chunks of each file in order. Throws {@link CompletionException} if an earlier file is damaged. */
     void appendChunk(TransferMessage.Chunk chunk) {
         if (syncCompletion.isCompletedExceptionally()) {
- throw new CompletionException(syncCompletion.exceptionNow());
- }
+            throw new CompletionException(syncCompletion.exceptionNow());
+        }
         Manifest.FileEntry file = manifest.files().get(chunk.request().fileIndex());
         Path partial = partialDirectory.resolve(file.name());
         Directories.executeUnchecked(() -> {

@@ -1,18 +1,18 @@
 package io.blipdb.replication.transfer;
 
-import java.io.IOException;
-import java.util.concurrent.CompletionException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.storage.Directories;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One attempt to fetch a checkpoint from one donor and install it. */
 final class JoinAttempt {
@@ -60,7 +60,8 @@ final class JoinAttempt {
 
     private CompletableFuture<DeliveryPosition> installFiles(Path files) {
         sendFinished(download.join().getManifest());
-        return CompletableFuture.runAsync(() -> context.store().getCheckpointFormat().verifyDirectory(files), context.workerExecutor())
+        return CompletableFuture.runAsync(
+                        () -> context.store().getCheckpointFormat().verifyDirectory(files), context.workerExecutor())
                 .thenCompose(_ -> context.installer().apply(files))
                 .whenCompleteAsync((_, _) -> Directories.deleteRecursively(directory), context.executor());
     }
@@ -70,10 +71,10 @@ final class JoinAttempt {
     }
 
     int getDonorId() {
- return donorId;
- }
+        return donorId;
+    }
 
- /** Handles a message of the donor, or with null only the passage of time. */
+    /** Handles a message of the donor, or with null only the passage of time. */
     void advanceDownload(@Nullable TransferMessage message) {
         if (download.isDone()) {
             if (download.state() == Future.State.SUCCESS && isRepeatDue()) {
@@ -111,9 +112,13 @@ final class JoinAttempt {
             sendFinished(manifest);
             return false;
         }
-        downloader = new ChunkDownloader(
-                context, manifest, new IncomingCheckpoint(context, directory, manifest));
-        LOGGER.info("Receiving a full copy of {} MiB at seqno {} from {}; {} MiB are already here", manifest.getTotalBytes() >> 20, manifest.seqno(), context.getMemberName(donorId), getProgress().receivedBytes() >> 20);
+        downloader = new ChunkDownloader(context, manifest, new IncomingCheckpoint(context, directory, manifest));
+        LOGGER.info(
+                "Receiving a full copy of {} MiB at seqno {} from {}; {} MiB are already here",
+                manifest.getTotalBytes() >> 20,
+                manifest.seqno(),
+                context.getMemberName(donorId),
+                getProgress().receivedBytes() >> 20);
         return true;
     }
 
@@ -121,7 +126,12 @@ final class JoinAttempt {
         long nowNanos = context.ticker().read();
         if (downloader != null && downloader.isComplete()) {
             download.complete(downloader);
-        } else if (nowNanos - lastProgressNanos > DonorTimeout.computeTimeout(context.group().getStatus(), donorId, getProgress().receivedBytes()).toNanos()) {
+        } else if (nowNanos - lastProgressNanos
+                > DonorTimeout.computeTimeout(
+                                context.group().getStatus().members(),
+                                donorId,
+                                getProgress().receivedBytes())
+                        .toNanos()) {
             throw new TimeoutException(
                     "no progress for " + TimeUnit.NANOSECONDS.toSeconds(nowNanos - lastProgressNanos) + " s");
         } else if (downloader != null) {

@@ -1,8 +1,8 @@
 package io.blipdb.replication.transfer;
 
-import io.blipdb.storage.CheckpointFormat;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.blipdb.storage.CheckpointFormat;
 import io.blipdb.storage.Directories;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,10 +18,13 @@ record Manifest(long checkpointId, int donorId, long seqno, List<FileEntry> file
         }
     }
 
-    static Manifest describeDirectory(long checkpointId, int donorId, long seqno, Path directory, CheckpointFormat format) {
+    static Manifest describeDirectory(
+            long checkpointId, int donorId, long seqno, Path directory, CheckpointFormat format) {
         List<FileEntry> files = Directories.listEntries(directory).stream()
                 .map(file -> new FileEntry(
-                        file.getFileName().toString(), Directories.executeUnchecked(() -> Files.size(file)), format.computeFingerprint(file)))
+                        file.getFileName().toString(),
+                        Directories.executeUnchecked(() -> Files.size(file)),
+                        format.computeFingerprint(file)))
                 .toList();
         return new Manifest(checkpointId, donorId, seqno, files);
     }

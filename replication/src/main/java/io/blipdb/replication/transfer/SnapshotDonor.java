@@ -1,10 +1,10 @@
 package io.blipdb.replication.transfer;
 
-import java.nio.file.FileStore;
-import java.nio.file.Files;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.storage.Directories;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +72,9 @@ final class SnapshotDonor {
     void onTick() {
         for (int joinerId : List.copyOf(sessions.keySet())) {
             if (isDiskNearlyFull()) {
-                LOGGER.warn("Stopped the full copy for {}, because the local disk is nearly full", context.getMemberName(joinerId));
+                LOGGER.warn(
+                        "Stopped the full copy for {}, because the local disk is nearly full",
+                        context.getMemberName(joinerId));
                 closeSession(joinerId);
             } else if (requireNonNull(sessions.get(joinerId)).checkExpired()) {
                 closeSession(joinerId);

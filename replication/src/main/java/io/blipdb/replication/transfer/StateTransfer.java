@@ -1,12 +1,12 @@
 package io.blipdb.replication.transfer;
 
-import java.nio.file.FileSystemException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.replication.metrics.Counter;
 import io.blipdb.storage.Directories;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -53,7 +53,9 @@ public final class StateTransfer {
     public void receiveSnapshot(List<Integer> donorIds, DeliveryPosition position) {
         int donorId = chooseDonor(donorIds);
         LOGGER.info(
-                "No peer's log reaches back to seqno {}; requesting a full copy from {}", position.seqno(), context.getMemberName(donorId));
+                "No peer's log reaches back to seqno {}; requesting a full copy from {}",
+                position.seqno(),
+                context.getMemberName(donorId));
         var started = new JoinAttempt(context, donorId, position.seqno(), incomingDirectory);
         attempt = started;
         incomingFilesPossible = true;
@@ -64,7 +66,7 @@ public final class StateTransfer {
                             if (failure == null) {
                                 resumeDelivery(requireNonNull(installed));
                             } else {
-recordFailure(started, Throwables.getRootCause(failure));
+                                recordFailure(started, Throwables.getRootCause(failure));
                                 retry = new Retry(position, context.ticker().read());
                             }
                         },
@@ -75,16 +77,18 @@ recordFailure(started, Throwables.getRootCause(failure));
         TransferMessage message = TransferMessage.decode(payload);
         switch (message) {
             case TransferMessage.ManifestRequest _ -> donor.handleManifestRequest(senderId);
-            case TransferMessage.ChunkRequest request ->
-                donor.handleChunkRequest(senderId, request);
+            case TransferMessage.ChunkRequest request -> donor.handleChunkRequest(senderId, request);
             case TransferMessage.Finished(long checkpointId) ->
                 donor.executeInSession(senderId, session -> session.finishCheckpoint(checkpointId));
-            case Manifest _, TransferMessage.Chunk _, TransferMessage.UnknownCheckpoint _, TransferMessage.Refusal _ -> {
-    JoinAttempt current = attempt;
-    if (current != null && current.getDonorId() == senderId) {
-        advanceAttempt(message);
-    }
-}
+            case Manifest _,
+                    TransferMessage.Chunk _,
+                    TransferMessage.UnknownCheckpoint _,
+                    TransferMessage.Refusal _ -> {
+                JoinAttempt current = attempt;
+                if (current != null && current.getDonorId() == senderId) {
+                    advanceAttempt(message);
+                }
+            }
         }
     }
 
@@ -115,7 +119,10 @@ recordFailure(started, Throwables.getRootCause(failure));
 
     private void recordFailure(JoinAttempt failed, Throwable cause) {
         // The message of a FileSystemException is only the path; its class names the cause.
-        LOGGER.warn("The full copy from {} failed: {}", context.getMemberName(failed.getDonorId()), cause instanceof FileSystemException ? cause.toString() : cause.getMessage());
+        LOGGER.warn(
+                "The full copy from {} failed: {}",
+                context.getMemberName(failed.getDonorId()),
+                cause instanceof FileSystemException ? cause.toString() : cause.getMessage());
         // Requiring progress keeps a donor that fails at the same file each time from being asked forever.
         long receivedBytes = failed.getProgress().receivedBytes();
         if (!(cause instanceof JoinAttempt.CheckpointLostException) || receivedBytes <= lastInterruptionBytes) {

@@ -1,10 +1,10 @@
 package io.blipdb.replication.transfer;
 
-import io.blipdb.group.GroupStatus;
-import io.blipdb.group.Member;
 import com.google.common.base.Ticker;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.Group;
+import io.blipdb.group.GroupStatus;
+import io.blipdb.group.Member;
 import io.blipdb.replication.metrics.Counters;
 import io.blipdb.storage.Store;
 import java.nio.file.Path;

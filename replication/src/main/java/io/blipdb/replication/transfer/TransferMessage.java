@@ -15,8 +15,8 @@ sealed interface TransferMessage
                 TransferMessage.ChunkRequest,
                 TransferMessage.Chunk,
                 TransferMessage.Finished,
- TransferMessage.UnknownCheckpoint,
- TransferMessage.Refusal {
+                TransferMessage.UnknownCheckpoint,
+                TransferMessage.Refusal {
     int FORMAT_VERSION = 1;
     int CHUNK_BYTES = 256 << 10;
 
@@ -46,11 +46,12 @@ sealed interface TransferMessage
 
     default void sendTo(Group group, int memberId) {
         boolean isChunkTraffic = this instanceof ChunkRequest || this instanceof Chunk;
- group.send(memberId, isChunkTraffic ? Channel.TRANSFER_CHUNKS : Channel.STATE_TRANSFER, encode());
+        group.send(memberId, isChunkTraffic ? Channel.TRANSFER_CHUNKS : Channel.STATE_TRANSFER, encode());
     }
 
     default byte[] encode() {
-        var writer = new BinaryWriter(64 + (this instanceof Chunk chunk ? chunk.bytes().length : 0)).writeByte(FORMAT_VERSION);
+        var writer = new BinaryWriter(64 + (this instanceof Chunk chunk ? chunk.bytes().length : 0))
+                .writeByte(FORMAT_VERSION);
         switch (this) {
             case ManifestRequest _ -> writer.writeByte('m');
             case Manifest manifest -> {
@@ -58,7 +59,9 @@ sealed interface TransferMessage
                 writer.writeVarint(manifest.seqno());
                 writer.writeList(
                         manifest.files(),
-                        file -> writer.writeArray(file.name().getBytes(UTF_8)).writeVarint(file.sizeBytes()).writeLong(file.fingerprint()));
+                        file -> writer.writeArray(file.name().getBytes(UTF_8))
+                                .writeVarint(file.sizeBytes())
+                                .writeLong(file.fingerprint()));
             }
             case ChunkRequest request -> writeRequest(writer.writeByte('c'), request);
             case Chunk chunk -> {
@@ -66,8 +69,8 @@ sealed interface TransferMessage
                 writer.writeLong(chunk.checksum()).writeArray(chunk.bytes());
             }
             case Finished(long checkpointId) -> writer.writeByte('F').writeLong(checkpointId);
- case UnknownCheckpoint(long checkpointId) -> writer.writeByte('U').writeLong(checkpointId);
- case Refusal(String reason) -> writer.writeByte('R').writeArray(reason.getBytes(UTF_8));
+            case UnknownCheckpoint(long checkpointId) -> writer.writeByte('U').writeLong(checkpointId);
+            case Refusal(String reason) -> writer.writeByte('R').writeArray(reason.getBytes(UTF_8));
         }
         return writer.toByteArray();
     }
@@ -87,8 +90,8 @@ sealed interface TransferMessage
             case 'c' -> readRequest(reader);
             case 'C' -> new Chunk(readRequest(reader), reader.readLong(), reader.readArray());
             case 'F' -> new Finished(reader.readLong());
- case 'U' -> new UnknownCheckpoint(reader.readLong());
- case 'R' -> new Refusal(new String(reader.readArray(), UTF_8));
+            case 'U' -> new UnknownCheckpoint(reader.readLong());
+            case 'R' -> new Refusal(new String(reader.readArray(), UTF_8));
             default -> throw new IllegalArgumentException("Unknown state transfer message type " + type);
         };
     }

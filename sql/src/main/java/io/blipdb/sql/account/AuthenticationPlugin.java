@@ -20,7 +20,9 @@ public enum AuthenticationPlugin {
     public static final int NONCE_BYTES = 20;
 
     public static Optional<AuthenticationPlugin> findByName(String name) {
-        return Arrays.stream(values()).filter(plugin -> plugin.name().equalsIgnoreCase(name)).findFirst();
+        return Arrays.stream(values())
+                .filter(plugin -> plugin.name().equalsIgnoreCase(name))
+                .findFirst();
     }
 
     /** Drivers read a nonce as a zero-terminated ASCII string, so it keeps 120 bits of {@code source}: six a byte. */
@@ -52,7 +54,8 @@ public enum AuthenticationPlugin {
     }
 
     private byte[] applyMask(byte[] value, byte[] digest, byte[] nonce) {
-        byte[] result = computeHash(this == MYSQL_NATIVE_PASSWORD ? Bytes.concat(nonce, digest) : Bytes.concat(digest, nonce));
+        byte[] result =
+                computeHash(this == MYSQL_NATIVE_PASSWORD ? Bytes.concat(nonce, digest) : Bytes.concat(digest, nonce));
         for (int index = 0; index < value.length; index++) {
             result[index] ^= value[index];
         }
@@ -61,6 +64,8 @@ public enum AuthenticationPlugin {
 
     @SuppressWarnings("deprecation") // The mysql_native_password exchange is defined on SHA-1.
     private byte[] computeHash(byte[] input) {
-        return (this == CACHING_SHA2_PASSWORD ? Hashing.sha256() : Hashing.sha1()).hashBytes(input).asBytes();
+        return (this == CACHING_SHA2_PASSWORD ? Hashing.sha256() : Hashing.sha1())
+                .hashBytes(input)
+                .asBytes();
     }
 }

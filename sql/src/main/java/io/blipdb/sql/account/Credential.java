@@ -11,9 +11,13 @@ import org.jspecify.annotations.Nullable;
  * @param configured whether the password comes from the node's configuration, in which case it is never stored
  */
 public record Credential(
-        AuthenticationPlugin plugin, byte[] digest, @Nullable EncryptedDigests encrypted, boolean configured) {
+        AuthenticationPlugin plugin,
+        byte[] digest,
+        @Nullable EncryptedDigests encrypted,
+        boolean configured) {
     /** The stored form of a configured credential. Its digest matches no password. */
-    public static final Credential CONFIGURED_PLACEHOLDER = new Credential(CACHING_SHA2_PASSWORD, new byte[1], null, true);
+    public static final Credential CONFIGURED_PLACEHOLDER =
+            new Credential(CACHING_SHA2_PASSWORD, new byte[1], null, true);
 
     public static final Credential NO_PASSWORD = ofDigest(CACHING_SHA2_PASSWORD, new byte[0]);
 

@@ -49,7 +49,8 @@ public record EncryptedDigests(byte[] nonce, byte[] salt, int iterationCount, Li
                 CACHING_SHA2_PASSWORD.computeDigest(password), MYSQL_NATIVE_PASSWORD.computeDigest(password));
         // Some drivers, such as PyMySQL 1.0, take the zero byte that ends the packet for a part of the nonce.
         List<byte[]> ciphertexts = Stream.of(nonce, Arrays.copyOf(nonce, nonce.length + 1))
-                .map(variant -> deriveKey(CACHING_SHA2_PASSWORD.computeResponse(password, variant), salt, ITERATION_COUNT))
+                .map(variant ->
+                        deriveKey(CACHING_SHA2_PASSWORD.computeResponse(password, variant), salt, ITERATION_COUNT))
                 .map(key -> applyCipher(Cipher.ENCRYPT_MODE, key, plaintext).orElseThrow())
                 .toList();
         return new EncryptedDigests(nonce, salt, ITERATION_COUNT, ciphertexts);
@@ -57,8 +58,9 @@ public record EncryptedDigests(byte[] nonce, byte[] salt, int iterationCount, Li
 
     /** Depends only on the name, so that an unknown user gets the same challenge as an existing one. */
     public static byte[] deriveNonce(String user) {
-        return AuthenticationPlugin.encodeNonce(
-                Hashing.sha256().hashString("BlipDB key response of " + user, UTF_8).asBytes());
+        return AuthenticationPlugin.encodeNonce(Hashing.sha256()
+                .hashString("BlipDB key response of " + user, UTF_8)
+                .asBytes());
     }
 
     /** Returns the digest of each plugin, or nothing if {@code keyResponse} comes from another password. It is slow. */

@@ -1,10 +1,10 @@
 package io.blipdb.sql.ddl;
 
+import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.AuthenticationPlugin;
 import io.blipdb.sql.account.Credential;
-import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.CatalogCache;
 import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
@@ -69,7 +69,8 @@ public final class CatalogService implements AutoCloseable {
 
     /** Makes {@code root@%} an unlocked account with every privilege and {@code password}. It checks no privilege. */
     public void resetRootAccount(String password) {
-        Account root = Account.createRoot(Credential.ofPassword(AuthenticationPlugin.CACHING_SHA2_PASSWORD, AccountName.ROOT.user(), password));
+        Account root = Account.createRoot(
+                Credential.ofPassword(AuthenticationPlugin.CACHING_SHA2_PASSWORD, AccountName.ROOT.user(), password));
         transactions.executeEdit(editor -> {
             editor.putAccount(root);
             return root;

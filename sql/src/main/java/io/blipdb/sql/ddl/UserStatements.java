@@ -19,7 +19,6 @@ import io.blipdb.sql.parser.tree.AccountStatement.AccountOptions;
 import io.blipdb.sql.parser.tree.AccountStatement.UserSpecification;
 import io.blipdb.sql.parser.tree.UserName;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -47,9 +46,11 @@ final class UserStatements {
                         if (editor.findAccount(name) != null) {
                             skippedNames.add(name);
                         } else {
-                            
+
                             editor.putAccount(applySpecification(
-                                    new Account(name, Credential.NO_PASSWORD, false, false, List.of()), user, statement.options()));
+                                    new Account(name, Credential.NO_PASSWORD, false, false, List.of()),
+                                    user,
+                                    statement.options()));
                         }
                     }
                 });
@@ -169,7 +170,7 @@ final class UserStatements {
     }
 
     private static Credential createCredential(UserSpecification user, Account account) {
- Credential current = account.credential();
+        Credential current = account.credential();
         AuthenticationPlugin plugin = user.plugin() == null ? current.plugin() : getPlugin(user.plugin());
         String hash = user.passwordHash();
         if (user.plugin() != null && user.password() == null && hash == null && current.hasPassword()) {

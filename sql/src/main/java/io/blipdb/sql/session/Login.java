@@ -1,18 +1,17 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.account.DigestCache;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
-import io.blipdb.sql.account.AuthenticationPlugin;
+import io.blipdb.sql.account.DigestCache;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.Collation;
 import java.net.InetAddress;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**

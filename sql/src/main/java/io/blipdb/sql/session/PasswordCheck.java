@@ -37,7 +37,8 @@ record PasswordCheck(String user, InetAddress address, PasswordProof proof, Dige
     }
 
     SqlException createAccessError() {
-        return new SqlException(ErrorCode.ACCESS_DENIED_ERROR, user, address.getHostAddress(), proof.isEmpty() ? "NO" : "YES");
+        return new SqlException(
+                ErrorCode.ACCESS_DENIED_ERROR, user, address.getHostAddress(), proof.isEmpty() ? "NO" : "YES");
     }
 
     /** Accepts a response of either plugin, because most drivers answer only one further challenge. */
@@ -52,7 +53,8 @@ record PasswordCheck(String user, InetAddress address, PasswordProof proof, Dige
                 return Optional.of(new Login.Pending(decryption));
             }
         }
-        AuthenticationPlugin plugin = AuthenticationPlugin.findByName(proof.pluginName()).orElse(CACHING_SHA2_PASSWORD);
+        AuthenticationPlugin plugin =
+                AuthenticationPlugin.findByName(proof.pluginName()).orElse(CACHING_SHA2_PASSWORD);
         byte[] digest = encrypted == null ? null : digests.findDigest(encrypted, plugin);
         if (digest != null && (proof.isEmpty() || !usesPlugin(plugin))) {
             return Optional.of(new Login.PluginMismatch(CACHING_SHA2_PASSWORD.getPluginName()));
@@ -63,7 +65,8 @@ record PasswordCheck(String user, InetAddress address, PasswordProof proof, Dige
         if (keyResponse != null) {
             throw createAccessError();
         }
-        return Optional.of(new Login.KeyRequest(encrypted == null ? EncryptedDigests.deriveNonce(user) : encrypted.nonce()));
+        return Optional.of(
+                new Login.KeyRequest(encrypted == null ? EncryptedDigests.deriveNonce(user) : encrypted.nonce()));
     }
 
     private boolean usesPlugin(AuthenticationPlugin plugin) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
-import io.blipdb.sql.account.AuthenticationPlugin;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Database;
@@ -183,7 +182,7 @@ public final class Session implements AutoCloseable {
     /** Returns the session's account in {@code catalog}. A dropped account has no privileges. */
     Account getAccount(Catalog catalog) {
         if (account == null || accountCatalogVersion != catalog.getVersion()) {
-            
+
             account = requireNonNullElse(
                     catalog.getAccounts().findAccount(accountName),
                     new Account(accountName, Credential.NO_PASSWORD, true, false, List.of()));
@@ -240,9 +239,11 @@ public final class Session implements AutoCloseable {
     }
 
     private static CompletableFuture<Login.Result> verifyLogin(CatalogTask<Login.Result> verification) {
-        return verification.start().thenCompose(result -> result instanceof Login.Pending pending
-                ? pending.decryption().thenCompose(_ -> verifyLogin(verification))
-                : CompletableFuture.completedFuture(result));
+        return verification
+                .start()
+                .thenCompose(result -> result instanceof Login.Pending pending
+                        ? pending.decryption().thenCompose(_ -> verifyLogin(verification))
+                        : CompletableFuture.completedFuture(result));
     }
 
     private void acceptLogin(Login login, Login.Accepted accepted) {

@@ -1,9 +1,9 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.account.DigestCache;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.account.DigestCache;
 import io.blipdb.sql.catalog.CatalogCache;
 import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.ddl.CatalogService;
@@ -119,8 +119,8 @@ public final class SqlEngine implements AutoCloseable {
     }
 
     DigestCache getDigests() {
- return digests;
- }
+        return digests;
+    }
 
     LocalCatalog getLocalCatalog() {
         return localCatalog;

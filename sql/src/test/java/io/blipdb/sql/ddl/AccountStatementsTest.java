@@ -1,16 +1,16 @@
 package io.blipdb.sql.ddl;
 
-import io.blipdb.sql.account.AuthenticationPlugin;
-import io.blipdb.sql.account.EncryptedDigests;
-import io.blipdb.sql.session.Login;
-import io.blipdb.sql.session.PasswordProof;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.account.AuthenticationPlugin;
 import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.account.EncryptedDigests;
 import io.blipdb.sql.catalog.CatalogCache;
+import io.blipdb.sql.session.Login;
+import io.blipdb.sql.session.PasswordProof;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
 import java.util.stream.Stream;
@@ -156,7 +156,8 @@ class AccountStatementsTest {
         assertThat(getRootCredential(restoredCatalog)).isSameAs(regenerated);
         root.execute("ALTER USER root IDENTIFIED BY 'changed'");
         assertThat(getRootCredential(restoredCatalog).configured()).isFalse();
-        assertThat(database.connect("root", "changed", null).queryRow("SELECT CURRENT_USER()")).isEqualTo("root@%");
+        assertThat(database.connect("root", "changed", null).queryRow("SELECT CURRENT_USER()"))
+                .isEqualTo("root@%");
     }
 
     @Test
@@ -167,7 +168,8 @@ class AccountStatementsTest {
         root.execute("ALTER USER root IDENTIFIED BY 'same'");
 
         assertThat(first.digest()).isEmpty();
-        assertThat(getRootCredential(cache).encrypted().ciphertexts()).doesNotContainAnyElementsOf(first.encrypted().ciphertexts());
+        assertThat(getRootCredential(cache).encrypted().ciphertexts())
+                .doesNotContainAnyElementsOf(first.encrypted().ciphertexts());
     }
 
     @Test
@@ -179,7 +181,8 @@ class AccountStatementsTest {
         PasswordProof stale = new PasswordProof(plugin.getPluginName(), nonce, keyResponse, keyResponse);
 
         assertThatThrownBy(() -> root.logIn("cashier", stale)).hasMessageContaining("Access denied");
-        assertThat(root.logIn("cashier", stale.withResponse(plugin.getPluginName(), plugin.computeResponse("secret", nonce))))
+        assertThat(root.logIn(
+                        "cashier", stale.withResponse(plugin.getPluginName(), plugin.computeResponse("secret", nonce))))
                 .isInstanceOf(Login.Accepted.class);
     }
 
@@ -194,6 +197,7 @@ class AccountStatementsTest {
     }
 
     private static Credential getRootCredential(CatalogCache cache) {
-        return requireNonNull(cache.getLocalCatalog().getAccounts().findAccount(AccountName.ROOT)).credential();
+        return requireNonNull(cache.getLocalCatalog().getAccounts().findAccount(AccountName.ROOT))
+                .credential();
     }
 }

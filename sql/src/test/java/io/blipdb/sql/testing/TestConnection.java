@@ -1,16 +1,14 @@
 package io.blipdb.sql.testing;
 
-import io.blipdb.sql.account.AuthenticationPlugin;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Iterables;
 import io.blipdb.replication.BlockingTransactions;
-import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.account.AuthenticationPlugin;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.Login;
 import io.blipdb.sql.session.PasswordProof;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.type.Collation;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +27,8 @@ public final class TestConnection implements AutoCloseable {
     public void logIn(String user, String password, @Nullable String database) {
         PasswordProof proof = new PasswordProof("", NONCE, new byte[0], null);
         while (true) {
-            Login.Result result = awaitResult(client.logIn(new Login(user, proof, database, Collation.DEFAULT, false, false)));
+            Login.Result result =
+                    awaitResult(client.logIn(new Login(user, proof, database, Collation.DEFAULT, false, false)));
             if (result instanceof Login.PluginMismatch(String pluginName)) {
                 proof = proof.withResponse(pluginName, computeResponse(pluginName, password, NONCE));
             } else if (result instanceof Login.KeyRequest(byte[] nonce)) {
@@ -105,6 +104,8 @@ public final class TestConnection implements AutoCloseable {
     }
 
     private static byte[] computeResponse(String pluginName, String password, byte[] nonce) {
-        return password.isEmpty() ? new byte[0] : AuthenticationPlugin.findByName(pluginName).orElseThrow().computeResponse(password, nonce);
+        return password.isEmpty()
+                ? new byte[0]
+                : AuthenticationPlugin.findByName(pluginName).orElseThrow().computeResponse(password, nonce);
     }
 }

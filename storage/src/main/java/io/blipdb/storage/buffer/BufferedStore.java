@@ -1,8 +1,8 @@
 package io.blipdb.storage.buffer;
 
-import io.blipdb.storage.CheckpointFormat;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.blipdb.storage.CheckpointFormat;
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.RecoveryPoint;
 import io.blipdb.storage.SizeEstimate;

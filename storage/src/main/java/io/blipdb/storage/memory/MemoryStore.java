@@ -1,8 +1,6 @@
 package io.blipdb.storage.memory;
 
 import io.blipdb.storage.CheckpointFormat;
-import static java.util.Objects.requireNonNull;
-
 import io.blipdb.storage.Directories;
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.RecoveryPoint;

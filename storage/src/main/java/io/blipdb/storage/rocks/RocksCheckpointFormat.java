@@ -24,7 +24,10 @@ final class RocksCheckpointFormat implements CheckpointFormat {
         return Directories.executeUnchecked(() -> {
             long sizeBytes = Files.size(file);
             long offset = isTableFile(file) ? Math.max(0, sizeBytes - TABLE_TAIL_BYTES) : 0;
-            return MoreFiles.asByteSource(file).slice(offset, sizeBytes).hash(Hashing.sha256()).asLong();
+            return MoreFiles.asByteSource(file)
+                    .slice(offset, sizeBytes)
+                    .hash(Hashing.sha256())
+                    .asLong();
         });
     }
 

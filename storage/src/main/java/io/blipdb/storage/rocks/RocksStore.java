@@ -1,9 +1,9 @@
 package io.blipdb.storage.rocks;
 
-import io.blipdb.storage.CheckpointFormat;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.storage.CheckpointFormat;
 import io.blipdb.storage.Directories;
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.RecoveryPoint;

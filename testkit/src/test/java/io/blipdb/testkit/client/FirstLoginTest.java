@@ -43,17 +43,32 @@ class FirstLoginTest {
         int port = database.getPort(0);
         switch (driver) {
             case "mysql", "mariadb" ->
-                ClientPrograms.runClient(driver, database, "--user=" + user, "--password=" + password, "--execute=DO 1");
+                ClientPrograms.runClient(
+                        driver, database, "--user=" + user, "--password=" + password, "--execute=DO 1");
             case "pymysql" -> SystemCommands.runCommand("/usr/bin/python3", "-c", PYTHON_SCRIPT, port, user, password);
             case "mysql2" ->
                 SystemCommands.runCommand(
-                        "env", "NODE_PATH=" + ClientPrograms.TOOLS_DIRECTORY.resolve("node/node_modules"),
-                        "node", "-e", NODE_SCRIPT, port, user, password);
+                        "env",
+                        "NODE_PATH=" + ClientPrograms.TOOLS_DIRECTORY.resolve("node/node_modules"),
+                        "node",
+                        "-e",
+                        NODE_SCRIPT,
+                        port,
+                        user,
+                        password);
             case "sysbench" ->
                 SystemCommands.runCommand(
-                        "sysbench", "oltp_read_only", "--mysql-host=127.0.0.1", "--mysql-port=" + port,
-                        "--mysql-user=" + user, "--mysql-password=" + password, "--mysql-db=" + database.getName(), "cleanup");
-            default -> DriverManager.getConnection(driver + "://127.0.0.1:" + port, user, password).close();
+                        "sysbench",
+                        "oltp_read_only",
+                        "--mysql-host=127.0.0.1",
+                        "--mysql-port=" + port,
+                        "--mysql-user=" + user,
+                        "--mysql-password=" + password,
+                        "--mysql-db=" + database.getName(),
+                        "cleanup");
+            default ->
+                DriverManager.getConnection(driver + "://127.0.0.1:" + port, user, password)
+                        .close();
         }
     }
 }

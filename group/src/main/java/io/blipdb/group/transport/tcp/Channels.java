@@ -1,19 +1,19 @@
 package io.blipdb.group.transport.tcp;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.EventLoop;
-import io.netty.channel.ChannelFactory;
-import java.net.InetAddress;
-import javax.net.ssl.SSLPeerUnverifiedException;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import java.net.InetAddress;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** Set-up and teardown common to dialed and accepted channels. */
 final class Channels {
@@ -36,7 +36,12 @@ final class Channels {
 
     /** Returns the subject of the certificate that the other end has presented. */
     static String getPeerSubject(Channel channel) throws SSLPeerUnverifiedException {
-        return channel.pipeline().get(SslHandler.class).engine().getSession().getPeerPrincipal().getName();
+        return channel.pipeline()
+                .get(SslHandler.class)
+                .engine()
+                .getSession()
+                .getPeerPrincipal()
+                .getName();
     }
 
     static ChannelInitializer<Channel> createInitializer(

@@ -23,7 +23,8 @@ final class ConnectionSelector extends ReadTimeoutHandler {
         this.transferLinks = transferLinks;
     }
 
-    static ChannelInitializer<Channel> createInitializer(ChannelHandler protocolInitializer, TransferLinks transferLinks) {
+    static ChannelInitializer<Channel> createInitializer(
+            ChannelHandler protocolInitializer, TransferLinks transferLinks) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {

@@ -9,10 +9,8 @@ import io.blipdb.group.transport.TrafficClass;
 import io.blipdb.group.transport.Transport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ServerChannel;
 import java.net.InetSocketAddress;
@@ -55,10 +53,13 @@ public final class TcpLinks implements Links {
         return new ServerBootstrap()
                 .group(eventLoop)
                 .channelFactory((ChannelFactory<ServerChannel>) SocketBackend::createServerChannel)
-                .childHandler(ConnectionSelector.createInitializer(Channels.createInitializer(
-                        tls.serverContext(),
-                        () -> new PacketDecoder(
-                                handshake -> getLink(handshake.senderId(), handshake.trafficClass()), warnings)), transferLinks))
+                .childHandler(ConnectionSelector.createInitializer(
+                        Channels.createInitializer(
+                                tls.serverContext(),
+                                () -> new PacketDecoder(
+                                        handshake -> getLink(handshake.senderId(), handshake.trafficClass()),
+                                        warnings)),
+                        transferLinks))
                 .bind(address);
     }
 

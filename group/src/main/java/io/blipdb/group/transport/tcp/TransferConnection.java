@@ -1,6 +1,5 @@
 package io.blipdb.group.transport.tcp;
 
-import com.google.common.primitives.Ints;
 import io.blipdb.group.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -9,7 +8,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.util.OptionalInt;
@@ -41,7 +39,9 @@ final class TransferConnection extends SimpleChannelInboundHandler<ByteBuf> {
     public void handlerAdded(ChannelHandlerContext context) {
         var decoder = new LengthFieldBasedFrameDecoder(Transport.MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
         decoder.setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
-        context.pipeline().addFirst(new ReadTimeoutHandler(SILENCE_TIMEOUT_SECONDS)).addBefore(context.name(), null, decoder);
+        context.pipeline()
+                .addFirst(new ReadTimeoutHandler(SILENCE_TIMEOUT_SECONDS))
+                .addBefore(context.name(), null, decoder);
     }
 
     @Override

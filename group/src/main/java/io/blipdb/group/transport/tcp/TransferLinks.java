@@ -58,7 +58,8 @@ public final class TransferLinks implements TransferPath, AutoCloseable {
         if (channel != null) {
             TransferConnection.sendPayload(channel, payload);
         } else if (!eventLoop.isShuttingDown() && recentlyDialedIds.add(memberId)) {
-            eventLoop.execute(() -> peers.stream().filter(peer -> peer.memberId() == memberId).forEach(this::dialPeer));
+            eventLoop.execute(() ->
+                    peers.stream().filter(peer -> peer.memberId() == memberId).forEach(this::dialPeer));
             eventLoop.schedule(() -> recentlyDialedIds.remove(memberId), DIAL_INTERVAL_MILLIS, MILLISECONDS);
         }
         return channel != null;
@@ -76,15 +77,16 @@ public final class TransferLinks implements TransferPath, AutoCloseable {
     /** Moves an accepted {@code channel}, from which {@code input} was already read, to the transfer thread. */
     void adoptChannel(Channel channel, ByteBuf input) {
         channel.config().setAutoRead(false);
-        channel.deregister().addListener(_ -> eventLoop.register(channel).addListener(registration -> {
-            if (registration.isSuccess()) {
-                startTls(channel, tls.serverContext());
-                channel.pipeline().fireChannelRead(input).fireChannelReadComplete();
-                channel.config().setAutoRead(true);
-            } else {
-                input.release();
-            }
-        }));
+        channel.deregister()
+                .addListener(_ -> eventLoop.register(channel).addListener(registration -> {
+                    if (registration.isSuccess()) {
+                        startTls(channel, tls.serverContext());
+                        channel.pipeline().fireChannelRead(input).fireChannelReadComplete();
+                        channel.config().setAutoRead(true);
+                    } else {
+                        input.release();
+                    }
+                }));
     }
 
     /** Makes {@code channel} the one to send on, and returns the id of the member that {@code subject} names. */
@@ -115,7 +117,8 @@ public final class TransferLinks implements TransferPath, AutoCloseable {
         if (address == null) {
             return;
         }
-        ChannelFuture connecting = bootstrap.clone().handler(new ChannelInboundHandlerAdapter()).connect(address, peer.port());
+        ChannelFuture connecting =
+                bootstrap.clone().handler(new ChannelInboundHandlerAdapter()).connect(address, peer.port());
         connecting.addListener(result -> {
             if (result.isSuccess()) {
                 connecting.channel().write(Unpooled.wrappedBuffer(new byte[] {ConnectionSelector.TRANSFER_MARKER}));

@@ -7,7 +7,6 @@ import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
-import io.blipdb.sql.account.AuthenticationPlugin;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.CatalogCache;
@@ -33,9 +32,7 @@ final class PausedChange {
 
     PausedChange(TestDatabase database, String sql) {
         TransactionManager manager = database.getTransactionManager();
-        transactions = new CatalogTransactions(
-                manager,
-                new CatalogCache(manager, Credential.NO_PASSWORD));
+        transactions = new CatalogTransactions(manager, new CatalogCache(manager, Credential.NO_PASSWORD));
         var alter = (SchemaStatement.AlterTable)
                 SqlParser.parsePrepared(sql, ParserOptions.DEFAULT).statement();
         var context = new StrictEvaluationContext(ZoneOffset.UTC, Instant.EPOCH, _ -> false);

@@ -1,6 +1,5 @@
 package io.blipdb.testkit.simulation.cluster;
 
-import io.blipdb.group.transport.TransferPath;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.google.common.base.Ticker;
@@ -10,6 +9,7 @@ import io.blipdb.group.log.Log;
 import io.blipdb.group.log.LogExecutors;
 import io.blipdb.group.log.SegmentedLog;
 import io.blipdb.group.protocol.ProtocolGroup;
+import io.blipdb.group.transport.TransferPath;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.node.ReplicaCore;
 import io.blipdb.replication.node.ReplicaEnvironment;
@@ -47,7 +47,13 @@ public final class NodeProcess {
         clientThread = createThread(gate, WAKE_UP_NANOS);
         transport = new NodeTransport(node.getId(), context);
         group = new ProtocolGroup(
-                config, openLog(), transport.getTransport(), TransferPath.NONE, coreThread, scheduler.getRandom(), node::recordGroupEvent);
+                config,
+                openLog(),
+                transport.getTransport(),
+                TransferPath.NONE,
+                coreThread,
+                scheduler.getRandom(),
+                node::recordGroupEvent);
         transport.startReceiving(group, coreThread);
         replica = createReplica(context.variant().decorateGroup(new ObservedGroup(group, node, context, coreThread)));
         replica.start();
