@@ -14,10 +14,14 @@ import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.testing.ClusterFixture;
 import io.blipdb.replication.testing.Rows;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -147,6 +151,56 @@ class RowLockTest extends ClusterFixture {
     }
 
     @Test
+    void successorTakesTheLockWithTheCommitOfTheHolderWithoutAMessage() {
+        makeContended(1);
+        Transaction holder = executeOn(1, incrementRow(1));
+        CompletableFuture<Void> commit = startIncrement(2);
+        cluster.getScheduler().runUntilIdle();
+        assertThat(commit).isNotDone();
+
+        cluster.setMessageFault(_ -> List.of());
+        assertCommits(holder);
+
+        assertThat(commit).isCompleted();
+        assertThat(cluster.readValue(0, 1)).isEqualTo(16);
+    }
+
+    @Test
+    void localWaitersQueueAtTheSequencerOnceTheirKeyIsContended() {
+        for (int round = 0; round < 3; round++) {
+            causeConflict(1);
+        }
+        Transaction holder = executeOn(2, incrementRow(1));
+        List<CompletableFuture<Void>> commits = List.of(startIncrement(2), startIncrement(2));
+        causeConflict(1);
+        cluster.getScheduler().runUntilIdle();
+
+        assertThat(cluster.sumCounter("cluster_lock_requests")).isEqualTo(2);
+        holder.close();
+        commits.forEach(cluster::awaitSuccess);
+    }
+
+    @Test
+    void keyStaysContendedWhileEachNodesWaitersAreAdjacentInItsQueue() {
+        makeContended(1);
+        Deque<Map.Entry<Integer, Transaction>> queue = new ArrayDeque<>();
+        IntConsumer enqueueBuyer = nodeId -> {
+            Transaction buyer = cluster.getNode(nodeId).createTransaction(IsolationLevel.SERIALIZABLE);
+            cluster.startStatement(buyer, incrementRow(1));
+            cluster.getScheduler().runUntilIdle();
+            queue.add(Map.entry(nodeId, buyer));
+        };
+        IntStream.range(0, 40).map(index -> index / 20).forEach(enqueueBuyer);
+
+        for (int sale = 0; sale < 200; sale++) {
+            cluster.advanceTime(Duration.ofMillis(30));
+            assertCommits(queue.element().getValue());
+            enqueueBuyer.accept(queue.remove().getKey());
+        }
+        assertThat(cluster.sumCounter("cluster_lock_requests")).isEqualTo(240);
+    }
+
+    @Test
     void keyCostsNoRoundTripOnceItsContentionHasEnded() {
         makeContended(1);
         cluster.advanceTime(Duration.ofSeconds(4));
@@ -156,7 +210,7 @@ class RowLockTest extends ClusterFixture {
     }
 
     @Test
-    void lockOfASilentNodeIsDroppedWithin150Milliseconds() {
+    void lockOfASilentNodeIsDroppedWithin80Milliseconds() {
         makeContended(1);
         Transaction holder = executeOn(1, incrementRow(1));
         CompletableFuture<Void> commit = startIncrement(2);
@@ -164,7 +218,7 @@ class RowLockTest extends ClusterFixture {
         assertThat(commit).isNotDone();
 
         cluster.getNode(1).getGroup().setConnected(false);
-        cluster.advanceTime(Duration.ofMillis(150));
+        cluster.advanceTime(Duration.ofMillis(80));
 
         assertThat(commit).isCompleted();
         cluster.getNode(1).getGroup().setConnected(true);
@@ -205,11 +259,15 @@ class RowLockTest extends ClusterFixture {
 
     private void makeContended(int id) {
         for (int round = 0; round < 4; round++) {
-            Transaction conflicting = executeOn(1, incrementRow(id));
-            cluster.commitOn(0, incrementRow(id));
-            assertConflicts(conflicting);
+            causeConflict(id);
         }
         cluster.getScheduler().runUntilIdle();
+    }
+
+    private void causeConflict(int id) {
+        Transaction conflicting = executeOn(1, incrementRow(id));
+        cluster.commitOn(0, incrementRow(id));
+        assertConflicts(conflicting);
     }
 
     private List<Reason> runIncrements(int transactionCount, int nodeCount) {

@@ -46,6 +46,9 @@ public final class Applier {
         void onMarker(Delivery.Message marker);
 
         void onCertified(long seqno, long runningHash);
+
+        /** Reports the final verdict on a transaction of any node, before the snapshot at {@code seqno} is published. */
+        void onTransactionDecided(long transactionId, long seqno);
     }
 
     private record LocalVerdict(Object context, long seqno, Verdict verdict) {}
@@ -194,7 +197,11 @@ public final class Applier {
             listener.onMarker(message);
             return;
         }
-        Verdict verdict = certifier.certifyWriteset(message.seqno(), Writeset.decode(message.payload()), mutations);
+        Writeset writeset = Writeset.decode(message.payload());
+        Verdict verdict = certifier.certifyWriteset(message.seqno(), writeset, mutations);
+        if (verdict.outcome() != Verdict.Outcome.TOO_OLD) {
+            listener.onTransactionDecided(writeset.transactionId(), message.seqno());
+        }
         counters.increment(Counter.APPLIED_WRITESETS);
         listener.onCertified(message.seqno(), certifier.getRunningHash());
         if (message.context() != null) {

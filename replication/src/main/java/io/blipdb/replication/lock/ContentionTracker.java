@@ -85,10 +85,10 @@ public final class ContentionTracker {
         return announcementNanosByKey.containsKey(key);
     }
 
-    void markContended(RowKey key, long nowNanos) {
-        if (announcementNanosByKey.size() < MAX_KEY_COUNT || isContended(key)) {
-            announcementNanosByKey.put(key, nowNanos);
-        }
+    /** Returns whether this call has made {@code key} contended. */
+    boolean markContended(RowKey key, long nowNanos) {
+        return (announcementNanosByKey.size() < MAX_KEY_COUNT || isContended(key))
+                && announcementNanosByKey.put(key, nowNanos) == null;
     }
 
     void onTick(long nowNanos) {

@@ -59,6 +59,19 @@ final class LockClient {
         }
     }
 
+    /** Releases the locks of {@code ownerId}, a transaction of any node whose writeset was decided at {@code seqno}. */
+    void releasePredecessor(long ownerId, long seqno) {
+        outbox.sendMessage(serverId, new LockMessage.Release(ownerId, seqno));
+    }
+
+    /** Returns the lease whose pending request {@code reply} answers, or null if the reply is outdated. */
+    @Nullable
+    ClusterLease findAwaitingLease(LockMessage.Reply reply) {
+        ClusterLease lease = findLease(reply.ownerId());
+        LockMessage.Request request = lease == null ? null : lease.getPendingRequest();
+        return request != null && request.requestId() == reply.requestId() ? lease : null;
+    }
+
     /** Returns whether {@code senderId} is the current server, and if so notes that it is alive. */
     boolean recordContact(int senderId, long nowNanos) {
         if (senderId == serverId) {

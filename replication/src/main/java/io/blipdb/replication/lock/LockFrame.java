@@ -4,6 +4,7 @@ import io.blipdb.replication.RowKey;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
 import io.blipdb.replication.lock.LockMessage.Acquire;
+import io.blipdb.replication.lock.LockMessage.ConditionalGrant;
 import io.blipdb.replication.lock.LockMessage.Contended;
 import io.blipdb.replication.lock.LockMessage.LeasesRenewed;
 import io.blipdb.replication.lock.LockMessage.Outcome;
@@ -24,6 +25,7 @@ record LockFrame(long appliedSeqno, List<LockMessage> messages) {
     private static final int RENEW_LEASES = 4;
     private static final int LEASES_RENEWED = 5;
     private static final int CONTENDED = 6;
+    private static final int CONDITIONAL_GRANT = 7;
     private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
     byte[] encode() {
@@ -47,11 +49,9 @@ record LockFrame(long appliedSeqno, List<LockMessage> messages) {
                 writer.writeVarint(request.sinceSeqno())
                         .writeList(request.keys(), key -> writer.writeArray(key.bytes()));
             }
-            case Reply reply -> {
-                writer.writeByte(REPLY).writeLong(reply.ownerId()).writeVarint(reply.requestId());
-                writer.writeByte(reply.outcome().ordinal()).writeVarint(reply.seqno());
-                writer.writeList(reply.grantedIndexes(), index -> writer.writeVarint(index));
-            }
+            case Reply reply -> writeReply(writer.writeByte(REPLY), reply);
+            case ConditionalGrant(long predecessorId, Reply grant) ->
+                writeReply(writer.writeByte(CONDITIONAL_GRANT).writeLong(predecessorId), grant);
             case Release(long ownerId, long seqno) ->
                 writer.writeByte(RELEASE).writeLong(ownerId).writeVarint(seqno);
             case RenewLeases(List<Long> ownerIds) ->
@@ -66,6 +66,21 @@ record LockFrame(long appliedSeqno, List<LockMessage> messages) {
         return writer.writeByte(request.mode().ordinal());
     }
 
+    private static void writeReply(BinaryWriter writer, Reply reply) {
+        writer.writeLong(reply.ownerId()).writeVarint(reply.requestId());
+        writer.writeByte(reply.outcome().ordinal()).writeVarint(reply.seqno());
+        writer.writeList(reply.grantedIndexes(), index -> writer.writeVarint(index));
+    }
+
+    private static Reply readReply(BinaryReader reader) {
+        return new Reply(
+                reader.readLong(),
+                reader.readVarint(),
+                reader.readConstant(OUTCOMES),
+                reader.readVarint(),
+                reader.readList(reader::readVarintAsInt));
+    }
+
     private static LockMessage readMessage(BinaryReader reader) {
         int type = reader.readByte();
         return switch (type) {
@@ -78,13 +93,8 @@ record LockFrame(long appliedSeqno, List<LockMessage> messages) {
                         reader.readVarintAsInt(),
                         reader.readVarint(),
                         reader.readList(() -> readKey(reader)));
-            case REPLY ->
-                new Reply(
-                        reader.readLong(),
-                        reader.readVarint(),
-                        reader.readConstant(OUTCOMES),
-                        reader.readVarint(),
-                        reader.readList(reader::readVarintAsInt));
+            case REPLY -> readReply(reader);
+            case CONDITIONAL_GRANT -> new ConditionalGrant(reader.readLong(), readReply(reader));
             case RELEASE -> new Release(reader.readLong(), reader.readVarint());
             case RENEW_LEASES -> new RenewLeases(reader.readList(reader::readLong));
             case LEASES_RENEWED -> new LeasesRenewed();

@@ -1,5 +1,7 @@
 package io.blipdb.replication.lock;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ticker;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.RowKey;
@@ -11,7 +13,9 @@ import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +41,10 @@ public final class LockManager {
 
     private final LockTable<LockOwner> table = new LockTable<>();
     private final Set<LockOwner> waitingOwners = new LinkedHashSet<>();
+
+    /** By predecessor id. The apply thread looks up every writeset, without the monitor. */
+    private final Map<Long, LockMessage.Reply> conditionalGrants = new ConcurrentHashMap<>();
+
     private final LockClient client;
     private final ContentionTracker contention;
     private final AppliedState appliedState;
@@ -58,6 +66,9 @@ public final class LockManager {
 
     /** Returns once the lock is held; otherwise throws {@link RestartStatementException} or reports a deadlock. */
     public void acquireLock(LockOwner owner, byte[] key, RowLockMode mode) {
+        if (owner.hasRecentLock(key, mode)) {
+            return;
+        }
         var rowKey = new RowKey(key);
         boolean contended = contention.isContended(rowKey);
         synchronized (this) {
@@ -128,11 +139,47 @@ public final class LockManager {
     }
 
     synchronized void handleReply(int senderId, LockMessage.Reply reply, CompletionBatch completions) {
-        ClusterLease lease = client.recordContact(senderId, ticker.read()) ? client.findLease(reply.ownerId()) : null;
-        LockMessage.Request request = lease == null ? null : lease.getPendingRequest();
-        if (lease == null || request == null || request.requestId() != reply.requestId()) {
+        ClusterLease lease = client.recordContact(senderId, ticker.read()) ? client.findAwaitingLease(reply) : null;
+        if (lease != null) {
+            applyReply(lease, reply, completions);
+        }
+    }
+
+    synchronized void handleConditionalGrant(int senderId, LockMessage.ConditionalGrant message) {
+        if (client.recordContact(senderId, ticker.read())) {
+            conditionalGrants.put(message.predecessorId(), message.grant());
+        }
+    }
+
+    /** Passes a lock of {@code transactionId}, whose final verdict is at {@code seqno}, to its successor on this node. */
+    public void onTransactionDecided(long transactionId, long seqno) {
+        LockMessage.Reply grant = conditionalGrants.isEmpty() ? null : conditionalGrants.remove(transactionId);
+        if (grant == null) {
             return;
         }
+        try (var completions = new CompletionBatch()) {
+            synchronized (this) {
+                ClusterLease lease = client.findAwaitingLease(grant);
+                if (lease != null) {
+                    client.releasePredecessor(transactionId, seqno);
+                    applyReply(lease, grant.withMinSeqno(seqno), completions);
+                }
+            }
+        }
+    }
+
+    /** Restarts the statements in the local queue of {@code key}, which has become contended, so that they ask the server. */
+    synchronized void requeueAtServer(RowKey key, CompletionBatch completions) {
+        for (LockOwner waiter : List.copyOf(table.getWaiters(key))) {
+            if (client.isAvailable() && getAvailability(waiter, key, RowLockMode.EXCLUSIVE) != Availability.HELD) {
+                table.cancelWait(waiter, granted -> endWait(granted, null, completions));
+                endWait(waiter, null, completions);
+            }
+        }
+    }
+
+    private void applyReply(ClusterLease lease, LockMessage.Reply reply, CompletionBatch completions) {
+        LockMessage.Request request = requireNonNull(lease.getPendingRequest());
         lease.recordReply(reply, ticker.read());
         if (reply.outcome() == LockMessage.Outcome.DEADLOCK) {
             endWait(lease.getOwner(), recordDeadlock(), completions);
@@ -152,11 +199,13 @@ public final class LockManager {
     }
 
     synchronized void changeServer(int serverId) {
+        conditionalGrants.clear();
         client.changeServer(serverId, ticker.read());
     }
 
     synchronized void onTick(long nowNanos, CompletionBatch completions) {
         client.onTick(nowNanos).forEach(owner -> endWait(owner, null, completions));
+        conditionalGrants.values().removeIf(grant -> client.findAwaitingLease(grant) == null);
         for (LockOwner owner : List.copyOf(waitingOwners)) {
             if (!appliedState.isPrimary()) {
                 failWait(owner, AppliedState.createNotPrimaryException(), completions);

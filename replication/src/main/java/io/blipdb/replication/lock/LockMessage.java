@@ -40,7 +40,17 @@ sealed interface LockMessage {
      * @param grantedIndexes ascending indexes into the keys of the request
      */
     record Reply(long ownerId, long requestId, Outcome outcome, long seqno, List<Integer> grantedIndexes)
-            implements LockMessage {}
+            implements LockMessage {
+        Reply withMinSeqno(long minSeqno) {
+            return new Reply(ownerId, requestId, outcome, Math.max(seqno, minSeqno), grantedIndexes);
+        }
+    }
+
+    /**
+     * Tells the first waiter of a queue that {@code grant} takes effect with the verdict on the writeset of the holder,
+     * {@code predecessorId}. The waiter's node reaches that verdict itself, so the handoff needs no further message.
+     */
+    record ConditionalGrant(long predecessorId, Reply grant) implements LockMessage {}
 
     enum Outcome {
         ANSWERED,
@@ -49,7 +59,10 @@ sealed interface LockMessage {
         DEADLOCK
     }
 
-    /** Releases all locks of an owner, and cancels its wait. {@code commitSeqno} is 0 unless it committed. */
+    /**
+     * Releases all locks of an owner, and cancels its wait. {@code commitSeqno} is that of its writeset, or 0. The node
+     * of a successor sends it too, so that it precedes the successor's next request.
+     */
     record Release(long ownerId, long commitSeqno) implements LockMessage {}
 
     /** Renews the leases of all the sender's owners. */

@@ -1,5 +1,8 @@
 package io.blipdb.replication.lock;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import io.blipdb.replication.RowKey;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.lock.LockMessage.Acquire;
@@ -13,38 +16,43 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster-wide lock table. Every node has one, and clients use that of the sequencer. Its state is soft: a new
  * sequencer starts empty, and an owner whose lease is not renewed is dropped. One thread uses it.
  */
 final class LockServer {
-    static final long LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(130);
+    static final long LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
     private static final long MAX_CLIENT_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
-    private record OwnerKey(int memberId, long ownerId) {}
 
     private record SeqnoSample(long timeNanos, long seqno) {}
 
     private static final class RemoteOwner extends LockTable.Owner<RemoteOwner> {
-        final OwnerKey key;
+        final int memberId;
+        final long id;
         long renewalNanos;
         long requestId;
         Outcome grantOutcome = Outcome.ANSWERED;
 
-        RemoteOwner(OwnerKey key) {
-            this.key = key;
+        @Nullable
+        RowKey requestedKey;
+
+        RemoteOwner(int memberId, long id) {
+            this.memberId = memberId;
+            this.id = id;
         }
     }
 
     private final LockTable<RemoteOwner> table = new LockTable<>();
-    private final Map<OwnerKey, RemoteOwner> owners = new LinkedHashMap<>();
+    private final Map<Long, RemoteOwner> owners = new LinkedHashMap<>();
     private final Queue<SeqnoSample> appliedSamples = new ArrayDeque<>();
     private final LockOutbox outbox;
     private final AppliedState appliedState;
     private long minClientSeqno;
     private long lastReleasedSeqno;
+    private long lastTickNanos;
 
     LockServer(LockOutbox outbox, AppliedState appliedState) {
         this.outbox = outbox;
@@ -57,7 +65,7 @@ final class LockServer {
     }
 
     void handleRequest(int memberId, LockMessage.Request request, long nowNanos) {
-        RemoteOwner owner = owners.computeIfAbsent(new OwnerKey(memberId, request.ownerId()), RemoteOwner::new);
+        RemoteOwner owner = owners.computeIfAbsent(request.ownerId(), id -> new RemoteOwner(memberId, id));
         owner.renewalNanos = nowNanos;
         if (request.requestId() < owner.requestId || (request.requestId() == owner.requestId && owner.isQueued())) {
             return;
@@ -70,9 +78,9 @@ final class LockServer {
         }
     }
 
-    void handleRelease(int memberId, LockMessage.Release release) {
+    void handleRelease(LockMessage.Release release) {
         lastReleasedSeqno = Math.max(lastReleasedSeqno, release.commitSeqno());
-        RemoteOwner owner = owners.remove(new OwnerKey(memberId, release.ownerId()));
+        RemoteOwner owner = owners.remove(release.ownerId());
         if (owner != null) {
             table.releaseAll(owner, this::sendGrant);
         }
@@ -80,7 +88,7 @@ final class LockServer {
 
     void renewLeases(int memberId, List<Long> ownerIds, long nowNanos) {
         for (long ownerId : ownerIds) {
-            RemoteOwner owner = owners.get(new OwnerKey(memberId, ownerId));
+            RemoteOwner owner = owners.get(ownerId);
             if (owner != null) {
                 owner.renewalNanos = nowNanos;
             }
@@ -93,24 +101,34 @@ final class LockServer {
         while (nowNanos - appliedSamples.element().timeNanos() > MAX_CLIENT_LAG_NANOS) {
             minClientSeqno = appliedSamples.remove().seqno();
         }
+        if (nowNanos - lastTickNanos > LEASE_NANOS / 2) {
+            // This node was paused, and has not yet read the renewals that arrived meanwhile.
+            owners.values().forEach(owner -> owner.renewalNanos = nowNanos);
+        }
+        lastTickNanos = nowNanos;
         List<RemoteOwner> expired = owners.values().stream()
                 .filter(owner -> nowNanos - owner.renewalNanos > LEASE_NANOS)
                 .toList();
         for (RemoteOwner owner : expired) {
-            owners.remove(owner.key);
+            owners.remove(owner.id);
             table.releaseAll(owner, this::sendGrant);
         }
     }
 
     private void queueForKey(RemoteOwner owner, Acquire request) {
         owner.grantOutcome = Outcome.ANSWERED;
+        owner.requestedKey = request.key();
         switch (table.acquireLock(owner, request.key(), request.mode())) {
             case GRANTED -> sendGrant(owner);
             case DEADLOCK -> sendReply(owner, Outcome.DEADLOCK, List.of());
             case QUEUED -> {
-                int memberId = owner.key.memberId();
-                if (table.getHolders(request.key()).stream().anyMatch(holder -> holder.key.memberId() != memberId)) {
+                Iterable<RemoteOwner> queue =
+                        Iterables.concat(table.getHolders(request.key()), table.getWaiters(request.key()));
+                if (Iterables.any(queue, other -> other.memberId != owner.memberId)) {
                     owner.grantOutcome = Outcome.GRANTED_AFTER_REMOTE_WAIT;
+                }
+                if (table.getWaiters(request.key()).size() == 1) {
+                    sendConditionalGrant(request.key());
                 }
             }
         }
@@ -131,11 +149,24 @@ final class LockServer {
 
     private void sendGrant(RemoteOwner owner) {
         sendReply(owner, owner.grantOutcome, List.of(0));
+        sendConditionalGrant(requireNonNull(owner.requestedKey));
+    }
+
+    /** Tells the first waiter for {@code key} whom it follows, if that is a single holder. */
+    private void sendConditionalGrant(RowKey key) {
+        List<RemoteOwner> holders = table.getHolders(key);
+        if (holders.size() == 1 && !table.getWaiters(key).isEmpty()) {
+            RemoteOwner successor = table.getWaiters(key).getFirst();
+            LockMessage.Reply grant = createReply(successor, successor.grantOutcome, List.of(0));
+            outbox.sendMessage(successor.memberId, new LockMessage.ConditionalGrant(holders.getFirst().id, grant));
+        }
     }
 
     private void sendReply(RemoteOwner owner, Outcome outcome, List<Integer> grantedIndexes) {
-        var reply =
-                new LockMessage.Reply(owner.key.ownerId(), owner.requestId, outcome, lastReleasedSeqno, grantedIndexes);
-        outbox.sendMessage(owner.key.memberId(), reply);
+        outbox.sendMessage(owner.memberId, createReply(owner, outcome, grantedIndexes));
+    }
+
+    private LockMessage.Reply createReply(RemoteOwner owner, Outcome outcome, List<Integer> grantedIndexes) {
+        return new LockMessage.Reply(owner.id, owner.requestId, outcome, lastReleasedSeqno, grantedIndexes);
     }
 }

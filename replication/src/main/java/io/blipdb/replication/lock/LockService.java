@@ -53,10 +53,15 @@ public final class LockService {
                     case LockMessage.Request _, LockMessage.RenewLeases _ when lagging -> {}
                     case LockMessage.Request request -> server.handleRequest(senderId, request, nowNanos);
                     case LockMessage.RenewLeases renewal -> server.renewLeases(senderId, renewal.ownerIds(), nowNanos);
-                    case LockMessage.Release release -> server.handleRelease(senderId, release);
+                    case LockMessage.Release release -> server.handleRelease(release);
                     case LockMessage.Reply reply -> manager.handleReply(senderId, reply, completions);
+                    case LockMessage.ConditionalGrant grant -> manager.handleConditionalGrant(senderId, grant);
                     case LockMessage.LeasesRenewed _ -> manager.recordServerContact(senderId);
-                    case LockMessage.Contended(RowKey key) -> contention.markContended(key, nowNanos);
+                    case LockMessage.Contended(RowKey key) -> {
+                        if (contention.markContended(key, nowNanos)) {
+                            manager.requeueAtServer(key, completions);
+                        }
+                    }
                 }
             }
         }

@@ -5,11 +5,13 @@ import static com.google.common.base.Preconditions.checkState;
 import io.blipdb.replication.RowKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedCollection;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param <O> the owners, each of which waits for at most one lock at a time
  */
 final class LockTable<O extends LockTable.Owner<O>> {
+    private static final int RECENT_LOCK_COUNT = 8;
+
     enum Result {
         GRANTED,
         QUEUED,
@@ -35,6 +39,19 @@ final class LockTable<O extends LockTable.Owner<O>> {
 
         final int getHeldLockCount() {
             return heldLocks.size();
+        }
+
+        /** Searches only the latest locks. While the owner is not queued, no other thread changes what this reads. */
+        final boolean hasRecentLock(byte[] key, RowLockMode mode) {
+            for (int index = heldLocks.size() - 1;
+                    index >= Math.max(0, heldLocks.size() - RECENT_LOCK_COUNT);
+                    index--) {
+                Lock<O> lock = heldLocks.get(index);
+                if (Arrays.equals(lock.key.bytes(), key)) {
+                    return lock.mode.includes(mode);
+                }
+            }
+            return false;
         }
 
         final boolean isQueued() {
@@ -83,6 +100,12 @@ final class LockTable<O extends LockTable.Owner<O>> {
     List<O> getHolders(RowKey key) {
         Lock<O> lock = locks.get(key);
         return lock == null ? List.of() : lock.holders;
+    }
+
+    /** Returns the owners that are queued for {@code key}, the next holder first. */
+    SequencedCollection<O> getWaiters(RowKey key) {
+        Lock<O> lock = locks.get(key);
+        return lock == null ? List.of() : lock.waiters;
     }
 
     boolean tryAcquireLock(O owner, RowKey key, RowLockMode mode) {

@@ -255,6 +255,11 @@ public final class ReplicaCore {
             verifier.recordRunningHash(seqno, runningHash);
         }
 
+        @Override
+        public void onTransactionDecided(long transactionId, long seqno) {
+            services.locks().getManager().onTransactionDecided(transactionId, seqno);
+        }
+
         private static void dispatchMessage(
                 Executor executor, BiConsumer<Integer, byte[]> handler, int senderId, byte[] payload) {
             executor.execute(() -> {

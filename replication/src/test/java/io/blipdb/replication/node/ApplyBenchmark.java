@@ -187,5 +187,8 @@ final class ApplyBenchmark {
 
         @Override
         public void onCertified(long seqno, long runningHash) {}
+
+        @Override
+        public void onTransactionDecided(long transactionId, long seqno) {}
     }
 }
