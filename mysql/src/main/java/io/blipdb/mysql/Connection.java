@@ -94,6 +94,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Must be called once a second. */
     void checkTimeouts() {
         timeouts.countSecond();
+        session.checkWorkerTimeout();
+    }
+
+    /** Returns the sequence id with which the response to the latest payload starts. */
+    int getResponseSequenceId() {
+        return assembler.getLastSequenceId() + 1;
     }
 
     boolean isIdle() {
@@ -187,7 +193,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 readPayload(payloadHandler);
             }
         } catch (SqlException error) {
-            output.getPackets().setSequenceId(assembler.getLastSequenceId() + 1);
+            output.getPackets().setSequenceId(getResponseSequenceId());
             closeWithError(error);
         } finally {
             isProcessingInput = false;
@@ -210,7 +216,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (payload != null) {
             payloadHandler = null;
             isIdle = false;
-            output.getPackets().setSequenceId(assembler.getLastSequenceId() + 1);
+            output.getPackets().setSequenceId(getResponseSequenceId());
             handler.accept(payload);
         }
     }

@@ -11,6 +11,7 @@ import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.UpdateResult;
 import io.blipdb.sql.session.plan.ResultDescription;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.socket.SocketChannel;
 import java.io.IOException;
@@ -35,6 +36,9 @@ final class ConnectionOutput implements Client {
 
     /** The latest write through the pipeline, which a direct write must not overtake. */
     private @Nullable ChannelFuture queuedWrite;
+
+    /** Whether rows of the current request were sent, or one of its statements has succeeded. */
+    private volatile boolean hasPartialResponse;
 
     ConnectionOutput(Connection connection, SocketChannel channel, SqlEngine engine) {
         this.connection = connection;
@@ -93,6 +97,7 @@ final class ConnectionOutput implements Client {
 
     @Override
     public CompletableFuture<?> flushOutput() {
+        hasPartialResponse = true;
         CompletableFuture<Boolean> written = new CompletableFuture<>();
         // A failed write closes the channel, which in turn interrupts the statement.
         writeToChannel().addListener(result -> written.complete(result.isSuccess()));
@@ -108,17 +113,13 @@ final class ConnectionOutput implements Client {
     @Override
     public void finishResultSet(boolean hasMoreResults) {
         responses.writeEndOfResult(hasMoreResults);
-        if (!hasMoreResults) {
-            finishRequest();
-        }
+        finishStatement(hasMoreResults);
     }
 
     @Override
     public void finishUpdate(UpdateResult result, boolean hasMoreResults) {
         responses.writeOk(result, hasMoreResults);
-        if (!hasMoreResults) {
-            finishRequest();
-        }
+        finishStatement(hasMoreResults);
     }
 
     @Override
@@ -139,6 +140,19 @@ final class ConnectionOutput implements Client {
     }
 
     @Override
+    public void disconnectWithError(SqlException error) {
+        if (!hasPartialResponse) {
+            PacketWriter errorPacket = new PacketWriter();
+            errorPacket.setSequenceId(connection.getResponseSequenceId());
+            ResponseWriter errorWriter = new ResponseWriter(errorPacket, session);
+            errorWriter.setCapabilities(responses.getCapabilities());
+            errorWriter.writeError(error);
+            channel.writeAndFlush(Unpooled.wrappedBuffer(errorPacket.toByteArray()));
+        }
+        channel.close();
+    }
+
+    @Override
     public void disconnect() {
         channel.close();
     }
@@ -149,9 +163,20 @@ final class ConnectionOutput implements Client {
 
     /** Sends the response, if the command has one, and accepts the next command. */
     void finishRequest() {
+        if (hasPartialResponse) {
+            hasPartialResponse = false;
+        }
         sendPackets();
         packets.trimCapacity();
         connection.expectCommand();
+    }
+
+    private void finishStatement(boolean hasMoreResults) {
+        if (hasMoreResults) {
+            hasPartialResponse = true;
+        } else {
+            finishRequest();
+        }
     }
 
     /** Sends all further output through the pipeline, as TLS requires. */

@@ -1,5 +1,6 @@
 package io.blipdb.mysql;
 
+import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.node.StandaloneReplica;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
 import io.blipdb.sql.session.SqlEngine;
@@ -13,19 +14,21 @@ import java.net.InetSocketAddress;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** A server on a free loopback port, over an in-memory node with an empty database called {@code test}. */
 final class TestServer implements AutoCloseable {
     static final String ROOT_PASSWORD = "pässword";
 
     private final StandaloneReplica replica = StandaloneReplica.open(new RowDeltaEvaluator());
-    private final SqlEngine engine = new SqlEngine(
-            replica.getTransactionManager(),
-            new SqlEngineOptions("test-node", ROOT_PASSWORD, 2, Duration.ofMinutes(1)),
-            Map::of);
+    private final SqlEngine engine;
     private final MySqlServer server;
 
-    TestServer(int maxConnections, boolean requireTls) throws Exception {
+    TestServer(int maxConnections, boolean requireTls, UnaryOperator<TransactionManager> decorator) throws Exception {
+        engine = new SqlEngine(
+                decorator.apply(replica.getTransactionManager()),
+                new SqlEngineOptions("test-node", ROOT_PASSWORD, 2, Duration.ofMinutes(1)),
+                Map::of);
         X509Bundle certificate = new CertificateBuilder()
                 .subject("CN=localhost")
                 .setIsCertificateAuthority(true)
@@ -37,6 +40,10 @@ final class TestServer implements AutoCloseable {
         try (JdbcClient client = new JdbcClient(getPort(), "?allowMultiQueries=true", "root", ROOT_PASSWORD)) {
             client.execute("CREATE DATABASE test; CREATE USER guest; GRANT ALL ON test.* TO guest");
         }
+    }
+
+    TestServer(int maxConnections, boolean requireTls) throws Exception {
+        this(maxConnections, requireTls, UnaryOperator.identity());
     }
 
     TestServer() throws Exception {

@@ -48,6 +48,12 @@ public interface Client {
     /** Asks the client for the contents of a file, for LOAD DATA LOCAL. Call it on the event loop. */
     CompletableFuture<List<byte[]>> requestLocalFile(String fileName);
 
+    /**
+     * Closes the connection, after sending {@code error} unless part of the response exists already. The event loop may
+     * call it while a worker uses the output.
+     */
+    void disconnectWithError(SqlException error);
+
     /** Closes the connection without a reply. */
     void disconnect();
 }

@@ -54,6 +54,12 @@ final class Failures {
                 };
     }
 
+    static SqlException createNotPrimaryError() {
+        return new SqlException(
+                ErrorCode.UNKNOWN_COM_ERROR,
+                "WSREP has not yet prepared node for application use: the node is outside the primary component");
+    }
+
     static SqlException toSqlException(Throwable failure) {
         return switch (unwrap(failure)) {
             case SqlException error -> error;
@@ -74,10 +80,7 @@ final class Failures {
             case CONFLICT, DEADLOCK -> new SqlException(ErrorCode.LOCK_DEADLOCK);
             case LOCK_WAIT_TIMEOUT -> new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
             case LOCK_NOT_AVAILABLE -> new SqlException(ErrorCode.LOCK_NOWAIT);
-            case NOT_PRIMARY ->
-                new SqlException(
-                        ErrorCode.UNKNOWN_COM_ERROR,
-                        "WSREP has not yet prepared node for application use: the node is outside the primary component");
+            case NOT_PRIMARY -> createNotPrimaryError();
             case TOO_LARGE -> SqlException.withMessage(ErrorCode.TRANS_CACHE_FULL, message);
             case OUTCOME_UNKNOWN -> throw new IllegalArgumentException("An unknown commit outcome has no error code");
         };

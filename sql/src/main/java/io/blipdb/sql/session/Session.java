@@ -43,6 +43,7 @@ public final class Session implements AutoCloseable {
     private final SessionLocks userLocks;
     private final SessionLocks tableLocks;
     private final PreparedStatements preparedStatements;
+    private final WorkerWatchdog watchdog;
 
     private volatile SessionState state;
     private volatile AccountName accountName = UNAUTHENTICATED;
@@ -61,6 +62,7 @@ public final class Session implements AutoCloseable {
         userLocks = new SessionLocks(engine.getNamedLocks(), id, client::disconnect);
         tableLocks = new SessionLocks(engine.getTableLocks(), id, client::disconnect);
         preparedStatements = new PreparedStatements(engine, client.getEventLoop(), this::getAccount);
+        watchdog = new WorkerWatchdog(engine.getTransactionManager());
         state = new SessionState(engine.getGlobalVariables(), engine.getTransactionManager(), client.getEventLoop());
     }
 
@@ -100,6 +102,7 @@ public final class Session implements AutoCloseable {
     /** Prepares {@code sql} without touching the open transaction, so it never reports a lost certification. */
     public void prepareStatement(
             String sql, Consumer<PreparedStatement> resultHandler, Consumer<SqlException> errorHandler) {
+        watchdog.start(this::abortRequest);
         deliverOutcome(
                 preparedStatements.prepareStatement(sql, state),
                 statement -> {
@@ -129,6 +132,11 @@ public final class Session implements AutoCloseable {
             releaseResources();
             engine.getSessions().unregister(this);
         }
+    }
+
+    /** Must be called once a second. Ends a request that a worker still holds on a non-primary node. */
+    public void checkWorkerTimeout() {
+        watchdog.checkTimeout();
     }
 
     public long getId() {
@@ -173,6 +181,16 @@ public final class Session implements AutoCloseable {
 
     PreparedStatements getPreparedStatements() {
         return preparedStatements;
+    }
+
+    WorkerWatchdog getWatchdog() {
+        return watchdog;
+    }
+
+    /** Answers error 1047 and ends the session, whose state a worker may still be using. */
+    void abortRequest() {
+        client.disconnectWithError(Failures.createNotPrimaryError());
+        close();
     }
 
     String getUserName() {
@@ -276,9 +294,10 @@ public final class Session implements AutoCloseable {
     private <T> void deliverOutcome(
             CompletableFuture<T> future, Consumer<T> resultHandler, Consumer<SqlException> errorHandler) {
         future.whenComplete((result, failure) -> client.getEventLoop().execute(() -> {
+            watchdog.stop();
             if (failure == null) {
                 resultHandler.accept(result);
-            } else {
+            } else if (!isClosed) {
                 errorHandler.accept(Failures.toSqlException(failure));
             }
         }));

@@ -58,6 +58,7 @@ final class StatementExecution {
     private @Nullable Future<?> timeout;
     private boolean needsWorker;
     private boolean isOnWorker;
+    private boolean isAborted;
     private boolean isCommitting;
     private boolean isCatalogCurrent;
     /** Whether the transaction consists of this statement alone, so that executing it again loses nothing. */
@@ -118,15 +119,40 @@ final class StatementExecution {
             }
             isCommitting = false;
             if (needsWorker) {
-                needsWorker = false;
-                isOnWorker = true;
-                engine.executeOnWorker(() -> {
-                    Throwable workerFailure = runPhase();
-                    client.getEventLoop().execute(() -> resume(workerFailure));
-                });
+                runPhaseOnWorker();
                 return;
             }
             phaseFailure = runPhase();
+        }
+    }
+
+    private void runPhaseOnWorker() {
+        needsWorker = false;
+        isOnWorker = true;
+        if (phase != Phase.PLAN && request.getPlan().isDefinition()) {
+            // It commits transactions of its own, so its outcome is unknown.
+            session.getWatchdog().start(client::disconnect);
+        } else if (phase == Phase.PLAN || request.getPlan().usesTransaction()) {
+            session.getWatchdog().start(this::abort);
+        }
+        engine.executeOnWorker(() -> {
+            Throwable workerFailure = runPhase();
+            client.getEventLoop().execute(() -> endWorkerPhase(workerFailure));
+        });
+    }
+
+    private void abort() {
+        isAborted = true;
+        session.abortRequest();
+    }
+
+    private void endWorkerPhase(@Nullable Throwable workerFailure) {
+        session.getWatchdog().stop();
+        if (isAborted) {
+            // The client was told that the statement failed, so it must not commit.
+            reply();
+        } else {
+            resume(workerFailure);
         }
     }
 

@@ -149,6 +149,11 @@ final class RecordingClient implements Client {
     }
 
     @Override
+    public void disconnectWithError(SqlException error) {
+        disconnect();
+    }
+
+    @Override
     public void disconnect() {
         closeSession();
     }
