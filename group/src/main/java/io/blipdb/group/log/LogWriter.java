@@ -87,8 +87,10 @@ final class LogWriter implements Closeable {
         appender.sync();
         // Sizes follow use, so an idle log stays small and a busy one soon has full-size segments.
         long spareBytes = Math.max(MIN_SEGMENT_BYTES, 8 * appender.getUsedBytes());
-        if (4 * appender.getUsedBytes() >= segments.getLast().sizeBytes()) {
-            filePool.prepareSpareFile(Math.min(spareBytes, options.segmentBytes()));
+        // The spare file is filled while the second and third quarter of this segment are written.
+        double fraction = 2.0 * appender.getUsedBytes() / Math.max(1, segments.getLast().sizeBytes()) - 0.5;
+        if (fraction >= 0) {
+            filePool.prepareSpareFile(Math.min(spareBytes, options.segmentBytes()), Math.min(1, fraction));
         }
     }
 

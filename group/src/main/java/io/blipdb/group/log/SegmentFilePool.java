@@ -26,6 +26,9 @@ final class SegmentFilePool {
     private final Queue<Integer> spareFileNumbers = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isFilling = new AtomicBoolean();
     private int nextFileNumber = 1;
+    private int fillFileNumber;
+    private long fillSizeBytes;
+    private long filledBytes;
 
     /** Adopts the segment files of {@code directory} that are not in {@code usedSegments}. */
     SegmentFilePool(LogDirectory directory, LogExecutors executors, List<Segment> usedSegments) throws IOException {
@@ -57,7 +60,8 @@ final class SegmentFilePool {
         if (spare != null) {
             return spare;
         }
-        createFile(nextFileNumber, 0);
+        writeZeros(nextFileNumber, 0, 0);
+        directory.sync();
         return nextFileNumber++;
     }
 
@@ -76,16 +80,38 @@ final class SegmentFilePool {
         });
     }
 
-    /** Starts filling a file of {@code sizeBytes}, unless a spare one exists or is being filled. */
-    void prepareSpareFile(long sizeBytes) {
-        if (hasSpareFile() || !isFilling.compareAndSet(false, true)) {
+    /**
+     * Has the next spare file filled to at least {@code fraction} of its size, unless a spare one exists. Filling a
+     * whole segment at once takes most of a core for up to half a second, and on all members at the same time.
+     *
+     * @param sizeBytes the size of the file, if this call starts a new one
+     */
+    void prepareSpareFile(long sizeBytes, double fraction) {
+        if (isFilling.get() || hasSpareFile()) {
             return;
         }
-        int fileNumber = nextFileNumber++;
+        if (filledBytes == fillSizeBytes) {
+            fillFileNumber = nextFileNumber++;
+            fillSizeBytes = sizeBytes;
+            filledBytes = 0;
+        }
+        long dueBytes = (long) (fraction * fillSizeBytes);
+        if (filledBytes <= dueBytes) {
+            long fromOffset = filledBytes;
+            filledBytes = Math.min(fillSizeBytes, (dueBytes / FILL_STEP_BYTES + 1) * FILL_STEP_BYTES);
+            startFilling(fillFileNumber, fromOffset, filledBytes, filledBytes == fillSizeBytes);
+        }
+    }
+
+    private void startFilling(int fileNumber, long fromOffset, long toOffset, boolean completesFile) {
+        isFilling.set(true);
         executors.allocator().execute(() -> {
             try {
-                createFile(fileNumber, sizeBytes);
-                spareFileNumbers.add(fileNumber);
+                writeZeros(fileNumber, fromOffset, toOffset);
+                if (completesFile) {
+                    directory.sync();
+                    spareFileNumbers.add(fileNumber);
+                }
                 isFilling.set(false);
             } catch (IOException e) {
                 executors
@@ -96,13 +122,13 @@ final class SegmentFilePool {
         });
     }
 
-    private void createFile(int fileNumber, long sizeBytes) throws IOException {
+    /** Creates the file if it is absent. */
+    private void writeZeros(int fileNumber, long fromOffset, long toOffset) throws IOException {
         try (LogFile file = directory.openFile(Segment.formatFileName(fileNumber))) {
-            for (long offset = 0; offset < sizeBytes; offset += FILL_STEP_BYTES) {
-                file.write(offset, ZEROS.slice(0, (int) Math.min(FILL_STEP_BYTES, sizeBytes - offset)));
+            for (long offset = fromOffset; offset < toOffset; offset += FILL_STEP_BYTES) {
+                file.write(offset, ZEROS.slice(0, (int) Math.min(FILL_STEP_BYTES, toOffset - offset)));
                 file.sync();
             }
         }
-        directory.sync();
     }
 }

@@ -85,6 +85,21 @@ class SegmentedLogTest {
     }
 
     @Test
+    void spareFileIsFilledInStepsAndOfferedOnlyWhenComplete() throws IOException {
+        var executors = new LogExecutors(Runnable::run, Runnable::run, Runnable::run, Runnable::run, _ -> {});
+        SegmentFilePool pool = new SegmentFilePool(directory, executors, List.of());
+
+        pool.prepareSpareFile(8 << 20, 0.3);
+        assertThat(pool.hasSpareFile()).isFalse();
+        assertThat(directory.openFile(Segment.formatFileName(1)).getSizeBytes()).isEqualTo(3 << 20);
+        assertThat(pool.acquireFile()).isEqualTo(2);
+
+        pool.prepareSpareFile(16 << 20, 1);
+        assertThat(pool.acquireFile()).isEqualTo(1);
+        assertThat(directory.openFile(Segment.formatFileName(1)).getSizeBytes()).isEqualTo(8 << 20);
+    }
+
+    @Test
     void logShrinksWhenTheVolumeRunsOutOfSpace() throws IOException {
         LogFixture fixture = new LogFixture(directory);
         fixture.commitEntries(600, 1);
