@@ -2,10 +2,12 @@ package io.blipdb.server.node;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,23 +22,56 @@ final class HeapPrefaulter {
     private static final Path DESCRIPTOR_DIRECTORY = Path.of("/proc/self/fd");
     private static final String HEAP_FILE_NAME = "/memfd:java_heap";
 
-    private boolean isUnsupported;
-    private long prefaultedBytes;
+    private static final long MAPPING_BYTES = 4 << 20;
 
-    /** Allocates the pages from {@code fromBytes} to {@code toBytes} that no earlier call has covered. */
-    void prefaultRange(long fromBytes, long toBytes) {
-        long startBytes = Math.max(fromBytes, prefaultedBytes);
-        if (isUnsupported || startBytes >= toBytes) {
-            return;
-        }
-        try (FileChannel channel = FileChannel.open(findHeapFile());
-                Arena arena = Arena.ofConfined()) {
-            channel.map(FileChannel.MapMode.READ_ONLY, startBytes, toBytes - startBytes, arena)
-                    .load();
-            prefaultedBytes = toBytes;
+    /** A safepoint waits for one step, which takes a millisecond where a hypervisor has to provide the pages. */
+    private static final long STEP_BYTES = 256 << 10;
+
+    /** Limits the thread to a tenth of a core. Unpaced, it took a core from the event loops for up to half a second. */
+    private static final int PAUSE_PER_WORK_RATIO = 9;
+
+    private final Thread thread = Thread.ofPlatform().name("heap-prefaulter").daemon().unstarted(this::runLoop);
+    private volatile long goalBytes;
+
+    private HeapPrefaulter() {}
+
+    static HeapPrefaulter start() {
+        HeapPrefaulter prefaulter = new HeapPrefaulter();
+        prefaulter.thread.start();
+        return prefaulter;
+    }
+
+    /** Has the pages between the committed heap and {@code newGoalBytes} allocated in the background. */
+    void setGoalBytes(long newGoalBytes) {
+        goalBytes = newGoalBytes;
+        LockSupport.unpark(thread);
+    }
+
+    private void runLoop() {
+        try (FileChannel heapFile = FileChannel.open(findHeapFile())) {
+            long offset = 0;
+            while (true) {
+                offset = Math.max(offset, Runtime.getRuntime().totalMemory());
+                if (offset + MAPPING_BYTES <= goalBytes) {
+                    prefaultRange(heapFile, offset);
+                    offset += MAPPING_BYTES;
+                } else {
+                    LockSupport.park();
+                }
+            }
         } catch (IOException failure) {
-            isUnsupported = true;
             LOGGER.info("The heap is not prefaulted: {}", failure.toString());
+        }
+    }
+
+    private static void prefaultRange(FileChannel heapFile, long offset) throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment mapping = heapFile.map(FileChannel.MapMode.READ_ONLY, offset, MAPPING_BYTES, arena);
+            for (long stepOffset = 0; stepOffset < MAPPING_BYTES; stepOffset += STEP_BYTES) {
+                long startNanos = System.nanoTime();
+                mapping.asSlice(stepOffset, STEP_BYTES).load();
+                LockSupport.parkNanos(PAUSE_PER_WORK_RATIO * (System.nanoTime() - startNanos));
+            }
         }
     }
 

@@ -13,10 +13,10 @@ import javax.management.NotificationEmitter;
 public final class HeapSizer {
     private static final long INITIAL_BYTES = 384L << 20;
     private static final long STEP_BYTES = 16L << 20;
-    private static final long PREFAULT_BYTES = 128L << 20;
+    private static final long MAX_PREFAULT_BYTES = 1L << 30;
     private static final HeapSizer INSTANCE = new HeapSizer();
 
-    private final HeapPrefaulter prefaulter = new HeapPrefaulter();
+    private final HeapPrefaulter prefaulter = HeapPrefaulter.start();
     private long collectionCount;
     private long targetBytes = Runtime.getRuntime().maxMemory();
 
@@ -38,8 +38,6 @@ public final class HeapSizer {
     private synchronized void recordCollection() {
         collectionCount++;
         updateSoftLimit(targetBytes);
-        long committedBytes = Runtime.getRuntime().totalMemory();
-        prefaulter.prefaultRange(committedBytes, Math.min(targetBytes, committedBytes + PREFAULT_BYTES));
     }
 
     private synchronized void updateSoftLimit(long newTargetBytes) {
@@ -47,5 +45,7 @@ public final class HeapSizer {
         long limitBytes = Math.min(targetBytes, INITIAL_BYTES + collectionCount * STEP_BYTES);
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
+        long committedBytes = Runtime.getRuntime().totalMemory();
+        prefaulter.setGoalBytes(Math.min(targetBytes, committedBytes + Math.min(committedBytes, MAX_PREFAULT_BYTES)));
     }
 }
