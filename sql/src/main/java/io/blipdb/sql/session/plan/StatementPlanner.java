@@ -22,12 +22,13 @@ import io.blipdb.sql.session.command.SystemSchemaRestore;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.type.SqlType;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /** Passes each kind of statement to its planner. */
 public final class StatementPlanner {
     /** Access paths and join orders depend on table sizes, which change without a new catalog version. */
-    private static final long PLAN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long MAX_PLAN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final TransactionManager transactionManager;
     private final CatalogService catalogService;
@@ -68,7 +69,12 @@ public final class StatementPlanner {
                         ? select.timeoutMillis()
                         : 0,
                 request.catalog().getVersion(),
-                request.nowNanos() + (isReusable ? PLAN_LIFETIME_NANOS : 0));
+                request.nowNanos() + (isReusable ? chooseLifetimeNanos() : 0));
+    }
+
+    /** An application's plans are created together. If they expired together, planning them would delay all clients. */
+    private static long chooseLifetimeNanos() {
+        return ThreadLocalRandom.current().nextLong(MAX_PLAN_LIFETIME_NANOS / 2, MAX_PLAN_LIFETIME_NANOS);
     }
 
     private ExecutableStatement createExecutable(Statement syntax, PlanningContext context) {
