@@ -23,6 +23,7 @@ final class Authenticator {
     private final MySqlServerOptions options;
     private final Executor handshakeExecutor;
     private final Challenge challenge = new Challenge();
+    private Runnable onAuthenticated = () -> {};
     private boolean isEncrypted;
     private boolean isAuthenticated;
     private boolean hasSentKeyRequest;
@@ -38,7 +39,8 @@ final class Authenticator {
         return isAuthenticated;
     }
 
-    void sendGreeting() {
+    void sendGreeting(Runnable authenticationListener) {
+        onAuthenticated = authenticationListener;
         challenge.writeGreeting(output.getPackets(), output.getSession().getId(), getServerCapabilityFlags());
         output.sendPackets();
         connection.expectPayload(this::readHandshakeResponse);
@@ -100,6 +102,7 @@ final class Authenticator {
             isAuthenticated = true;
             Challenge.writeAcceptance(output.getPackets(), proof, activePluginName);
             output.finishWithOk();
+            onAuthenticated.run();
         } else if (!getCapabilities().contains(Capabilities.PLUGIN_AUTH)) {
             connection.closeWithError(new SqlException(ErrorCode.NOT_SUPPORTED_AUTH_MODE));
         } else if (result instanceof Login.PluginMismatch(String pluginName)) {

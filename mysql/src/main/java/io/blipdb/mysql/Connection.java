@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * The input side and life cycle of one client connection. It passes on one payload at a time: pipelined requests stay
  * in a bounded buffer until the current response is complete and the client has read enough of it.
  */
-final class Connection extends ChannelInboundHandlerAdapter {
+final class Connection extends ChannelInboundHandlerAdapter implements LoginQueue.PendingLogin {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_PIPELINED_BYTES = 64 * 1024;
     private static final int MAX_LOGIN_PAYLOAD_BYTES = 64 * 1024;
@@ -66,9 +66,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         commandHandler = dispatcher::dispatchCommand;
     }
 
-    void startHandshake() {
-
-        authenticator.sendGreeting();
+    @Override
+    public void startHandshake(Runnable onAuthenticated) {
+        authenticator.sendGreeting(onAuthenticated);
     }
 
     /** Passes the next payload of the current exchange to {@code handler}. */

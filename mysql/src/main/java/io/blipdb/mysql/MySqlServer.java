@@ -49,6 +49,7 @@ public final class MySqlServer implements AutoCloseable {
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final Map<EventExecutor, Set<Connection>> connectionsByEventLoop = new HashMap<>();
+    private final Map<EventExecutor, LoginQueue> loginQueueByEventLoop = new HashMap<>();
     private final ServerResources resources;
     private final EventLoopGroup eventLoops;
     private final Channel listener;
@@ -62,6 +63,7 @@ public final class MySqlServer implements AutoCloseable {
                 new DefaultThreadFactory("sql-event-loop"),
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
         eventLoops.forEach(this::scheduleTimeoutChecks);
+        eventLoops.forEach(eventLoop -> loginQueueByEventLoop.put(eventLoop, new LoginQueue(eventLoop)));
         ChannelFuture binding = createBootstrap().bind(options.address()).awaitUninterruptibly();
         if (!binding.isSuccess()) {
             stopThreads();
@@ -131,15 +133,17 @@ public final class MySqlServer implements AutoCloseable {
                 connectionCount.incrementAndGet() <= resources.options().maxConnections();
         Connection connection = new Connection(channel, resources);
         Set<Connection> connections = requireNonNull(connectionsByEventLoop.get(channel.eventLoop()));
+        LoginQueue loginQueue = requireNonNull(loginQueueByEventLoop.get(channel.eventLoop()));
         connections.add(connection);
         channels.add(channel);
         channel.closeFuture().addListener(_ -> {
             connections.remove(connection);
+ loginQueue.removeLogin(connection);
             connectionCount.decrementAndGet();
         });
         channel.pipeline().addLast(connection);
         if (isAdmitted) {
-            connection.startHandshake();
+            loginQueue.addLogin(connection);
         } else {
             connection.closeWithError(new SqlException(ErrorCode.CON_COUNT_ERROR));
         }
