@@ -138,7 +138,7 @@ public final class MySqlServer implements AutoCloseable {
         channels.add(channel);
         channel.closeFuture().addListener(_ -> {
             connections.remove(connection);
- loginQueue.removeLogin(connection);
+            loginQueue.removeLogin(connection);
             connectionCount.decrementAndGet();
         });
         channel.pipeline().addLast(connection);

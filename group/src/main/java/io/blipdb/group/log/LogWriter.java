@@ -88,7 +88,8 @@ final class LogWriter implements Closeable {
         // Sizes follow use, so an idle log stays small and a busy one soon has full-size segments.
         long spareBytes = Math.max(MIN_SEGMENT_BYTES, 8 * appender.getUsedBytes());
         // The spare file is filled while the second and third quarter of this segment are written.
-        double fraction = 2.0 * appender.getUsedBytes() / Math.max(1, segments.getLast().sizeBytes()) - 0.5;
+        double fraction =
+                2.0 * appender.getUsedBytes() / Math.max(1, segments.getLast().sizeBytes()) - 0.5;
         if (fraction >= 0) {
             filePool.prepareSpareFile(Math.min(spareBytes, options.segmentBytes()), Math.min(1, fraction));
         }

@@ -34,6 +34,7 @@ public final class ConfigReader {
             "max_connections",
             "slow_query_threshold",
             "drain_timeout",
+            "warm_up_timeout",
             "handover_timeout",
             "eviction_timeout",
             "cores",
@@ -143,7 +144,8 @@ public final class ConfigReader {
                         table.getString("tls_key", credentials.getKeyFile().toString())),
                 table.getInteger("max_connections", 1, 1_000_000).orElse(20_000),
                 table.getDuration("slow_query_threshold", "1ms", Duration.ofSeconds(1)),
-                table.getDuration("drain_timeout", "0s", Duration.ofSeconds(5)));
+                table.getDuration("drain_timeout", "0s", Duration.ofSeconds(5)),
+                table.getDuration("warm_up_timeout", "0s", Duration.ofSeconds(60)));
     }
 
     private static MemberConfig parseMember(TomlTable table) {

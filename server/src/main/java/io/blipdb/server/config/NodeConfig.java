@@ -30,7 +30,8 @@ public record NodeConfig(
             Path keyFile,
             int maxConnections,
             Duration slowQueryThreshold,
-            Duration drainTimeout) {}
+            Duration drainTimeout,
+            Duration warmUpTimeout) {}
 
     /** Explicit limits. An absent one is derived from the machine. */
     public record ResourceLimits(

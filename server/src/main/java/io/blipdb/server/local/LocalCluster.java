@@ -40,9 +40,13 @@ public final class LocalCluster implements Closeable {
         this.nodes = List.copyOf(nodes);
     }
 
-    /** Generates {@code nodeCount} members on free loopback ports, with a random root password. Starts nothing. */
+    /** Generates {@code nodeCount} members on free loopback ports, with a random root password and no warm-up. Starts nothing. */
     public static LocalCluster create(Path directory, int nodeCount) throws IOException {
-        return create(directory, createLoopbackMembers(nodeCount), SecretFiles.generateSecret(), Map.of());
+        return create(
+                directory,
+                createLoopbackMembers(nodeCount),
+                SecretFiles.generateSecret(),
+                Map.of("warm_up_timeout", "\"0s\""));
     }
 
     /** Generates a cluster as {@link ConfigGenerator#generateCluster} does. Starts nothing. */

@@ -30,7 +30,8 @@ final class HeapPrefaulter {
     /** Limits the thread to a tenth of a core. Unpaced, it took a core from the event loops for up to half a second. */
     private static final int PAUSE_PER_WORK_RATIO = 9;
 
-    private final Thread thread = Thread.ofPlatform().name("heap-prefaulter").daemon().unstarted(this::runLoop);
+    private final Thread thread =
+            Thread.ofPlatform().name("heap-prefaulter").daemon().unstarted(this::runLoop);
     private volatile long goalBytes;
 
     private HeapPrefaulter() {}

@@ -14,6 +14,7 @@ import io.blipdb.server.monitor.NodeMonitor;
 import io.blipdb.server.monitor.Observation;
 import io.blipdb.server.monitor.StatusVariables;
 import io.blipdb.server.monitor.Timeline;
+import io.blipdb.server.warmup.WarmUp;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -57,6 +58,11 @@ public final class Node {
         sqlServer = MySqlServer.start(engine, serverOptions);
         closer.register(sqlServer::close);
         startAdminServer(engine, timeline);
+        closer.register(WarmUp.start(
+                config.dataDirectory().resolve("warm-up"),
+                config.sql().warmUpTimeout(),
+                () -> engine.getStatementCount()
+                        + replica.getTransactionManager().getStatus().appliedSeqno()));
         LOGGER.info(
                 "Started {} on {} with {}, sized for {} cores, {} MiB of memory and {} MiB of log",
                 config.local().name(),

@@ -86,6 +86,11 @@ public final class SqlEngine implements AutoCloseable {
         return status;
     }
 
+    /** Returns the number of statements that clients have sent. */
+    public long getStatementCount() {
+        return getCounter(StatusCounter.STATEMENTS).sum();
+    }
+
     /** Waits until no statement runs on a worker thread, or until {@code timeout} has passed. */
     public void awaitIdleWorkers(Duration timeout) {
         workers.awaitIdle(timeout);

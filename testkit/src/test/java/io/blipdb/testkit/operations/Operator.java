@@ -32,7 +32,7 @@ final class Operator {
                 directory,
                 LocalCluster.createLoopbackMembers(nodeCount),
                 ROOT_PASSWORD,
-                Map.of("drain_timeout", "\"50s\""));
+                Map.of("drain_timeout", "\"50s\"", "warm_up_timeout", "\"0s\""));
     }
 
     /** Runs {@code ./blipdb}, checks its exit code and returns its output. */
