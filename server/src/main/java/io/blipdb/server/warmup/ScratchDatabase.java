@@ -14,6 +14,7 @@ import io.blipdb.storage.rocks.RocksSettings;
 import io.blipdb.storage.rocks.RocksStore;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -50,7 +51,9 @@ final class ScratchDatabase implements Closeable {
         SqlEngine engine = new SqlEngine(replica.getTransactionManager(), options, Map::of);
         closer.register(engine::close);
         MySqlServer server = MySqlServer.start(
-                engine, new MySqlServerOptions(new InetSocketAddress(HOST, 0), 1, MAX_CONNECTIONS, null, false));
+                engine,
+                new MySqlServerOptions(
+                        new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 1, MAX_CONNECTIONS, null, false));
         closer.register(server::close);
         port = server.getPort();
     }
