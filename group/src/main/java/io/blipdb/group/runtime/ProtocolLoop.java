@@ -118,7 +118,7 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
         long nextTickNanos = System.nanoTime();
         long inputNanos = nextTickNanos;
         while (isRunning) {
-            boolean canSendMore = links.flush();
+            boolean canSendMore = links.flush(System.nanoTime());
             if (protocol != null && !canSendMore) {
                 LockSupport.parkNanos(inputNanos + protocol.getBatchingIntervalNanos() - System.nanoTime());
             }

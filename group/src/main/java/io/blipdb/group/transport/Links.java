@@ -7,7 +7,10 @@ public interface Links {
     /** Sets the members to dial. */
     void setPeers(List<PeerAddress> peers);
 
-    /** Queues {@code header} followed by {@code body} as one packet, or drops it. Neither array changes afterwards. */
+    /**
+     * Queues {@code header} followed by {@code body} as one packet, or drops it. Neither array changes afterwards. A bulk
+     * packet may share the control connection unless {@code body} is empty, as that of a probe is.
+     */
     void send(int neighborId, TrafficClass trafficClass, byte[] header, byte[] body);
 
     /** Returns whether the bulk connection to the neighbor exists and has room. */

@@ -50,6 +50,7 @@ final class Channels {
             @Override
             protected void initChannel(Channel channel) {
                 channel.config().setWriteBufferWaterMark(WATER_MARK).setOption(ChannelOption.TCP_NODELAY, true);
+                SocketBackend.setLinuxOptions(channel.config());
                 channel.pipeline().addLast(sslContext.newHandler(channel.alloc()), handlerFactory.get());
             }
         };

@@ -1,6 +1,7 @@
 package io.blipdb.group.transport.tcp;
 
 import io.blipdb.group.transport.Transport;
+import io.blipdb.group.transport.repair.ConnectionRepair;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +19,18 @@ final class Connection {
 
     private final Channel channel;
     private final long remoteProcessId;
+    private final ConnectionRepair repair;
     private @Nullable ByteBuf buffer;
     private int silentTickCount;
 
-    Connection(Channel channel, long remoteProcessId) {
+    Connection(Channel channel, long remoteProcessId, ConnectionRepair repair) {
         this.channel = channel;
         this.remoteProcessId = remoteProcessId;
+        this.repair = repair;
+    }
+
+    ConnectionRepair getRepair() {
+        return repair;
     }
 
     long getRemoteProcessId() {
@@ -39,14 +46,22 @@ final class Connection {
     }
 
     boolean isWritable() {
-        return channel.isWritable();
+        return channel.isWritable()
+                || (channel.isActive() && repair.getUnacknowledgedBytes() < WRITABLE_LIMIT_BYTES / 2);
+    }
+
+    /** Returns the size of the queued packets that neither the kernel has accepted nor datagrams have delivered. */
+    long getBacklogBytes() {
+        long pendingBytes = WRITABLE_LIMIT_BYTES - channel.bytesBeforeUnwritable();
+        return Math.min(pendingBytes, repair.getUnacknowledgedBytes()) + (buffer == null ? 0 : buffer.readableBytes());
     }
 
     int getSilentTickCount() {
         return silentTickCount;
     }
 
-    void recordTick() {
+    void onTick(int idleTickCount) {
+        repair.onTick(idleTickCount);
         silentTickCount++;
     }
 
@@ -68,12 +83,13 @@ final class Connection {
         buffer.writeInt(packetBytes).writeBytes(header).writeBytes(body);
     }
 
-    void flush() {
+    void flush(long nowNanos) {
         ByteBuf filled = buffer;
         if (filled != null) {
             buffer = null;
             channel.writeAndFlush(filled, channel.voidPromise());
         }
+        repair.flushOutput(nowNanos);
     }
 
     void close() {

@@ -13,12 +13,14 @@ import java.nio.ByteBuffer;
  * has the same layout in all releases, so that different releases connect if they share a version.
  *
  * @param processId random for each start, which exposes two processes that claim one member
+ * @param repairToken what the receiver puts into the datagrams that repair this connection
  * @param rejection why the sender refuses the connection; empty if it does not
  */
-record Handshake(int senderId, int receiverId, TrafficClass trafficClass, long processId, String rejection) {
+record Handshake(
+        int senderId, int receiverId, TrafficClass trafficClass, long processId, long repairToken, String rejection) {
     static final int MAX_BYTES = 1024;
 
-    private static final int FIXED_BYTES = VersionRange.SIZE_BYTES + 3 + Long.BYTES;
+    private static final int FIXED_BYTES = VersionRange.SIZE_BYTES + 3 + 2 * Long.BYTES;
 
     byte[] encode() {
         byte[] text = rejection.getBytes(UTF_8);
@@ -28,6 +30,7 @@ record Handshake(int senderId, int receiverId, TrafficClass trafficClass, long p
                 .put((byte) receiverId)
                 .put((byte) trafficClass.ordinal())
                 .putLong(processId)
+                .putLong(repairToken)
                 .put(text)
                 .array();
     }
@@ -52,6 +55,7 @@ record Handshake(int senderId, int receiverId, TrafficClass trafficClass, long p
                 senderId,
                 receiverId,
                 TrafficClass.values()[classIndex],
+                input.getLong(),
                 input.getLong(),
                 UTF_8.decode(input).toString());
     }

@@ -1,6 +1,7 @@
 package io.blipdb.group.transport.tcp;
 
 import io.blipdb.group.transport.LinkListener;
+import io.blipdb.group.transport.repair.RepairSocket;
 import io.netty.bootstrap.Bootstrap;
 import java.util.concurrent.Executor;
 
@@ -10,6 +11,7 @@ record LinkContext(
         long processId,
         PeerTls tls,
         Bootstrap bootstrap,
+        RepairSocket repairSocket,
         Executor resolver,
         LinkListener listener,
         ThrottledWarnings warnings) {}

@@ -3,6 +3,7 @@ package io.blipdb.group.transport.tcp;
 import com.google.common.base.Throwables;
 import io.blipdb.group.transport.MalformedPacketException;
 import io.blipdb.group.transport.Transport;
+import io.blipdb.group.transport.repair.RepairHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -37,6 +38,7 @@ final class PacketDecoder extends ByteToMessageDecoder {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
+        context.pipeline().addFirst(new RepairHandler());
         Future<?> timeout = context.executor()
                 .schedule(
                         () -> {

@@ -2,6 +2,8 @@ package io.blipdb.group.transport.tcp;
 
 import io.blipdb.group.transport.PeerAddress;
 import io.blipdb.group.transport.TrafficClass;
+import io.blipdb.group.transport.repair.RepairHandler;
+import io.blipdb.group.transport.repair.RepairSocket;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -57,9 +59,17 @@ final class PeerLink {
         return !connections.isEmpty() && connections.getLast().isWritable();
     }
 
-    void flush() {
+    long getBacklogBytes() {
+        return connections.isEmpty() ? 0 : connections.getLast().getBacklogBytes();
+    }
+
+    boolean isLossy() {
+        return !connections.isEmpty() && connections.getLast().getRepair().isLossy();
+    }
+
+    void flush(long nowNanos) {
         for (Connection connection : connections) {
-            connection.flush();
+            connection.flush(nowNanos);
         }
     }
 
@@ -72,9 +82,12 @@ final class PeerLink {
         context.listener().onPacket(neighborId, trafficClass, packet);
     }
 
-    void onTick(long nowNanos) {
+    void onTick(long nowNanos, int idleTickCount) {
+        connections.forEach(connection -> connection.onTick(idleTickCount));
         removeUnusedConnections();
-        boolean isStalled = connections.isEmpty() || context.listener().isStalled(neighborId, trafficClass);
+        boolean isStalled = connections.isEmpty()
+                || connections.getLast().getRepair().hasTcpFailed()
+                || context.listener().isStalled(neighborId, trafficClass);
         stalledTickCount = isStalled ? stalledTickCount + 1 : 0;
         if (address != null && stalledTickCount > getDialTickCount()) {
             dialer.dialIfDue(address, nowNanos);
@@ -85,14 +98,17 @@ final class PeerLink {
 
     /** Adopts {@code channel} as the newest connection, or throws with the reason for refusing it. */
     Connection acceptHandshake(Channel channel, Handshake handshake) throws IOException {
-        Connection connection = new Connection(channel, handshake.processId());
         String rejection = findRejection(handshake, Channels.getPeerSubject(channel));
-        if (!connection.wasDialedLocally()) {
+        if (channel.parent() != null) {
             sendHandshake(channel, rejection);
         }
         if (!rejection.isEmpty()) {
             throw new ProtocolException(rejection);
         }
+        Connection connection = new Connection(
+                channel,
+                handshake.processId(),
+                context.repairSocket().startRepair(channel, this::getRemotePort, handshake.repairToken()));
         if (connection.wasDialedLocally()) {
             dialer.completeAttempt(channel);
             connections.stream().filter(Connection::wasDialedLocally).forEach(Connection::close);
@@ -130,9 +146,15 @@ final class PeerLink {
     }
 
     private void sendHandshake(Channel channel, String rejection) {
-        byte[] packet =
-                new Handshake(context.localId(), neighborId, trafficClass, context.processId(), rejection).encode();
+        long repairToken = channel.pipeline().get(RepairHandler.class).getToken();
+        byte[] packet = new Handshake(
+                        context.localId(), neighborId, trafficClass, context.processId(), repairToken, rejection)
+                .encode();
         channel.writeAndFlush(channel.alloc().buffer().writeInt(packet.length).writeBytes(packet));
+    }
+
+    private int getRemotePort() {
+        return address == null ? RepairSocket.UNKNOWN_PORT : address.port();
     }
 
     private int getDialTickCount() {
@@ -146,7 +168,6 @@ final class PeerLink {
         for (int index = connections.size() - 1; index >= 0; index--) {
             Connection connection = connections.get(index);
             boolean isNewest = index == connections.size() - 1;
-            connection.recordTick();
             if (!connection.isActive() || (!isNewest && connection.getSilentTickCount() > IDLE_TICK_COUNT)) {
                 connections.remove(index).close();
                 if (isNewest && !connections.isEmpty()) {

@@ -1,18 +1,37 @@
 package io.blipdb.group.transport.tcp;
 
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Chooses Netty's epoll implementation where its native library loads, and NIO elsewhere. */
 public final class SocketBackend {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SocketBackend.class);
+    private static final int IPPROTO_TCP = 6;
+    private static final ChannelOption<Integer> TCP_THIN_LINEAR_TIMEOUTS =
+            new IntegerUnixChannelOption("TCP_THIN_LINEAR_TIMEOUTS", IPPROTO_TCP, 16);
+    private static final ChannelOption<Integer> TCP_RTO_MIN_US =
+            new IntegerUnixChannelOption("TCP_RTO_MIN_US", IPPROTO_TCP, 45);
+    private static final int MIN_RETRANSMISSION_TIMEOUT_MICROS = 8000;
+    private static final long MAX_UNSENT_BYTES = 128 << 10;
+
     private SocketBackend() {}
 
     public static IoHandlerFactory createIoHandlerFactory() {
@@ -21,6 +40,26 @@ public final class SocketBackend {
 
     public static ServerSocketChannel createServerChannel() {
         return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    }
+
+    /** Returns whether a backlog stays in the process, where it can be measured, instead of in the socket's buffer. */
+    static boolean canLimitUnsentBytes() {
+        return Epoll.isAvailable();
+    }
+
+    /** Limits the unsent bytes and makes TCP retransmit early. An NIO channel ignores these options. */
+    static void setLinuxOptions(ChannelConfig config) {
+        try {
+            config.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
+            config.setOption(TCP_THIN_LINEAR_TIMEOUTS, 1);
+            config.setOption(TCP_RTO_MIN_US, MIN_RETRANSMISSION_TIMEOUT_MICROS);
+        } catch (ChannelException e) {
+            LOGGER.debug("TCP keeps its minimum retransmission timeout, as before Linux 6.15", e);
+        }
+    }
+
+    static DatagramChannel createDatagramChannel() {
+        return Epoll.isAvailable() ? new EpollDatagramChannel() : new NioDatagramChannel();
     }
 
     static SocketChannel createChannel() {

@@ -7,6 +7,7 @@ import io.blipdb.group.transport.Links;
 import io.blipdb.group.transport.PeerAddress;
 import io.blipdb.group.transport.TrafficClass;
 import io.blipdb.group.transport.Transport;
+import io.blipdb.group.transport.repair.RepairSocket;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFactory;
@@ -30,12 +31,9 @@ public final class TcpLinks implements Links {
     private final PeerTls tls;
     private final EventLoop eventLoop;
     private final TransferLinks transferLinks;
-    private final @Nullable PeerLink[] linksByIndex =
-            new PeerLink[TrafficClass.values().length * Transport.MAX_MEMBER_COUNT];
-
-    /** Control links come first, and so are flushed first. */
-    private final List<PeerLink> links = new ArrayList<>();
-
+    private final @Nullable Neighbor[] neighborsById = new Neighbor[Transport.MAX_MEMBER_COUNT];
+    private final List<Neighbor> neighbors = new ArrayList<>();
+    private final RepairSocket repairSocket = new RepairSocket(SocketBackend.createDatagramChannel());
     private @Nullable LinkContext context;
 
     public TcpLinks(int localId, PeerTls tls, EventLoop eventLoop, TransferLinks transferLinks) {
@@ -49,7 +47,8 @@ public final class TcpLinks implements Links {
     public ChannelFuture bind(InetSocketAddress address, LinkListener listener) {
         Bootstrap bootstrap = Channels.createBootstrap(eventLoop, address.getAddress());
         ThrottledWarnings warnings = new ThrottledWarnings();
-        context = new LinkContext(localId, new SecureRandom().nextLong(), tls, bootstrap, RESOLVER, listener, warnings);
+        context = new LinkContext(
+                localId, new SecureRandom().nextLong(), tls, bootstrap, repairSocket, RESOLVER, listener, warnings);
         return new ServerBootstrap()
                 .group(eventLoop)
                 .channelFactory((ChannelFactory<ServerChannel>) SocketBackend::createServerChannel)
@@ -57,60 +56,63 @@ public final class TcpLinks implements Links {
                         Channels.createInitializer(
                                 tls.serverContext(),
                                 () -> new PacketDecoder(
-                                        handshake -> getLink(handshake.senderId(), handshake.trafficClass()),
+                                        handshake -> getNeighbor(handshake.senderId())
+                                                .getLink(handshake.trafficClass()),
                                         warnings)),
                         transferLinks))
-                .bind(address);
+                .bind(address)
+                .addListener((ChannelFuture binding) -> {
+                    if (binding.isSuccess()) {
+                        repairSocket.bind(eventLoop, binding.channel().localAddress());
+                    }
+                });
     }
 
     @Override
     public void setPeers(List<PeerAddress> peers) {
         transferLinks.setPeers(peers);
-        links.forEach(link -> link.setAddress(null));
+        neighbors.forEach(neighbor -> neighbor.setAddress(null));
         for (PeerAddress peer : peers) {
             if (peer.memberId() != localId) {
-                getLink(peer.memberId(), TrafficClass.CONTROL).setAddress(peer);
-                getLink(peer.memberId(), TrafficClass.BULK).setAddress(peer);
+                getNeighbor(peer.memberId()).setAddress(peer);
             }
         }
     }
 
     @Override
     public void send(int neighborId, TrafficClass trafficClass, byte[] header, byte[] body) {
-        getLink(neighborId, trafficClass).send(header, body);
+        getNeighbor(neighborId).send(trafficClass, header, body);
     }
 
     @Override
     public boolean isWritable(int neighborId) {
-        return getLink(neighborId, TrafficClass.BULK).isWritable();
+        return getNeighbor(neighborId).getLink(TrafficClass.BULK).isWritable();
     }
 
     /** Closes unused connections and redials stalled ones. Call it every 5 ms. */
     public void onTick(long nowNanos) {
-        for (PeerLink link : links) {
-            link.onTick(nowNanos);
+        for (Neighbor neighbor : neighbors) {
+            neighbor.onTick(nowNanos);
         }
     }
 
     /** Writes the queued packets to the sockets, and returns whether that made a full link writable. */
-    public boolean flush() {
+    public boolean flush(long nowNanos) {
         boolean becameWritable = false;
-        for (PeerLink link : links) {
-            boolean wasWritable = link.isWritable();
-            link.flush();
-            becameWritable |= !wasWritable && link.isWritable();
+        for (Neighbor neighbor : neighbors) {
+            becameWritable |= neighbor.flush(nowNanos);
         }
+        repairSocket.flush();
         return becameWritable;
     }
 
-    private PeerLink getLink(int neighborId, TrafficClass trafficClass) {
-        int index = trafficClass.ordinal() * Transport.MAX_MEMBER_COUNT + neighborId;
-        PeerLink link = linksByIndex[index];
-        if (link == null) {
-            link = new PeerLink(requireNonNull(context), neighborId, trafficClass);
-            linksByIndex[index] = link;
-            links.add(trafficClass == TrafficClass.CONTROL ? 0 : links.size(), link);
+    private Neighbor getNeighbor(int neighborId) {
+        Neighbor neighbor = neighborsById[neighborId];
+        if (neighbor == null) {
+            neighbor = new Neighbor(requireNonNull(context), neighborId);
+            neighborsById[neighborId] = neighbor;
+            neighbors.add(neighbor);
         }
-        return link;
+        return neighbor;
     }
 }

@@ -39,7 +39,7 @@ class HandshakeTest {
     }
 
     private static ByteBuffer encodeHandshake(VersionRange versions) {
-        byte[] packet = new Handshake(1, 2, TrafficClass.BULK, 3, "").encode();
+        byte[] packet = new Handshake(1, 2, TrafficClass.BULK, 3, 4, "").encode();
         versions.writeTo(ByteBuffer.wrap(packet));
         return ByteBuffer.wrap(packet);
     }
