@@ -41,12 +41,28 @@ public final class EntryStreamer {
             queuesByMemberId.clear();
             return;
         }
-        List<byte[]> frames = encodeNewEntries();
+        context.peers().getRemotes().forEach(peer -> getQueue(peer).sendFrames(peer));
+        encodeNewEntries().forEach(this::streamFrame);
+    }
+
+    /** The members that have no backlog get one multicast, which crosses a link once even if they are relayed. */
+    private void streamFrame(byte[] frame) {
+        long memberMask = 0;
         for (Peer peer : context.peers().getRemotes()) {
-            queuesByMemberId
-                    .computeIfAbsent(peer.getId(), _ -> new FrameQueue())
-                    .sendFrames(peer, frames);
+            if (!peer.getStatus().acceptingStream()) {
+                continue;
+            }
+            if (getQueue(peer).isEmpty() && context.messenger().isWritable(peer.getId())) {
+                memberMask |= 1L << peer.getId();
+            } else {
+                getQueue(peer).addFrame(frame);
+            }
         }
+        context.messenger().sendBulkFrame(memberMask, frame);
+    }
+
+    private FrameQueue getQueue(Peer peer) {
+        return queuesByMemberId.computeIfAbsent(peer.getId(), _ -> new FrameQueue());
     }
 
     private List<byte[]> encodeNewEntries() {
@@ -72,16 +88,19 @@ public final class EntryStreamer {
         private final Deque<byte[]> frames = new ArrayDeque<>();
         private long sizeBytes;
 
-        void sendFrames(Peer peer, List<byte[]> newFrames) {
-            if (peer.getStatus().acceptingStream()) {
-                for (byte[] frame : newFrames) {
-                    frames.add(frame);
-                    sizeBytes += frame.length;
-                }
-            }
+        boolean isEmpty() {
+            return frames.isEmpty();
+        }
+
+        void addFrame(byte[] frame) {
+            frames.add(frame);
+            sizeBytes += frame.length;
+        }
+
+        void sendFrames(Peer peer) {
             while (!frames.isEmpty() && context.messenger().isWritable(peer.getId())) {
                 sizeBytes -= frames.getFirst().length;
-                context.messenger().sendBulkFrame(peer.getId(), frames.removeFirst());
+                context.messenger().sendBulkFrame(1L << peer.getId(), frames.removeFirst());
             }
             if (sizeBytes > MAX_QUEUED_BYTES || !peer.isHeard()) {
                 frames.clear();

@@ -33,13 +33,11 @@ public final class Messenger {
     }
 
     public void sendToRemotes(Message message, Predicate<Peer> filter) {
-        byte[] frame = encodeMessage(message);
-        TrafficClass trafficClass = classifyMessage(message);
+        long memberMask = 0;
         for (Peer peer : peers.getRemotes()) {
-            if (filter.test(peer)) {
-                transport.send(peer.getId(), trafficClass, frame);
-            }
+            memberMask |= filter.test(peer) ? 1L << peer.getId() : 0;
         }
+        transport.multicast(memberMask, classifyMessage(message), encodeMessage(message));
     }
 
     public byte[] encodeMessage(Message message) {
@@ -47,8 +45,8 @@ public final class Messenger {
                 new Frame(replica.getClusterId(), replica.getDurability().getIncarnation(), message));
     }
 
-    public void sendBulkFrame(int memberId, byte[] frame) {
-        transport.send(memberId, TrafficClass.BULK, frame);
+    public void sendBulkFrame(long memberMask, byte[] frame) {
+        transport.multicast(memberMask, TrafficClass.BULK, frame);
     }
 
     public boolean isWritable(int memberId) {
@@ -69,6 +67,7 @@ public final class Messenger {
 
     private static TrafficClass classifyMessage(Message message) {
         boolean bulk = message instanceof Message.Submission
+                || message instanceof Message.PayloadReply
                 || message instanceof Message.Entries
                 || (message instanceof Message.Direct direct
                         && (direct.channel() == Channel.STATE_TRANSFER || direct.channel() == Channel.TRANSFER_CHUNKS));

@@ -60,7 +60,7 @@ final class LinkStateDatabase {
                     "probe length " + input.remaining() + " is not a multiple of " + REPORT_BYTES);
         }
         while (input.hasRemaining()) {
-            int memberId = PacketHeader.readByteBelow(input, MAX_MEMBER_COUNT);
+            int memberId = PacketType.readByteBelow(input, MAX_MEMBER_COUNT);
             mergeReport(memberId, new LinkReport(input.getLong(), input.getLong(), input.getLong()));
         }
     }

@@ -10,8 +10,8 @@ final class ProbeSender {
     /** The interval at which unchanged reports are repeated and bulk connections are probed. */
     private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(49);
 
-    private static final byte[] PROBE_HEADER = {PacketHeader.PROBE_PATH_LENGTH};
-    private static final byte[] PAUSE_NOTICE_HEADER = {PacketHeader.PAUSE_NOTICE_PATH_LENGTH};
+    private static final byte[] PROBE_HEADER = PacketType.PROBE.createHeader();
+    private static final byte[] PAUSE_NOTICE_HEADER = PacketType.PAUSE_NOTICE.createHeader();
     private static final byte[] EMPTY_BODY = {};
 
     private final Links links;

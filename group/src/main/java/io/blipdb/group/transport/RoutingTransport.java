@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -18,17 +17,14 @@ public final class RoutingTransport implements Transport, LinkListener {
     /** A longer gap between ticks is a pause of this process, which says nothing about the links. */
     private static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(10);
 
-    private static final int DIRECT_PATH_HASH = 0;
-
-    private record Route(int neighborId, byte[] header) {}
+    private static final byte[] DIRECT_HEADER = PacketType.DIRECT.createHeader();
 
     private final int localId;
     private final Links links;
     private final LinkStateDatabase database;
     private final ProbeSender probes;
-    private final int[] inboundPathHashes = new int[MAX_MEMBER_COUNT];
+    private final long[] inboundRelayMasks = new long[MAX_MEMBER_COUNT];
     private final LinkMonitor[] monitors = new LinkMonitor[MAX_MEMBER_COUNT];
-    private final Route[] routes = new Route[MAX_MEMBER_COUNT];
     private @Nullable TransportListener listener;
     private volatile Topology topology;
     private long neighborMask;
@@ -43,7 +39,6 @@ public final class RoutingTransport implements Transport, LinkListener {
         probes = new ProbeSender(links);
         topology = database.computeTopology();
         Arrays.setAll(monitors, _ -> new LinkMonitor());
-        Arrays.setAll(routes, this::computeRoute);
     }
 
     /** Sets the listener, which needs this transport for its own construction. Call it before the first event. */
@@ -90,14 +85,23 @@ public final class RoutingTransport implements Transport, LinkListener {
     }
 
     @Override
-    public void send(int memberId, TrafficClass trafficClass, byte[] frame) {
+    public void multicast(long memberMask, TrafficClass trafficClass, byte[] frame) {
         checkArgument(frame.length <= MAX_FRAME_BYTES, "frame of %s bytes exceeds %s", frame.length, MAX_FRAME_BYTES);
-        links.send(routes[memberId].neighborId(), trafficClass, routes[memberId].header(), frame);
+        Topology current = topology;
+        for (long remaining = memberMask; remaining != 0; ) {
+            int neighborId = current.getFirstHopId(Long.numberOfTrailingZeros(remaining));
+            long branchMask = remaining & current.getBranchMask(neighborId);
+            byte[] header = branchMask == 1L << neighborId
+                    ? DIRECT_HEADER
+                    : new RelayTree(trafficClass, current.listHops(branchMask), branchMask).encodeHeader();
+            links.send(neighborId, trafficClass, header, frame);
+            remaining &= ~branchMask;
+        }
     }
 
     @Override
     public boolean isWritable(int memberId) {
-        return links.isWritable(routes[memberId].neighborId());
+        return links.isWritable(topology.getFirstHopId(memberId));
     }
 
     @Override
@@ -121,12 +125,11 @@ public final class RoutingTransport implements Transport, LinkListener {
     @Override
     public void onPacket(int neighborId, TrafficClass trafficClass, ByteBuffer packet) {
         onBytesReceived(neighborId, trafficClass);
-        int pathLength = PacketHeader.readByteBelow(packet, MAX_MEMBER_COUNT + 1);
-        switch (pathLength) {
-            case PacketHeader.PROBE_PATH_LENGTH -> database.mergeReports(packet);
-            case PacketHeader.PAUSE_NOTICE_PATH_LENGTH -> monitors[neighborId].recordPauseNotice();
-            case PacketHeader.DIRECT_PATH_LENGTH -> deliverFrame(neighborId, DIRECT_PATH_HASH, packet);
-            default -> relayOrDeliverFrame(PacketHeader.readPath(packet, pathLength), trafficClass, packet);
+        switch (PacketType.readFrom(packet)) {
+            case PROBE -> database.mergeReports(packet);
+            case PAUSE_NOTICE -> monitors[neighborId].recordPauseNotice();
+            case DIRECT -> deliverFrame(neighborId, 0, packet);
+            case RELAYED -> relayFrame(RelayTree.readFrom(packet), packet);
         }
     }
 
@@ -142,7 +145,7 @@ public final class RoutingTransport implements Transport, LinkListener {
         probes.requestReports();
         for (int memberId = 0; memberId < MAX_MEMBER_COUNT; memberId++) {
             // An unreachable member is reported once, when both of its connections work again.
-            if (routes[memberId].neighborId() == neighborId && topology.isReachable(memberId)) {
+            if (topology.getFirstHopId(memberId) == neighborId && topology.isReachable(memberId)) {
                 changedPathMask |= 1L << memberId;
             }
         }
@@ -154,23 +157,22 @@ public final class RoutingTransport implements Transport, LinkListener {
                 || topology.getLinkState(localId, neighborId) == LinkState.SILENT;
     }
 
-    private void relayOrDeliverFrame(int[] path, TrafficClass trafficClass, ByteBuffer frame) {
-        int localIndex = Ints.indexOf(path, localId);
-        if (localIndex < 1) {
-            throw new MalformedPacketException("path " + Arrays.toString(path) + " does not lead to member " + localId);
+    private void relayFrame(RelayTree tree, ByteBuffer frame) {
+        for (RelayTree.Hop hop : tree.hops()) {
+            if (hop.senderId() == localId) {
+                byte[] body = new byte[frame.remaining()];
+                frame.get(frame.position(), body);
+                links.send(hop.receiverId(), tree.trafficClass(), tree.encodeHeader(), body);
+            }
         }
-        if (localIndex == path.length - 1) {
-            deliverFrame(path[0], Arrays.hashCode(path), frame);
-        } else {
-            byte[] body = new byte[frame.remaining()];
-            frame.get(body);
-            links.send(path[localIndex + 1], trafficClass, PacketHeader.encodePath(path), body);
+        if ((tree.destinationMask() & (1L << localId)) != 0) {
+            deliverFrame(tree.getOriginId(), tree.computeRelayMask(localId), frame);
         }
     }
 
-    private void deliverFrame(int originId, int pathHash, ByteBuffer frame) {
-        if (inboundPathHashes[originId] != pathHash) {
-            inboundPathHashes[originId] = pathHash;
+    private void deliverFrame(int originId, long relayMask, ByteBuffer frame) {
+        if (inboundRelayMasks[originId] != relayMask) {
+            inboundRelayMasks[originId] = relayMask;
             changedPathMask |= 1L << originId;
         }
         requireNonNull(listener).onFrame(originId, frame);
@@ -196,18 +198,12 @@ public final class RoutingTransport implements Transport, LinkListener {
         Topology previous = topology;
         topology = database.computeTopology();
         for (int memberId = 0; memberId < MAX_MEMBER_COUNT; memberId++) {
-            if (previous.isReachable(memberId) || topology.isReachable(memberId)) {
-                Route route = computeRoute(memberId);
-                boolean isSameRoute =
-                        previous.isReachable(memberId) && Arrays.equals(route.header(), routes[memberId].header());
-                changedPathMask |= topology.isReachable(memberId) && !isSameRoute ? 1L << memberId : 0;
-                routes[memberId] = route;
+            long memberMask = 1L << memberId;
+            if (topology.isReachable(memberId)
+                    && !(previous.isReachable(memberId)
+                            && previous.listHops(memberMask).equals(topology.listHops(memberMask)))) {
+                changedPathMask |= memberMask;
             }
         }
-    }
-
-    private Route computeRoute(int memberId) {
-        int[] path = topology.getPath(memberId);
-        return new Route(path[1], PacketHeader.encodePath(path));
     }
 }

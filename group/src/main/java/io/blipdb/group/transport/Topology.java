@@ -1,11 +1,10 @@
 package io.blipdb.group.transport;
 
+import java.util.ArrayList;
 import static io.blipdb.group.transport.Transport.MAX_MEMBER_COUNT;
 
-import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 
@@ -20,6 +19,7 @@ public final class Topology {
     private final LinkReport[] reports;
     private final int[] costs = new int[MAX_MEMBER_COUNT];
     private final int[] predecessors = new int[MAX_MEMBER_COUNT];
+    private final long[] branchMasks = new long[MAX_MEMBER_COUNT];
 
     Topology(int localId, LinkReport[] reports) {
         this.localId = localId;
@@ -30,6 +30,9 @@ public final class Topology {
         Queue<Integer> improved = new ArrayDeque<>(List.of(localId));
         while (!improved.isEmpty()) {
             relaxLinks(improved.remove(), improved);
+        }
+        for (int memberId = 0; memberId < MAX_MEMBER_COUNT; memberId++) {
+            branchMasks[getFirstHopId(memberId)] |= 1L << memberId;
         }
     }
 
@@ -42,13 +45,30 @@ public final class Topology {
         return costs[memberId] != UNREACHABLE;
     }
 
-    /** Returns the members from the local one to {@code memberId}; the direct link if there is no route. */
-    int[] getPath(int memberId) {
-        Deque<Integer> path = new ArrayDeque<>(List.of(memberId));
-        do {
-            path.addFirst(predecessors[path.getFirst()]);
-        } while (path.getFirst() != localId);
-        return Ints.toArray(path);
+    /** Returns the neighbor through which frames go to {@code memberId}, which is that member if there is no route. */
+    int getFirstHopId(int memberId) {
+        return predecessors[memberId] == localId ? memberId : getFirstHopId(predecessors[memberId]);
+    }
+
+    /** Returns the members whose first hop is {@code neighborId}, one bit per id. */
+    long getBranchMask(int neighborId) {
+        return branchMasks[neighborId];
+    }
+
+    /** Returns the links of the routes to the members in {@code destinationMask}, each once and after those before it. */
+    List<RelayTree.Hop> listHops(long destinationMask) {
+        List<RelayTree.Hop> hops = new ArrayList<>();
+        long reachedMask = 1L << localId;
+        while ((destinationMask & ~reachedMask) != 0) {
+            int insertionIndex = hops.size();
+            for (int memberId = Long.numberOfTrailingZeros(destinationMask & ~reachedMask);
+                    (reachedMask & (1L << memberId)) == 0;
+                    memberId = predecessors[memberId]) {
+                hops.add(insertionIndex, new RelayTree.Hop(predecessors[memberId], memberId));
+                reachedMask |= 1L << memberId;
+            }
+        }
+        return hops;
     }
 
     private void relaxLinks(int fromId, Queue<Integer> improved) {

@@ -20,10 +20,14 @@ public interface Transport {
     void setPeers(List<PeerAddress> peers);
 
     /**
-     * Queues {@code frame} for another member; the caller must not modify it afterwards, but may send it to several
-     * members. All frames queued in one iteration of the event loop share one write per connection.
+     * Queues {@code frame} for the other members in {@code memberMask}, one bit per id; the caller must not modify it
+     * afterwards. All frames queued in one iteration of the event loop share one write per connection.
      */
-    void send(int memberId, TrafficClass trafficClass, byte[] frame);
+    void multicast(long memberMask, TrafficClass trafficClass, byte[] frame);
+
+    default void send(int memberId, TrafficClass trafficClass, byte[] frame) {
+        multicast(1L << memberId, trafficClass, frame);
+    }
 
     /** Returns whether the path to the member is connected and its bulk queue has room. Poll it before bulk sends. */
     boolean isWritable(int memberId);

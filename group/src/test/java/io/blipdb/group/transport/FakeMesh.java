@@ -58,12 +58,17 @@ final class FakeMesh {
         }
     }
 
-    /** Sends a frame and returns how many links it crossed, or 0 if it did not arrive exactly once. */
-    int countHops(int senderId, int receiverId) {
+    /** Sends a frame and returns how many links it crossed, or 0 unless just the receivers got it, once and in order. */
+    int countHops(int senderId, int... receiverIds) {
         deliveries.clear();
-        transports[senderId].send(receiverId, TrafficClass.BULK, new byte[] {42});
+        transports[senderId].multicast(
+                IntStream.of(receiverIds).mapToLong(id -> 1L << id).sum(), TrafficClass.BULK, new byte[] {42});
         int hopCount = deliverPackets();
-        return deliveries.equals(List.of(List.of(senderId, receiverId, 42))) ? hopCount : 0;
+        return deliveries.equals(IntStream.of(receiverIds)
+                        .mapToObj(id -> List.of(senderId, id, 42))
+                        .toList())
+                ? hopCount
+                : 0;
     }
 
     private int deliverPackets() {

@@ -38,6 +38,15 @@ class RoutingTransportTest {
     }
 
     @Test
+    void multicastCrossesEachLinkOnceAndIsDeliveredOnlyToItsDestinations() {
+        mesh.cutLinks((sender, receiver) -> Math.abs(sender - receiver) > 1);
+        mesh.advanceMillis(75);
+
+        assertThat(mesh.countHops(0, 1, 2, 3, 4)).isEqualTo(4);
+        assertThat(mesh.countHops(1, 0, 2, 4)).isEqualTo(4);
+    }
+
+    @Test
     void flappingLinkIsAvoidedUntilItStaysUp() {
         mesh.pathChanges.clear();
         for (int flap = 0; flap < 20; flap++) {

@@ -42,8 +42,7 @@ final class RepairReceiver {
         if (tcpSilentTickCount >= FAILURE_TICK_COUNT || merger.getTcpLagBytes() > FAILURE_LAG_BYTES) {
             return TcpState.FAILED;
         }
-        boolean isStalled =
-                tcpSilentTickCount >= STALL_TICK_COUNT || merger.getTcpLagBytes() > STALL_LAG_BYTES;
+        boolean isStalled = tcpSilentTickCount >= STALL_TICK_COUNT || merger.getTcpLagBytes() > STALL_LAG_BYTES;
         return isStalled ? TcpState.STALLED : TcpState.CURRENT;
     }
 

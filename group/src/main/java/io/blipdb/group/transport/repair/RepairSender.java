@@ -70,7 +70,8 @@ final class RepairSender {
     }
 
     void mirrorNewBytes() {
-        long endOffset = Longs.min(history.getEndOffset(), acknowledgedOffset + WINDOW_BYTES, mirroredOffset + MAX_BURST_BYTES);
+        long endOffset =
+                Longs.min(history.getEndOffset(), acknowledgedOffset + WINDOW_BYTES, mirroredOffset + MAX_BURST_BYTES);
         if (mirroringTickCount > 0 && mirroredOffset >= history.getStartOffset() && mirroredOffset < endOffset) {
             sendSegments(mirroredOffset, endOffset);
             mirroredOffset = endOffset;

@@ -12,6 +12,8 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
@@ -22,6 +24,10 @@ final class Channels {
 
     /** Ends an attempt before the kernel repeats its SYN, which newer attempts make pointless. */
     private static final int CONNECT_TIMEOUT_MILLIS = 900;
+
+    /** Verifies certificates, which would stall the event loop when many links heal at once. */
+    private static final Executor HANDSHAKE_EXECUTOR = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("peer-handshake").daemon().factory());
 
     private Channels() {}
 
@@ -51,7 +57,8 @@ final class Channels {
             protected void initChannel(Channel channel) {
                 channel.config().setWriteBufferWaterMark(WATER_MARK).setOption(ChannelOption.TCP_NODELAY, true);
                 SocketBackend.setLinuxOptions(channel.config());
-                channel.pipeline().addLast(sslContext.newHandler(channel.alloc()), handlerFactory.get());
+                channel.pipeline()
+                        .addLast(sslContext.newHandler(channel.alloc(), HANDSHAKE_EXECUTOR), handlerFactory.get());
             }
         };
     }

@@ -72,9 +72,11 @@ final class NodeTransport implements Transport, Links {
     }
 
     @Override
-    public void send(int memberId, TrafficClass trafficClass, byte[] frame) {
-        if (peerIds.get(memberId)) {
-            network.sendPacket(nodeId, memberId, trafficClass, frame);
+    public void multicast(long memberMask, TrafficClass trafficClass, byte[] frame) {
+        for (int memberId = peerIds.nextSetBit(0); memberId >= 0; memberId = peerIds.nextSetBit(memberId + 1)) {
+            if ((memberMask & (1L << memberId)) != 0) {
+                network.sendPacket(nodeId, memberId, trafficClass, frame);
+            }
         }
     }
 
