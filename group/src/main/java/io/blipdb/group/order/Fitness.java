@@ -37,6 +37,10 @@ public final class Fitness {
         return (fitness & SENDER_REQUIREMENTS) == SENDER_REQUIREMENTS;
     }
 
+    static boolean isWellConnected(int fitness) {
+        return (fitness & WELL_CONNECTED) != 0;
+    }
+
     static boolean isLeaving(int fitness) {
         return (fitness & STAYING) == 0;
     }

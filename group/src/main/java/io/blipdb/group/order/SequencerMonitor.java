@@ -126,7 +126,7 @@ public final class SequencerMonitor {
         if (Fitness.isLeaving(fitness)) {
             return 0;
         }
-        // A starved process accumulates little running time, so it waits only for current peer statuses.
-        return clock.isStarved() ? getTimeoutNanos() / 2 : 3 * getTimeoutNanos();
+        // Unlike a stalled disk, these conditions delay every commit, so it waits only for current peer statuses.
+        return clock.isStarved() || !Fitness.isWellConnected(fitness) ? getTimeoutNanos() / 2 : 3 * getTimeoutNanos();
     }
 }

@@ -14,6 +14,9 @@ public interface LinkListener {
     /** Reports progress inside a packet, so that a large one on a slow link does not count as silence. */
     void onBytesReceived(int neighborId, TrafficClass trafficClass);
 
+    /** Reports, at each tick, that packets from the neighbor have recently been lost and had to be repaired. */
+    void onPacketLoss(int neighborId);
+
     /** Reports that packets to the neighbor now use another connection. */
     void onConnectionChanged(int neighborId);
 

@@ -3,8 +3,8 @@ package io.blipdb.group.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * Classifies the link from one neighbor by what its connections deliver. Packet loss needs no separate measurement: it
- * collapses TCP's window, and the retransmission timeout that follows is silence.
+ * Classifies the link from one neighbor by what its connections deliver. Packet loss shows as a repair or, where
+ * datagrams are blocked, as the silence of a retransmission timeout.
  */
 final class LinkMonitor {
     /** Just under four ticks of the event loop. See journal/failure-detection.md. */
@@ -33,6 +33,13 @@ final class LinkMonitor {
 
     void recordReceipt(TrafficClass trafficClass) {
         getTimer(trafficClass).recordReceipt();
+    }
+
+    /** A repaired link is slower and costs more CPU than a relay, so it is the last resort. */
+    void recordPacketLoss() {
+        holdDownNanos = Math.max(holdDownNanos, MIN_HOLD_DOWN_NANOS);
+        uptimeNanos = 0;
+        wasStableBeforeStall = false;
     }
 
     /** Records that the neighbor's thread did not run, so the stall that has just ended was not the link's. */

@@ -140,6 +140,11 @@ public final class RoutingTransport implements Transport, LinkListener {
     }
 
     @Override
+    public void onPacketLoss(int neighborId) {
+        monitors[neighborId].recordPacketLoss();
+    }
+
+    @Override
     public void onConnectionChanged(int neighborId) {
         neighborMask |= 1L << neighborId;
         probes.requestReports();

@@ -1,9 +1,9 @@
 package io.blipdb.group.transport;
 
-import java.util.ArrayList;
 import static io.blipdb.group.transport.Transport.MAX_MEMBER_COUNT;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;

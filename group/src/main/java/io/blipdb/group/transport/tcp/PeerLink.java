@@ -85,6 +85,9 @@ final class PeerLink {
     void onTick(long nowNanos, int idleTickCount) {
         connections.forEach(connection -> connection.onTick(idleTickCount));
         removeUnusedConnections();
+        if (isLossy()) {
+            context.listener().onPacketLoss(neighborId);
+        }
         boolean isStalled = connections.isEmpty()
                 || connections.getLast().getRepair().hasTcpFailed()
                 || context.listener().isStalled(neighborId, trafficClass);
