@@ -44,6 +44,9 @@ public final class ProtocolGroup implements Group, HostedProtocol {
     private @Nullable ProtocolCore core;
     private volatile GroupStatus status;
 
+    /** Polled, since an acknowledgement is never worth waking the protocol's thread for. */
+    private volatile long acknowledgedSeqno;
+
     /** {@code random} must yield different values in each process, since incarnations and sessions come from it. */
     public ProtocolGroup(
             GroupConfig config,
@@ -99,7 +102,7 @@ public final class ProtocolGroup implements Group, HostedProtocol {
 
     @Override
     public void acknowledge(long seqno) {
-        coreThread.execute(() -> getComponents().deliverer.acknowledge(seqno));
+        acknowledgedSeqno = seqno;
     }
 
     @Override
@@ -177,6 +180,7 @@ public final class ProtocolGroup implements Group, HostedProtocol {
     @Override
     public void flushOutput() {
         if (core != null) {
+            core.getComponents().deliverer.acknowledge(acknowledgedSeqno);
             core.flushOutput();
         }
     }
