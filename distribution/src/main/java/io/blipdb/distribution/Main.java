@@ -1,5 +1,6 @@
 package io.blipdb.distribution;
 
+import io.blipdb.server.command.CertificateCommand;
 import com.google.common.base.Throwables;
 import io.blipdb.bench.BenchCommand;
 import io.blipdb.server.command.BackupCommand;
@@ -30,6 +31,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             ClusterCommand.class,
             ConfigCommand.class,
+            CertificateCommand.class,
             NodeCommand.class,
             MemberCommand.class,
             BackupCommand.class,

@@ -1,5 +1,6 @@
 package io.blipdb.server.command;
 
+import picocli.CommandLine.Mixin;
 import io.blipdb.server.config.ConfigGenerator;
 import io.blipdb.server.config.MemberConfig;
 import io.blipdb.server.config.MemberSpecification;
@@ -53,29 +54,13 @@ public final class ConfigCommand {
     }
 
     @Command(name = "add-member", description = "Write the directory of one more member of a generated cluster.")
-    void generateMember(
-            @Option(
-                            names = "--output-dir",
-                            required = true,
-                            paramLabel = "DIR",
-                            description = "The output directory of `config generate`.")
-                    Path outputDirectory,
-            @Option(
-                            names = "--member",
-                            required = true,
-                            paramLabel = MemberSpecification.SYNTAX,
-                            description = MemberSpecification.DESCRIPTION)
-                    String specification,
-            @Option(names = "--replace", paramLabel = "NAME", description = "The member that the new one replaces.")
-                    @Nullable
-                    String replacedName)
-            throws IOException {
-        MemberConfig member = ConfigGenerator.generateMember(outputDirectory, specification, replacedName);
+    void generateMember(@Mixin OutputDirectoryOption output, @Mixin MemberOption option) throws IOException {
+        MemberConfig member = ConfigGenerator.generateMember(output.directory, option.specification, option.replacedName);
         System.out.printf(
                 "Copy the new directory to %s and start it:%n  blipdb node start --config %s%n",
-                member.host(), ConfigGenerator.getConfigFile(outputDirectory, member.name()));
+                member.host(), ConfigGenerator.getConfigFile(output.directory, member.name()));
         System.out.printf(
                 "Then, on any current member:%n  blipdb member add --config FILE --id %d --member %s%s%n",
-                member.id(), specification, replacedName == null ? "" : " --replace " + replacedName);
+                member.id(), option.specification, option.replacedName == null ? "" : " --replace " + option.replacedName);
     }
 }

@@ -65,17 +65,9 @@ public final class MemberCommand {
                             paramLabel = "ID",
                             description = "The id in the new member's configuration.")
                     int id,
-            @Option(
-                            names = "--member",
-                            required = true,
-                            paramLabel = MemberSpecification.SYNTAX,
-                            description = MemberSpecification.DESCRIPTION)
-                    String specification,
-            @Option(names = "--replace", paramLabel = "NAME", description = "Remove this member in the same change.")
-                    @Nullable
-                    String replacedName)
-            throws IOException {
-        Member added = MemberSpecification.parseMember(id, specification).toMember();
+            @Mixin MemberOption option) throws IOException {
+        Member added = MemberSpecification.parseMember(id, option.specification).toMember();
+        String replacedName = option.replacedName;
         changeMembers(configOption, members -> {
             if (replacedName != null) {
                 members.remove(findMember(members, replacedName));

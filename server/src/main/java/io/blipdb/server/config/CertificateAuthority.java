@@ -1,5 +1,9 @@
 package io.blipdb.server.config;
 
+import java.util.List;
+import java.nio.file.StandardCopyOption;
+import static com.google.common.base.Preconditions.checkArgument;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.io.StringReader;
@@ -38,8 +42,8 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 final class CertificateAuthority {
     private static final String KEY_FILE_NAME = "ca.key";
 
-    /** Certificates are valid from 2000 and for a century, so that no clock error can partition the cluster. */
-    private static final Instant VALID_FROM = Instant.parse("2000-01-01T00:00:00Z");
+    /** Certificates are valid from 1970 until a century from now, so that no clock error can partition the cluster. */
+    private static final Instant VALID_FROM = Instant.EPOCH;
 
     private static final Duration VALIDITY = Duration.ofDays(36_500);
     private static final int SERIAL_NUMBER_BITS = 127;
@@ -52,6 +56,7 @@ final class CertificateAuthority {
         this.key = key;
     }
 
+    @CanIgnoreReturnValue
     static CertificateAuthority create(Path directory) throws IOException {
         KeyPair keys = generateKeyPair();
         X500Name name = new X500Name("CN=BlipDB cluster " + SecretFiles.generateSecret());
@@ -59,8 +64,8 @@ final class CertificateAuthority {
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
         X509CertificateHolder certificate = signCertificate(builder, keys.getPrivate());
-        writePem(directory.resolve(KEY_FILE_NAME), new JcaPKCS8Generator(keys.getPrivate(), null));
-        writePem(new CredentialFiles(directory).getAuthorityFile(), certificate);
+        PemFiles.writeCertificates(new CredentialFiles(directory).getAuthorityFile(), List.of(certificate));
+PemFiles.writeKey(directory.resolve(KEY_FILE_NAME), keys.getPrivate());
         return new CertificateAuthority(certificate, keys.getPrivate());
     }
 
@@ -68,15 +73,24 @@ final class CertificateAuthority {
         return Files.exists(directory.resolve(KEY_FILE_NAME));
     }
 
+    /** Loads the newest of the authorities that {@code ca.pem} lists. */
     static CertificateAuthority load(Path directory) throws IOException {
+        checkArgument(existsIn(directory), "%s is missing; `blipdb certificate` replaces a lost authority", directory.resolve(KEY_FILE_NAME));
         return new CertificateAuthority(
-                readPem(new CredentialFiles(directory).getAuthorityFile(), X509CertificateHolder.class),
-                new JcaPEMKeyConverter()
-                        .getPrivateKey(readPem(directory.resolve(KEY_FILE_NAME), PrivateKeyInfo.class)));
+                PemFiles.readCertificates(new CredentialFiles(directory).getAuthorityFile()).getLast(),
+                PemFiles.readKey(directory.resolve(KEY_FILE_NAME)));
+    }
+
+    static void moveKey(Path sourceDirectory, Path targetDirectory) throws IOException {
+        Files.move(sourceDirectory.resolve(KEY_FILE_NAME), targetDirectory.resolve(KEY_FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    X509CertificateHolder getCertificate() {
+        return certificate;
     }
 
     /** Writes a new key and a certificate with the member's name, for peers, and its host, for SQL clients. */
-    void issueCredentials(MemberConfig member, CredentialFiles files) throws IOException {
+    void issueCertificate(MemberConfig member, CredentialFiles files) throws IOException {
         KeyPair keys = generateKeyPair();
         int hostKind = InetAddresses.isInetAddress(member.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
         X509v3CertificateBuilder builder = startCertificate(
@@ -90,9 +104,8 @@ final class CertificateAuthority {
                         Extension.subjectAlternativeName,
                         false,
                         new GeneralNames(new GeneralName(hostKind, member.host())));
-        writePem(files.getKeyFile(), new JcaPKCS8Generator(keys.getPrivate(), null));
-        writePem(files.getCertificateFile(), signCertificate(builder, key));
-        writePem(files.getAuthorityFile(), certificate);
+        PemFiles.writeKey(files.getKeyFile(), keys.getPrivate());
+PemFiles.writeCertificates(files.getCertificateFile(), List.of(signCertificate(builder, key)));
     }
 
     private static X509v3CertificateBuilder startCertificate(X500Name issuer, X500Name subject, KeyPair keys)
@@ -128,24 +141,6 @@ final class CertificateAuthority {
             return generator.generateKeyPair();
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("cannot generate a P-256 key", e);
-        }
-    }
-
-    private static void writePem(Path file, Object value) throws IOException {
-        StringWriter text = new StringWriter();
-        try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
-            writer.writeObject(value);
-        }
-        SecretFiles.writeSecret(file, text.toString().strip());
-    }
-
-    private static <T> T readPem(Path file, Class<T> type) throws IOException {
-        try (PEMParser parser = new PEMParser(new StringReader(SecretFiles.readSecret(file)))) {
-            Object value = parser.readObject();
-            if (!type.isInstance(value)) {
-                throw new IOException(file + " does not hold a PEM-encoded " + type.getSimpleName());
-            }
-            return type.cast(value);
         }
     }
 }

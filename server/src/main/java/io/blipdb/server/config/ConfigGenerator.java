@@ -49,11 +49,9 @@ public final class ConfigGenerator {
     public static MemberConfig generateMember(Path outputDirectory, String specification, @Nullable String replacedName)
             throws IOException {
         checkArgument(
-                CertificateAuthority.existsIn(outputDirectory),
-                "%s is not an output directory of config generate",
-                outputDirectory);
+                !new CertificateRotation(outputDirectory).isReissuePending(), "the authority in %s is being replaced; run `certificate reissue` first", outputDirectory);
         List<MemberConfig> members =
-                new ArrayList<>(ConfigReader.readMembers(outputDirectory.resolve(MEMBERS_FILE_NAME)));
+                new ArrayList<>(readMembers(outputDirectory));
         MemberConfig added = MemberSpecification.parseMember(findNextId(members), specification);
         checkArgument(
                 replacedName == null || members.removeIf(member -> member.name().equals(replacedName)),
@@ -76,6 +74,12 @@ public final class ConfigGenerator {
         return outputDirectory.resolve(memberName).resolve(NodeConfig.FILE_NAME);
     }
 
+    static List<MemberConfig> readMembers(Path outputDirectory) throws IOException {
+        Path file = outputDirectory.resolve(MEMBERS_FILE_NAME);
+        checkArgument(Files.exists(file), "%s is not an output directory of config generate", outputDirectory);
+        return ConfigReader.readMembers(file);
+    }
+
     /** Continues after the newest member's id, so that the id of a replaced member is reused as late as possible. */
     private static int findNextId(List<MemberConfig> members) {
         return IntStream.range(1, Member.ID_LIMIT)
@@ -96,7 +100,8 @@ public final class ConfigGenerator {
             throws IOException {
         CredentialFiles files = new CredentialFiles(outputDirectory.resolve(member.name()));
         SecretFiles.createPrivateDirectory(files.directory());
-        authority.issueCredentials(member, files);
+        authority.issueCertificate(member, files);
+PemFiles.writeCertificates(files.getAuthorityFile(), PemFiles.readCertificates(new CredentialFiles(outputDirectory).getAuthorityFile()));
         SecretFiles.writeSecret(files.getRootPasswordFile(), new CredentialFiles(outputDirectory).readRootPassword());
         Files.writeString(
                 getConfigFile(outputDirectory, member.name()),

@@ -30,11 +30,13 @@ public final class SecretFiles {
         }
     }
 
-    /** Replaces {@code file}, which at no time is readable by others. */
+    /** Replaces {@code file} atomically. At no time is the content readable by others. */
     public static void writeSecret(Path file, String content) throws IOException {
-        Files.deleteIfExists(file);
-        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(file, content + "\n", StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        Files.deleteIfExists(temporaryFile);
+        Files.createFile(temporaryFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(temporaryFile, content + "\n", StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
     /** Returns the content of {@code file} without its final line break. */
