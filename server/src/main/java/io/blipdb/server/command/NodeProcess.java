@@ -31,7 +31,9 @@ final class NodeProcess {
             node.getFailure().join();
         } catch (CompletionException e) {
             Throwable cause = requireNonNullElse(e.getCause(), e);
-            LOGGER.error("Stopping: {}", cause.getMessage(), cause);
+            LOGGER.error("Fatal error", cause);
+            // The reason comes last, because `systemctl status` and `cluster start` show only the end of the log.
+            LOGGER.error("Stopping: {}", cause.getMessage());
             haltProcess(1);
         }
     }
