@@ -50,4 +50,9 @@ public final class ControlClient implements NodeControl {
         return JsonMapper.shared()
                 .readValue(client.postJson(ControlEndpoint.CHECKSUMS_PATH, token, Map.of()), ChecksumReport.class);
     }
+
+    @Override
+    public void resetRootAccount(String password) throws IOException {
+        client.postJson(ControlEndpoint.ROOT_ACCOUNT_PATH, token, password);
+    }
 }

@@ -21,6 +21,7 @@ public final class ControlEndpoint {
     static final String MEMBERS_PATH = PATH_PREFIX + "members";
     static final String BACKUP_PATH = PATH_PREFIX + "backup";
     static final String CHECKSUMS_PATH = PATH_PREFIX + "checksums";
+    static final String ROOT_ACCOUNT_PATH = PATH_PREFIX + "root-account";
     static final String TOKEN_FILE_NAME = "control-token";
 
     private static final int MAX_REQUEST_BYTES = 128 << 10;
@@ -50,6 +51,10 @@ public final class ControlEndpoint {
                 // The server's request timeout runs until the body is consumed.
                 exchange.getRequestBody().close();
                 yield Response.ofJson(control.computeChecksums());
+            }
+            case ROOT_ACCOUNT_PATH -> {
+                control.resetRootAccount(readRequest(exchange, String.class));
+                yield Response.ofText(HttpURLConnection.HTTP_OK, "committed");
             }
             default -> Response.ofText(HttpURLConnection.HTTP_NOT_FOUND, "unknown control operation");
         };

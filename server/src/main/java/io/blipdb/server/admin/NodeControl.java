@@ -17,4 +17,7 @@ public interface NodeControl {
     long createBackup(Path directory) throws IOException;
 
     ChecksumReport computeChecksums() throws IOException;
+
+    /** Makes {@code root@%}, on all nodes, an unlocked account with every privilege and {@code password}. */
+    void resetRootAccount(String password) throws IOException;
 }

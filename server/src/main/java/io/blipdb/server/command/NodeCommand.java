@@ -45,6 +45,19 @@ public final class NodeCommand {
         return 0;
     }
 
+    @Command(
+            name = "reset-root-password",
+            description = {
+                "Give root a new password and every privilege, on all nodes, through a running node.",
+                "The password comes from BLIPDB_ROOT_PASSWORD, or is generated and shown."
+            })
+    void resetRootPassword(@Mixin ConfigOption configOption) throws IOException {
+        RootPassword password = RootPassword.readOrGenerate();
+        configOption.connectToNode().resetRootAccount(password.value());
+        System.out.println("The new password of root applies on all nodes. Open sessions continue.");
+        password.printIfGenerated();
+    }
+
     static void printStartInstructions(NodeConfig config) {
         System.out.printf(
                 "%s is the origin of a new cluster of %s. Start it, and start the others with empty data directories.%n",

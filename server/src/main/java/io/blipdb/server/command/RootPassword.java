@@ -2,7 +2,7 @@ package io.blipdb.server.command;
 
 import io.blipdb.server.config.SecretFiles;
 
-/** The initial root password of a new cluster. */
+/** A new password for root. */
 record RootPassword(String value, boolean isGenerated) {
     static final String VARIABLE_NAME = "BLIPDB_ROOT_PASSWORD";
 

@@ -1,5 +1,6 @@
 package io.blipdb.server.config;
 
+import java.nio.file.StandardCopyOption;
 import com.google.common.base.CharMatcher;
 import com.google.common.io.BaseEncoding;
 import java.io.IOException;

@@ -1,5 +1,7 @@
 package io.blipdb.server.node;
 
+import io.blipdb.sql.ddl.CatalogService;
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.group.Group;
@@ -14,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Performs an operator's requests on this process's node, and logs them. */
-record LocalControl(Group group, Replica replica) implements NodeControl {
+record LocalControl(Group group, Replica replica, CatalogService catalog) implements NodeControl {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeControl.class);
 
     @Override
@@ -37,5 +39,12 @@ record LocalControl(Group group, Replica replica) implements NodeControl {
     @Override
     public ChecksumReport computeChecksums() {
         return replica.verifyChecksums();
+    }
+
+    @Override
+    public void resetRootAccount(String password) {
+        checkArgument(!password.isEmpty(), "the root password must not be empty");
+        catalog.resetRootAccount(password);
+        LOGGER.warn("Reset the password and privileges of root at the request of a local operator");
     }
 }

@@ -1,5 +1,7 @@
 package io.blipdb.testkit.operations;
 
+import java.sql.Connection;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.formatConfigOption;
 import static io.blipdb.testkit.operations.Operator.runBlipDb;
@@ -50,6 +52,24 @@ class DisasterRecoveryTest {
                     .containsAll(idsBeforeBackup)
                     .contains("0");
             runBlipDb(0, "verify", config);
+        }
+    }
+
+    @Test
+    void rootPasswordResetRestoresALockedAccountWithoutPrivileges() throws Exception {
+        try (LocalCluster cluster = Operator.createCluster(directory, 1)) {
+            cluster.start();
+            LocalNode node = cluster.getNode("node1");
+            try (Connection connection = Operator.openConnection(node)) {
+                executeSql(connection, "ALTER USER root IDENTIFIED BY 'forgotten' ACCOUNT LOCK");
+                executeSql(connection, "REVOKE ALL ON *.* FROM root");
+            }
+            assertThatThrownBy(() -> executeSql(node, "DO 1")).hasMessageContaining("Access denied");
+
+            runBlipDb(0, "node", "reset-root-password", formatConfigOption(node));
+
+            executeSql(node, "CREATE DATABASE shop");
+            assertThat(Files.readString(node.getLogFile())).contains("Reset the password").doesNotContain(Operator.ROOT_PASSWORD, "forgotten");
         }
     }
 
