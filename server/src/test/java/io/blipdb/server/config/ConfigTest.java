@@ -131,6 +131,22 @@ class ConfigTest {
     }
 
     @Test
+    void rotationStepsThatWouldDisconnectMembersAreRefused() throws IOException {
+        CertificateRotation rotation = new CertificateRotation(directory);
+        rotation.addAuthority();
+        String trusted = Files.readString(directory.resolve("a/ca.pem"));
+        rotation.addAuthority();
+        assertThat(directory.resolve("a/ca.pem")).hasContent(trusted);
+        assertThatThrownBy(rotation::removeOldAuthority).hasMessageContaining("run reissue first");
+        assertThatThrownBy(() -> ConfigGenerator.generateMember(directory, "d=host", null)).hasMessageContaining("is being replaced");
+
+        rotation.reissueCertificates();
+        assertThatThrownBy(rotation::addAuthority).hasMessageContaining("run remove-old-authority first");
+        ConfigGenerator.generateMember(directory, "d=host", null);
+        assertThat(directory.resolve("d/ca.pem")).hasContent(trusted);
+    }
+
+    @Test
     void existingCredentialsAreNeverOverwritten() {
         assertThatThrownBy(() -> ConfigGenerator.generateCluster(directory, MEMBERS, "other", Map.of()))
                 .hasMessageContaining("already holds");

@@ -1,5 +1,16 @@
 package io.blipdb.testkit.operations;
 
+import java.util.Queue;
+import java.util.ArrayDeque;
+import org.junit.jupiter.api.Assertions;
+import io.blipdb.group.VersionRange;
+import io.blipdb.group.format.Membership;
+import io.blipdb.group.format.MembershipCodec;
+import io.blipdb.group.log.SegmentedLog;
+import io.blipdb.group.log.FileSystemLogDirectory;
+import io.blipdb.group.log.LogOptions;
+import io.blipdb.group.log.LogExecutors;
+import io.blipdb.group.log.LogEntry;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.runProcess;
 import static io.blipdb.testkit.operations.Operator.waitUntil;
@@ -44,6 +55,18 @@ class DataDirectoryTest {
                     .containsExactly("1", "Zoë", "49.50", "2027-01-02 03:04:05", "{\"row\": 7}");
             assertThat(executeSql(node, "SELECT * FROM shop.seats WHERE id = 2"))
                     .containsExactly("2", "Ada", "0.01", "1999-12-31 23:59:59", "[]");
+        }
+    }
+
+    @Test
+    void logOfALaterClusterVersionIsRefusedWithTheRemedy() throws Exception {
+        int laterVersion = VersionRange.SUPPORTED.newest() + 1;
+        try (LocalCluster cluster = Operator.createCluster(directory, 1)) {
+            LocalNode node = cluster.getNode("node1");
+            Membership membership = Membership.createUnformed(1, List.of(node.getMember().toMember()), 0);
+            writeLog(node, MembershipCodec.encode(membership.withClusterVersion(laterVersion)));
+
+            assertThatThrownBy(cluster::start).hasMessageContainingAll("is not running", "has cluster version " + laterVersion, "install a later release");
         }
     }
 
@@ -103,6 +126,20 @@ class DataDirectoryTest {
             assertThat(executeSql(corrupt, query)).isEqualTo(executeSql(healthy, query));
             assertThat(executeSql(corrupt, "SHOW STATUS LIKE 'blipdb_snapshot_transfers'"))
                     .contains("1");
+        }
+    }
+
+    private static void writeLog(LocalNode node, byte[] payload) throws IOException {
+        Queue<Runnable> tasks = new ArrayDeque<>();
+        try (SegmentedLog log = SegmentedLog.open(
+                new FileSystemLogDirectory(node.getConfig().dataDirectory().resolve("log")),
+                new LogOptions(4096, Long.MAX_VALUE, 4096),
+                new LogExecutors(tasks::add, tasks::add, tasks::add, tasks::add, Assertions::fail))) {
+            log.append(new LogEntry(1, 1, payload));
+            log.sync(() -> {});
+            while (!tasks.isEmpty()) {
+                tasks.remove().run();
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package io.blipdb.testkit.operations;
 
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -88,6 +89,10 @@ final class Operator {
         try (Connection connection = openConnection(node)) {
             return executeSql(connection, sql);
         }
+    }
+
+    static void waitForLogMessage(LocalNode node, String message) throws Exception {
+        waitUntil(node.getName() + " logs '" + message + "'", () -> Files.readString(node.getLogFile()).contains(message));
     }
 
     static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
