@@ -1,5 +1,7 @@
 package io.blipdb.server.node;
 
+import java.nio.file.Files;
+import static com.google.common.base.Preconditions.checkArgument;
 import io.blipdb.group.runtime.GroupRuntime;
 import io.blipdb.group.runtime.GroupRuntime.LogEnd;
 import io.blipdb.server.config.NodeConfig;
@@ -13,25 +15,33 @@ public final class OfflineRecovery {
 
     /** Returns the end of the node's log. Among survivors, the highest epoch and then seqno loses the least. */
     public static LogEnd readLogEnd(NodeConfig config) throws IOException {
-        try (DataLayers layers = new DataLayers(config)) {
+        try (DataLayers layers = openLayers(config)) {
             return syncLog(layers, layers.openGroup(false, _ -> {}));
         }
     }
 
     /** Keeps the node's data under a new cluster id, which members of the old cluster refuse. */
     public static void forceNewCluster(NodeConfig config) throws IOException {
-        try (DataLayers layers = new DataLayers(config)) {
+        try (DataLayers layers = openLayers(config)) {
             assignNewClusterId(layers);
         }
     }
 
     /** Fills the node's empty data directory from a backup, and returns the backup's seqno. */
     public static long restoreBackup(NodeConfig config, Path backupDirectory) throws IOException {
-        try (DataLayers layers = new DataLayers(config)) {
+        try (DataLayers layers = openLayers(config)) {
             long seqno = layers.restoreStore(backupDirectory);
             assignNewClusterId(layers);
             return seqno;
         }
+    }
+
+    /** Refuses root unless the node runs as root, because the node could not open the files that root creates. */
+    private static DataLayers openLayers(NodeConfig config) throws IOException {
+        String owner = Files.getOwner(config.getCredentials().getKeyFile()).getName();
+        checkArgument(owner.equals("root") || !"root".equals(System.getProperty("user.name")),
+                "the files of %s belong to the user %s; run this command as that user", config.local().name(), owner);
+        return new DataLayers(config);
     }
 
     private static void assignNewClusterId(DataLayers layers) throws IOException {
