@@ -21,6 +21,9 @@ final class BlipTracker {
     /** A symptom in fewer samples is a scheduling delay, or a link report that has not arrived yet. */
     private static final int MIN_SAMPLE_COUNT = 3;
 
+    /** A blip that has ended. The times are those of the samples. */
+    record Report(long startMillis, long endMillis, String message) {}
+
     private final Map<Kind, Multiset<String>> subjectsByKind = new EnumMap<>(Kind.class);
     private @Nullable NodeStatus statusBefore;
     private long startMillis;
@@ -28,7 +31,7 @@ final class BlipTracker {
     private long slowestCommitMicros;
 
     /** Returns the report of a blip that has just ended. {@code maxCommitMicros} covers the time since the last call. */
-    Optional<String> trackSample(NodeStatus status, List<Symptom> symptoms, long maxCommitMicros, long nowMillis) {
+    Optional<Report> trackSample(NodeStatus status, List<Symptom> symptoms, long maxCommitMicros, long nowMillis) {
         NodeStatus before = statusBefore;
         if (before == null || (symptoms.isEmpty() && subjectsByKind.isEmpty())) {
             // A node that is starting or stopping is not in a blip.
@@ -48,7 +51,7 @@ final class BlipTracker {
         return nowMillis - endMillis < QUIET_PERIOD_MILLIS ? Optional.empty() : finishBlip(before, status);
     }
 
-    private Optional<String> finishBlip(NodeStatus before, NodeStatus after) {
+    private Optional<Report> finishBlip(NodeStatus before, NodeStatus after) {
         subjectsByKind
                 .values()
                 .forEach(subjects -> subjects.entrySet().removeIf(entry -> entry.getCount() < MIN_SAMPLE_COUNT));
@@ -61,13 +64,15 @@ final class BlipTracker {
         if (extent.isEmpty()) {
             return Optional.empty();
         }
-        return Optional.of(String.format(
+        String cost = slowestCommitMicros == 0 ? "no commit on this node" : "slowest commit on this node " + Math.ceilDiv(slowestCommitMicros, 1000) + " ms";
+String message = String.format(
                 Locale.ROOT,
-                "blip of %.1f s: %s; slowest commit on this node %d ms, elections %d, view changes %d",
+                "blip of %.1f s: %s; %s, elections %d, view changes %d",
                 (endMillis - startMillis) / 1000.0,
                 extent,
-                Math.ceilDiv(slowestCommitMicros, 1000),
+cost,
                 after.epoch() - before.epoch(),
-                after.viewId() - before.viewId()));
+                after.viewId() - before.viewId());
+return Optional.of(new Report(startMillis, endMillis, message));
     }
 }

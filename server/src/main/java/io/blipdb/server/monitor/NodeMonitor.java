@@ -92,7 +92,7 @@ public final class NodeMonitor implements Closeable {
             isLagging = symptoms.stream().anyMatch(symptom -> symptom.subject().equals(status.name()));
             blipTracker
                     .trackSample(status, symptoms, latencies.getMaxValue(), nowMillis)
-                    .ifPresent(this::reportBlip);
+                    .ifPresent(report -> reportBlip(report, nowMillis));
             trafficMeter.recordCommits(latencies, nowMillis);
             metrics.recordCommits(latencies);
         } catch (RuntimeException e) {
@@ -101,8 +101,9 @@ public final class NodeMonitor implements Closeable {
         }
     }
 
-    private void reportBlip(String report) {
+    private void reportBlip(BlipTracker.Report report, long nowMillis) {
         metrics.recordBlip();
-        timeline.recordEvent(GroupEvent.Kind.BLIP, report);
+        long startTimeMillis = System.currentTimeMillis() - (nowMillis - report.startMillis());
+timeline.recordEvent(new Timeline.Event(startTimeMillis, report.endMillis() - report.startMillis(), GroupEvent.Kind.BLIP, report.message()));
     }
 }

@@ -14,8 +14,8 @@ public final class Timeline {
     private static final int MAX_EVENT_COUNT = 200;
     private static final int MAX_SAMPLE_COUNT = 600;
 
-    /** An event with its wall-clock time. */
-    public record Event(long timeMillis, GroupEvent.Kind kind, String message) {}
+    /** An event with the wall-clock time of its start. Only a blip has a duration. */
+    public record Event(long timeMillis, long durationMillis, GroupEvent.Kind kind, String message) {}
 
     /** The local node's traffic during the second before {@code timeMillis}. */
     public record Sample(
@@ -36,7 +36,7 @@ public final class Timeline {
             // The group reports each member separately; BlipTracker reports the whole blip in one line.
             LOGGER.debug("{}", event.message());
         } else {
-            recordEvent(event.kind(), event.message());
+            recordEvent(new Event(System.currentTimeMillis(), 0, event.kind(), event.message()));
         }
     }
 
@@ -44,10 +44,10 @@ public final class Timeline {
         return new History(List.copyOf(events), List.copyOf(samples));
     }
 
-    synchronized void recordEvent(GroupEvent.Kind kind, String message) {
-        LOGGER.atLevel(kind == GroupEvent.Kind.WARNING ? Level.WARN : Level.INFO)
-                .log("{}", message);
-        events.add(new Event(System.currentTimeMillis(), kind, message));
+    synchronized void recordEvent(Event event) {
+        LOGGER.atLevel(event.kind() == GroupEvent.Kind.WARNING ? Level.WARN : Level.INFO)
+                .log("{}", event.message());
+        events.add(event);
     }
 
     synchronized void recordSample(Sample sample) {

@@ -43,8 +43,39 @@ function renderSummary(status) {
     Epoch: status.epoch,
     "Committed seqno": formatNumber(status.committedSeqno),
   };
+  setContent("degradation", describeDegradation(status));
   const createFigure = ([label, value]) => createHtml("div", {}, createHtml("dt", {}, label), createHtml("dd", {}, value));
   setContent("summary", ...Object.entries(figures).map(createFigure));
+}
+
+/** Returns how many reachable voters, the heaviest first, can fail before the quorum is lost; -1 if it already is. */
+function countToleratedFailures(states) {
+  const sumWeights = (subset) => subset.reduce((sum, state) => sum + state.member.weight, 0);
+  const isQuorum = (subset) => 2 * subset.length > states.length && 2 * sumWeights(subset) > sumWeights(states);
+  const voters = states
+    .filter((state) => state.reachable && state.voting)
+    .toSorted((left, right) => right.member.weight - left.member.weight);
+  return voters.findLastIndex((_, failureCount) => isQuorum(voters.slice(failureCount)));
+}
+
+/** The timeline reports a blip only after its end, so this describes the one in progress. */
+function describeDegradation({ members }) {
+  const unreachableNames = members.filter((state) => !state.reachable).map((state) => state.member.name);
+  const silentLinks = members.flatMap((receiver) =>
+    Object.entries(receiver.incomingLinks)
+      .filter(([sender, linkState]) => linkState === "SILENT" && !unreachableNames.includes(sender))
+      .map(([sender]) => `${sender} → ${receiver.member.name}`),
+  );
+  const symptoms = Object.entries({ Unreachable: unreachableNames, "Silent links": silentLinks })
+    .filter(([, subjects]) => subjects.length > 0)
+    .map(([label, subjects]) => `${label}: ${subjects.join(", ")}.`);
+  if (symptoms.length === 0) return "";
+  const failureCount = countToleratedFailures(members);
+  const effect =
+    failureCount < 0
+      ? "This node reaches no quorum, so it can neither read nor commit."
+      : `This node reaches a quorum, which survives ${failureCount || "no"} further failure${failureCount > 1 ? "s" : ""}.`;
+  return [...symptoms, effect].join(" ");
 }
 
 function createMemberBadge(state, status) {
@@ -95,6 +126,12 @@ function renderChart(id, { samples, events }, valueGetters) {
   ];
   const createMarker = ({ kind, timeMillis }) =>
     createSvg("line", { class: kind.toLowerCase(), x1: scaleTime(timeMillis), x2: scaleTime(timeMillis), y1: top, y2: bottom });
+  const createBand = ({ timeMillis, durationMillis, message }) => {
+    const x = scaleTime(timeMillis);
+    const width = Math.max(2, scaleTime(timeMillis + durationMillis) - x);
+    return createSvg("rect", { class: "blip", x, width, y: top, height: bottom - top }, createSvg("title", {}, message));
+  };
+  const visibleEvents = events.filter((event) => event.timeMillis >= startMillis && event.kind !== "STATE");
   const createSeries = (getValue, index) =>
     createSvg("polyline", {
       class: `series-${index}`,
@@ -103,7 +140,7 @@ function renderChart(id, { samples, events }, valueGetters) {
   setContent(
     id,
     ...[0, limit / 2, limit].flatMap(createGridLine),
-    ...events.filter((event) => event.timeMillis >= startMillis && event.kind !== "STATE").map(createMarker),
+    ...visibleEvents.map((event) => (event.kind === "BLIP" ? createBand(event) : createMarker(event))),
     ...valueGetters.map(createSeries),
     createSvg("text", { x: left, y: clientHeight - 4 }, formatTime(startMillis)),
     createSvg("text", { x: right, y: clientHeight - 4, "text-anchor": "end" }, formatTime(endMillis)),
@@ -118,7 +155,9 @@ function renderHistory(history) {
     createBadge(event.kind.toLowerCase()),
     event.message,
   ];
-  renderTable("events", ["Time", "Kind", "Event"], history.events.toReversed().map(createEventRow));
+  const events = history.events.toReversed().sort((left, right) => right.timeMillis - left.timeMillis);
+  const { timeZone } = Intl.DateTimeFormat().resolvedOptions();
+  renderTable("events", [`Time (${timeZone})`, "Kind", "Event"], events.map(createEventRow));
 }
 
 async function fetchJson(path) {
