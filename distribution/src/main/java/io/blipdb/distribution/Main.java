@@ -1,9 +1,9 @@
 package io.blipdb.distribution;
 
-import io.blipdb.server.command.CertificateCommand;
 import com.google.common.base.Throwables;
 import io.blipdb.bench.BenchCommand;
 import io.blipdb.server.command.BackupCommand;
+import io.blipdb.server.command.CertificateCommand;
 import io.blipdb.server.command.ClusterCommand;
 import io.blipdb.server.command.ConfigCommand;
 import io.blipdb.server.command.MemberCommand;

@@ -1,9 +1,9 @@
 package io.blipdb.server.command;
 
-import java.nio.file.Files;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.node.OfflineRecovery;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,11 +17,14 @@ public final class BackupCommand {
             description = "Write a consistent copy of every acknowledged commit while the node keeps serving.")
     void createBackup(
             @Mixin ConfigOption configOption,
-            @Parameters(paramLabel = "DIR", description = "The directory that the node's process creates.") Path directory)
+            @Parameters(paramLabel = "DIR", description = "The directory that the node's process creates.")
+                    Path directory)
             throws IOException {
         long seqno = configOption.connectToNode().createBackup(directory);
         if (Files.notExists(directory)) {
-            throw new IOException("the node wrote to its own " + directory + ", which is not the one that this command sees, as with the private /tmp of a systemd unit; choose another directory");
+            throw new IOException(
+                    "the node wrote to its own " + directory
+                            + ", which is not the one that this command sees, as with the private /tmp of a systemd unit; choose another directory");
         }
         System.out.printf("Wrote a backup at seqno %d to %s.%n", seqno, directory);
     }

@@ -22,7 +22,9 @@ public final class CertificateCommand {
         System.out.println("The old keys stay valid for as long as their authority is trusted.");
     }
 
-    @Command(name = "remove-old-authority", description = "Step 3: stop trusting the old authority and its certificates.")
+    @Command(
+            name = "remove-old-authority",
+            description = "Step 3: stop trusting the old authority and its certificates.")
     void removeOldAuthority(@Mixin OutputDirectoryOption output) throws IOException {
         new CertificateRotation(output.directory).removeOldAuthority();
         printInstructions(output, "ca.pem");
@@ -30,6 +32,8 @@ public final class CertificateCommand {
     }
 
     private static void printInstructions(OutputDirectoryOption output, String fileNames) {
-        System.out.printf("For one member at a time: install %s/NAME/%s, restart the node, and wait for /ready.%n", output.directory, fileNames);
+        System.out.printf(
+                "For one member at a time: install %s/NAME/%s, restart the node, and wait for /ready.%n",
+                output.directory, fileNames);
     }
 }

@@ -1,6 +1,5 @@
 package io.blipdb.server.command;
 
-import picocli.CommandLine.Mixin;
 import io.blipdb.server.config.ConfigGenerator;
 import io.blipdb.server.config.MemberConfig;
 import io.blipdb.server.config.MemberSpecification;
@@ -9,8 +8,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code blipdb config}. */
@@ -55,12 +54,15 @@ public final class ConfigCommand {
 
     @Command(name = "add-member", description = "Write the directory of one more member of a generated cluster.")
     void generateMember(@Mixin OutputDirectoryOption output, @Mixin MemberOption option) throws IOException {
-        MemberConfig member = ConfigGenerator.generateMember(output.directory, option.specification, option.replacedName);
+        MemberConfig member =
+                ConfigGenerator.generateMember(output.directory, option.specification, option.replacedName);
         System.out.printf(
                 "Copy the new directory to %s and start it:%n  blipdb node start --config %s%n",
                 member.host(), ConfigGenerator.getConfigFile(output.directory, member.name()));
         System.out.printf(
                 "Then, on any current member:%n  blipdb member add --config FILE --id %d --member %s%s%n",
-                member.id(), option.specification, option.replacedName == null ? "" : " --replace " + option.replacedName);
+                member.id(),
+                option.specification,
+                option.replacedName == null ? "" : " --replace " + option.replacedName);
     }
 }

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -65,7 +64,8 @@ public final class MemberCommand {
                             paramLabel = "ID",
                             description = "The id in the new member's configuration.")
                     int id,
-            @Mixin MemberOption option) throws IOException {
+            @Mixin MemberOption option)
+            throws IOException {
         Member added = MemberSpecification.parseMember(id, option.specification).toMember();
         String replacedName = option.replacedName;
         changeMembers(configOption, members -> {

@@ -1,16 +1,14 @@
 package io.blipdb.server.config;
 
-import java.util.List;
-import java.nio.file.StandardCopyOption;
 import static com.google.common.base.Preconditions.checkArgument;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+
 import com.google.common.net.InetAddresses;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
-import java.io.StringReader;
-import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -20,7 +18,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import java.util.List;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
@@ -31,10 +29,6 @@ import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.bc.BcX509ExtensionUtils;
-import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
-import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
-import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
@@ -65,7 +59,7 @@ final class CertificateAuthority {
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
         X509CertificateHolder certificate = signCertificate(builder, keys.getPrivate());
         PemFiles.writeCertificates(new CredentialFiles(directory).getAuthorityFile(), List.of(certificate));
-PemFiles.writeKey(directory.resolve(KEY_FILE_NAME), keys.getPrivate());
+        PemFiles.writeKey(directory.resolve(KEY_FILE_NAME), keys.getPrivate());
         return new CertificateAuthority(certificate, keys.getPrivate());
     }
 
@@ -75,14 +69,21 @@ PemFiles.writeKey(directory.resolve(KEY_FILE_NAME), keys.getPrivate());
 
     /** Loads the newest of the authorities that {@code ca.pem} lists. */
     static CertificateAuthority load(Path directory) throws IOException {
-        checkArgument(existsIn(directory), "%s is missing; `blipdb certificate` replaces a lost authority", directory.resolve(KEY_FILE_NAME));
+        checkArgument(
+                existsIn(directory),
+                "%s is missing; `blipdb certificate` replaces a lost authority",
+                directory.resolve(KEY_FILE_NAME));
         return new CertificateAuthority(
-                PemFiles.readCertificates(new CredentialFiles(directory).getAuthorityFile()).getLast(),
+                PemFiles.readCertificates(new CredentialFiles(directory).getAuthorityFile())
+                        .getLast(),
                 PemFiles.readKey(directory.resolve(KEY_FILE_NAME)));
     }
 
     static void moveKey(Path sourceDirectory, Path targetDirectory) throws IOException {
-        Files.move(sourceDirectory.resolve(KEY_FILE_NAME), targetDirectory.resolve(KEY_FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+        Files.move(
+                sourceDirectory.resolve(KEY_FILE_NAME),
+                targetDirectory.resolve(KEY_FILE_NAME),
+                StandardCopyOption.ATOMIC_MOVE);
     }
 
     X509CertificateHolder getCertificate() {
@@ -105,7 +106,7 @@ PemFiles.writeKey(directory.resolve(KEY_FILE_NAME), keys.getPrivate());
                         false,
                         new GeneralNames(new GeneralName(hostKind, member.host())));
         PemFiles.writeKey(files.getKeyFile(), keys.getPrivate());
-PemFiles.writeCertificates(files.getCertificateFile(), List.of(signCertificate(builder, key)));
+        PemFiles.writeCertificates(files.getCertificateFile(), List.of(signCertificate(builder, key)));
     }
 
     private static X509v3CertificateBuilder startCertificate(X500Name issuer, X500Name subject, KeyPair keys)

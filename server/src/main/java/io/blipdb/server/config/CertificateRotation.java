@@ -32,16 +32,22 @@ public final class CertificateRotation {
     public void addAuthority() throws IOException {
         List<X509CertificateHolder> trusted = PemFiles.readCertificates(authorityFile);
         if (!isReissuePending()) {
-            checkArgument(trusted.size() == 1, "%s still trusts the previous authority; run remove-old-authority first", authorityFile);
+            checkArgument(
+                    trusted.size() == 1,
+                    "%s still trusts the previous authority; run remove-old-authority first",
+                    authorityFile);
             SecretFiles.createPrivateDirectory(nextAuthorityDirectory);
             CertificateAuthority.create(nextAuthorityDirectory);
         }
-        writeAuthorities(List.of(trusted.getFirst(), CertificateAuthority.load(nextAuthorityDirectory).getCertificate()));
+        writeAuthorities(List.of(
+                trusted.getFirst(),
+                CertificateAuthority.load(nextAuthorityDirectory).getCertificate()));
     }
 
     /** Gives every member a new key, and a certificate from the newest authority. */
     public void reissueCertificates() throws IOException {
-        CertificateAuthority authority = CertificateAuthority.load(isReissuePending() ? nextAuthorityDirectory : directory);
+        CertificateAuthority authority =
+                CertificateAuthority.load(isReissuePending() ? nextAuthorityDirectory : directory);
         writeAuthorities(PemFiles.readCertificates(authorityFile));
         for (MemberConfig member : members) {
             authority.issueCertificate(member, getMemberFiles(member));
@@ -55,7 +61,8 @@ public final class CertificateRotation {
 
     /** Makes every {@code ca.pem} trust only the newest authority. */
     public void removeOldAuthority() throws IOException {
-        checkArgument(!isReissuePending(), "the members' certificates still come from the old authority; run reissue first");
+        checkArgument(
+                !isReissuePending(), "the members' certificates still come from the old authority; run reissue first");
         writeAuthorities(List.of(PemFiles.readCertificates(authorityFile).getLast()));
     }
 

@@ -49,9 +49,10 @@ public final class ConfigGenerator {
     public static MemberConfig generateMember(Path outputDirectory, String specification, @Nullable String replacedName)
             throws IOException {
         checkArgument(
-                !new CertificateRotation(outputDirectory).isReissuePending(), "the authority in %s is being replaced; run `certificate reissue` first", outputDirectory);
-        List<MemberConfig> members =
-                new ArrayList<>(readMembers(outputDirectory));
+                !new CertificateRotation(outputDirectory).isReissuePending(),
+                "the authority in %s is being replaced; run `certificate reissue` first",
+                outputDirectory);
+        List<MemberConfig> members = new ArrayList<>(readMembers(outputDirectory));
         MemberConfig added = MemberSpecification.parseMember(findNextId(members), specification);
         checkArgument(
                 replacedName == null || members.removeIf(member -> member.name().equals(replacedName)),
@@ -101,7 +102,9 @@ public final class ConfigGenerator {
         CredentialFiles files = new CredentialFiles(outputDirectory.resolve(member.name()));
         SecretFiles.createPrivateDirectory(files.directory());
         authority.issueCertificate(member, files);
-PemFiles.writeCertificates(files.getAuthorityFile(), PemFiles.readCertificates(new CredentialFiles(outputDirectory).getAuthorityFile()));
+        PemFiles.writeCertificates(
+                files.getAuthorityFile(),
+                PemFiles.readCertificates(new CredentialFiles(outputDirectory).getAuthorityFile()));
         SecretFiles.writeSecret(files.getRootPasswordFile(), new CredentialFiles(outputDirectory).readRootPassword());
         Files.writeString(
                 getConfigFile(outputDirectory, member.name()),

@@ -21,7 +21,8 @@ final class PemFiles {
 
     static PrivateKey readKey(Path file) throws IOException {
         SecretFiles.checkOwnerOnly(file);
-        return new JcaPEMKeyConverter().getPrivateKey(readObjects(file, PrivateKeyInfo.class).getFirst());
+        return new JcaPEMKeyConverter()
+                .getPrivateKey(readObjects(file, PrivateKeyInfo.class).getFirst());
     }
 
     static List<X509CertificateHolder> readCertificates(Path file) throws IOException {

@@ -64,15 +64,17 @@ final class BlipTracker {
         if (extent.isEmpty()) {
             return Optional.empty();
         }
-        String cost = slowestCommitMicros == 0 ? "no commit on this node" : "slowest commit on this node " + Math.ceilDiv(slowestCommitMicros, 1000) + " ms";
-String message = String.format(
+        String cost = slowestCommitMicros == 0
+                ? "no commit on this node"
+                : "slowest commit on this node " + Math.ceilDiv(slowestCommitMicros, 1000) + " ms";
+        String message = String.format(
                 Locale.ROOT,
                 "blip of %.1f s: %s; %s, elections %d, view changes %d",
                 (endMillis - startMillis) / 1000.0,
                 extent,
-cost,
+                cost,
                 after.epoch() - before.epoch(),
                 after.viewId() - before.viewId());
-return Optional.of(new Report(startMillis, endMillis, message));
+        return Optional.of(new Report(startMillis, endMillis, message));
     }
 }

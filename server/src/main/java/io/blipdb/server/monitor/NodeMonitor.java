@@ -104,6 +104,7 @@ public final class NodeMonitor implements Closeable {
     private void reportBlip(BlipTracker.Report report, long nowMillis) {
         metrics.recordBlip();
         long startTimeMillis = System.currentTimeMillis() - (nowMillis - report.startMillis());
-timeline.recordEvent(new Timeline.Event(startTimeMillis, report.endMillis() - report.startMillis(), GroupEvent.Kind.BLIP, report.message()));
+        timeline.recordEvent(new Timeline.Event(
+                startTimeMillis, report.endMillis() - report.startMillis(), GroupEvent.Kind.BLIP, report.message()));
     }
 }

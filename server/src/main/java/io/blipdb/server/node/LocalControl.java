@@ -1,6 +1,5 @@
 package io.blipdb.server.node;
 
-import io.blipdb.sql.ddl.CatalogService;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -10,6 +9,7 @@ import io.blipdb.group.Member;
 import io.blipdb.replication.node.Replica;
 import io.blipdb.replication.verification.ChecksumReport;
 import io.blipdb.server.admin.NodeControl;
+import io.blipdb.sql.ddl.CatalogService;
 import java.nio.file.Path;
 import java.util.List;
 import org.slf4j.Logger;

@@ -91,8 +91,8 @@ public final class Node {
         NodeMonitor.Sources sources =
                 new NodeMonitor.Sources(this::observeLayers, engine::getStatusVariables, replica::pollCommitLatencies);
         NodeMonitor monitor = closer.register(NodeMonitor.start(sources, timeline));
-        ControlEndpoint control =
-                new ControlEndpoint(new LocalControl(runtime.getGroup(), replica, engine.getCatalogService()), config.dataDirectory());
+        ControlEndpoint control = new ControlEndpoint(
+                new LocalControl(runtime.getGroup(), replica, engine.getCatalogService()), config.dataDirectory());
         closer.register(AdminServer.start(
                 config.resolveListenAddress(config.local().ports().admin()), monitor, control));
     }

@@ -1,11 +1,12 @@
 package io.blipdb.server.node;
 
-import java.nio.file.Files;
 import static com.google.common.base.Preconditions.checkArgument;
+
 import io.blipdb.group.runtime.GroupRuntime;
 import io.blipdb.group.runtime.GroupRuntime.LogEnd;
 import io.blipdb.server.config.NodeConfig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 
@@ -39,8 +40,11 @@ public final class OfflineRecovery {
     /** Refuses root unless the node runs as root, because the node could not open the files that root creates. */
     private static DataLayers openLayers(NodeConfig config) throws IOException {
         String owner = Files.getOwner(config.getCredentials().getKeyFile()).getName();
-        checkArgument(owner.equals("root") || !"root".equals(System.getProperty("user.name")),
-                "the files of %s belong to the user %s; run this command as that user", config.local().name(), owner);
+        checkArgument(
+                owner.equals("root") || !"root".equals(System.getProperty("user.name")),
+                "the files of %s belong to the user %s; run this command as that user",
+                config.local().name(),
+                owner);
         return new DataLayers(config);
     }
 

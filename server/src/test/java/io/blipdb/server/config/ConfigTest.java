@@ -138,7 +138,8 @@ class ConfigTest {
         rotation.addAuthority();
         assertThat(directory.resolve("a/ca.pem")).hasContent(trusted);
         assertThatThrownBy(rotation::removeOldAuthority).hasMessageContaining("run reissue first");
-        assertThatThrownBy(() -> ConfigGenerator.generateMember(directory, "d=host", null)).hasMessageContaining("is being replaced");
+        assertThatThrownBy(() -> ConfigGenerator.generateMember(directory, "d=host", null))
+                .hasMessageContaining("is being replaced");
 
         rotation.reissueCertificates();
         assertThatThrownBy(rotation::addAuthority).hasMessageContaining("run remove-old-authority first");

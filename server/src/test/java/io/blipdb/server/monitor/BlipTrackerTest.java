@@ -118,7 +118,8 @@ class BlipTrackerTest {
                                     VersionRange.SUPPORTED,
                                     Map.of())));
             tracker.trackSample(status, detector.findSymptoms(status, nowMillis), 1000 * commitMillis, nowMillis)
-                    .map(BlipTracker.Report::message).ifPresent(reports::add);
+                    .map(BlipTracker.Report::message)
+                    .ifPresent(reports::add);
         }
     }
 }

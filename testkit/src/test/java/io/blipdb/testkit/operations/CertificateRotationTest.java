@@ -64,10 +64,19 @@ class CertificateRotationTest {
         }
     }
 
-    private static String connectWithVerification(int expectedExitCode, LocalNode node, Path authorityFile) throws Exception {
-        return Operator.runProcess(expectedExitCode, new ProcessBuilder(
-                Operator.HOME.resolve("build/tools/mysql/bin/mysql").toString(),
-                "--no-defaults", "--host=127.0.0.1", "--port=" + node.getMember().ports().sql(), "--user=root",
-                "--password=" + Operator.ROOT_PASSWORD, "--ssl-mode=VERIFY_IDENTITY", "--ssl-ca=" + authorityFile, "--execute=DO 1"));
+    private static String connectWithVerification(int expectedExitCode, LocalNode node, Path authorityFile)
+            throws Exception {
+        return Operator.runProcess(
+                expectedExitCode,
+                new ProcessBuilder(
+                        Operator.HOME.resolve("build/tools/mysql/bin/mysql").toString(),
+                        "--no-defaults",
+                        "--host=127.0.0.1",
+                        "--port=" + node.getMember().ports().sql(),
+                        "--user=root",
+                        "--password=" + Operator.ROOT_PASSWORD,
+                        "--ssl-mode=VERIFY_IDENTITY",
+                        "--ssl-ca=" + authorityFile,
+                        "--execute=DO 1"));
     }
 }

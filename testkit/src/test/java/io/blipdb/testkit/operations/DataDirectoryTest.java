@@ -1,22 +1,19 @@
 package io.blipdb.testkit.operations;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
-import org.junit.jupiter.api.Assertions;
-import io.blipdb.group.VersionRange;
-import io.blipdb.group.format.Membership;
-import io.blipdb.group.format.MembershipCodec;
-import io.blipdb.group.log.SegmentedLog;
-import io.blipdb.group.log.FileSystemLogDirectory;
-import io.blipdb.group.log.LogOptions;
-import io.blipdb.group.log.LogExecutors;
-import io.blipdb.group.log.LogEntry;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.runProcess;
 import static io.blipdb.testkit.operations.Operator.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.blipdb.group.VersionRange;
+import io.blipdb.group.format.Membership;
+import io.blipdb.group.format.MembershipCodec;
+import io.blipdb.group.log.FileSystemLogDirectory;
+import io.blipdb.group.log.LogEntry;
+import io.blipdb.group.log.LogExecutors;
+import io.blipdb.group.log.LogOptions;
+import io.blipdb.group.log.SegmentedLog;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import io.blipdb.storage.Directories;
@@ -24,10 +21,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,10 +63,13 @@ class DataDirectoryTest {
         int laterVersion = VersionRange.SUPPORTED.newest() + 1;
         try (LocalCluster cluster = Operator.createCluster(directory, 1)) {
             LocalNode node = cluster.getNode("node1");
-            Membership membership = Membership.createUnformed(1, List.of(node.getMember().toMember()), 0);
+            Membership membership =
+                    Membership.createUnformed(1, List.of(node.getMember().toMember()), 0);
             writeLog(node, MembershipCodec.encode(membership.withClusterVersion(laterVersion)));
 
-            assertThatThrownBy(cluster::start).hasMessageContainingAll("is not running", "has cluster version " + laterVersion, "install a later release");
+            assertThatThrownBy(cluster::start)
+                    .hasMessageContainingAll(
+                            "is not running", "has cluster version " + laterVersion, "install a later release");
         }
     }
 

@@ -1,11 +1,10 @@
 package io.blipdb.testkit.operations;
 
-import java.sql.Connection;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.formatConfigOption;
 import static io.blipdb.testkit.operations.Operator.runBlipDb;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
@@ -13,6 +12,7 @@ import io.blipdb.storage.Directories;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,7 +69,9 @@ class DisasterRecoveryTest {
             runBlipDb(0, "node", "reset-root-password", formatConfigOption(node));
 
             executeSql(node, "CREATE DATABASE shop");
-            assertThat(Files.readString(node.getLogFile())).contains("Reset the password").doesNotContain(Operator.ROOT_PASSWORD, "forgotten");
+            assertThat(Files.readString(node.getLogFile()))
+                    .contains("Reset the password")
+                    .doesNotContain(Operator.ROOT_PASSWORD, "forgotten");
         }
     }
 

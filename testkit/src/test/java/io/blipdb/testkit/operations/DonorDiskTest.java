@@ -32,12 +32,17 @@ class DonorDiskTest {
     void donorWithANearlyFullDiskEndsTheCopyAndKeepsServing(@TempDir Path directory) throws Exception {
         assumeTrue(SystemCommands.isRoot(), "loop devices need root");
         try (Closer closer = Closer.create()) {
-            LocalCluster cluster = LocalCluster.create(directory, LocalCluster.createLoopbackMembers(3), Operator.ROOT_PASSWORD,
+            LocalCluster cluster = LocalCluster.create(
+                    directory,
+                    LocalCluster.createLoopbackMembers(3),
+                    Operator.ROOT_PASSWORD,
                     Map.of("log_retention", "\"1MiB\"", "snapshot_rate", "\"1MiB\""));
             List<LocalNode> donors = cluster.getNodes().subList(0, 2);
             LocalNode joiner = cluster.getNode("node3");
             for (LocalNode donor : donors) {
-                closer.register(new LoopVolume(directory.resolve(donor.getName() + ".img"), donor.getConfig().dataDirectory()));
+                closer.register(new LoopVolume(
+                        directory.resolve(donor.getName() + ".img"),
+                        donor.getConfig().dataDirectory()));
             }
             closer.register(cluster).start();
             joiner.kill();
@@ -46,12 +51,14 @@ class DonorDiskTest {
             joiner.start();
             waitForLogMessage(joiner, "Receiving a full copy");
             for (LocalNode donor : donors) {
-                long freeBytes = Files.getFileStore(donor.getConfig().dataDirectory()).getUsableSpace();
+                long freeBytes =
+                        Files.getFileStore(donor.getConfig().dataDirectory()).getUsableSpace();
                 SystemCommands.runCommand("fallocate", "--length", freeBytes - REMAINING_BYTES, getFillerFile(donor));
             }
             for (LocalNode donor : donors) {
                 waitForLogMessage(joiner, "from " + donor.getName() + " failed: its disk is nearly full");
-                assertThat(donor.getConfig().dataDirectory().resolve("transfer/outgoing")).isEmptyDirectory();
+                assertThat(donor.getConfig().dataDirectory().resolve("transfer/outgoing"))
+                        .isEmptyDirectory();
                 executeSql(donor, "INSERT INTO shop.posters VALUES ('')");
             }
 
@@ -60,7 +67,8 @@ class DonorDiskTest {
             Path configFile = joiner.getConfig().file();
             Files.writeString(configFile, Files.readString(configFile).replace("snapshot_rate", "#snapshot_rate"));
             cluster.start();
-            assertThat(executeSql(joiner, "SELECT LENGTH(image) FROM shop.posters")).hasSize(POSTER_COUNT + donors.size());
+            assertThat(executeSql(joiner, "SELECT LENGTH(image) FROM shop.posters"))
+                    .hasSize(POSTER_COUNT + donors.size());
         }
     }
 
@@ -70,11 +78,14 @@ class DonorDiskTest {
         byte[] image = new byte[1 << 20];
         for (int index = 0; index < POSTER_COUNT; index++) {
             new Random(index).nextBytes(image);
-            executeSql(nodes.getFirst(), "INSERT INTO shop.posters VALUES (x'" + HexFormat.of().formatHex(image) + "')");
+            executeSql(
+                    nodes.getFirst(),
+                    "INSERT INTO shop.posters VALUES (x'" + HexFormat.of().formatHex(image) + "')");
             if (index == POSTER_COUNT / 2) {
                 // A backup flushes the store, after which the log discards what precedes it.
                 for (LocalNode node : nodes) {
-                    new ControlClient(node.getConfig()).createBackup(node.getConfig().dataDirectory().resolve("backup"));
+                    new ControlClient(node.getConfig())
+                            .createBackup(node.getConfig().dataDirectory().resolve("backup"));
                 }
             }
         }

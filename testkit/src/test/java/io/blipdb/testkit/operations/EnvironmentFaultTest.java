@@ -50,14 +50,17 @@ class EnvironmentFaultTest {
     @Test
     void secondProcessWithAMembersNameIsToldSoAndLosesNoCommit() throws Exception {
         Path copy = directory.resolve("copy");
-        Operator.runProcess(0, new ProcessBuilder("cp", "-a", directory.resolve("node3").toString(), copy.toString()));
+        Operator.runProcess(
+                0, new ProcessBuilder("cp", "-a", directory.resolve("node3").toString(), copy.toString()));
         LocalNode duplicate = moveAffectedMember(copy.resolve("blipdb.toml"), "127.0.0.2");
         startUnderLoad();
 
         duplicate.start();
         // If the original is starved of CPU, the duplicate connects first and the original is refused.
-        Operator.waitUntil("one of the two processes is refused", () ->
-                (Files.readString(duplicate.getLogFile()) + Files.readString(affected.getLogFile())).contains("duplicate node name"));
+        Operator.waitUntil(
+                "one of the two processes is refused",
+                () -> (Files.readString(duplicate.getLogFile()) + Files.readString(affected.getLogFile()))
+                        .contains("duplicate node name"));
         writer.waitForCommits();
         duplicate.kill();
 
@@ -78,7 +81,8 @@ class EnvironmentFaultTest {
         Files.writeString(hostsFile, "");
         waitForLogMessage(healthy, "Cannot resolve the peer host node3.test");
         affected.start();
-        assertThatThrownBy(() -> affected.awaitReady(LocalCluster.READY_TIMEOUT)).hasMessageContaining("cannot resolve 'node3.test'");
+        assertThatThrownBy(() -> affected.awaitReady(LocalCluster.READY_TIMEOUT))
+                .hasMessageContaining("cannot resolve 'node3.test'");
         writer.waitForCommits();
         Files.writeString(hostsFile, "127.0.0.2 node3.test\n");
 
@@ -92,7 +96,8 @@ class EnvironmentFaultTest {
         cluster.kill();
         Path dataDirectory = affected.getConfig().dataDirectory();
         Path foreignDirectory = Files.move(dataDirectory, directory.resolve("foreign"));
-        cluster.getNodes().forEach(node -> Directories.deleteRecursively(node.getConfig().dataDirectory()));
+        cluster.getNodes()
+                .forEach(node -> Directories.deleteRecursively(node.getConfig().dataDirectory()));
         startUnderLoad();
 
         affected.kill();
@@ -102,7 +107,8 @@ class EnvironmentFaultTest {
         affected.start();
         waitForLogMessage(healthy, "ignoring node3: its data directory belongs to cluster");
         waitForLogMessage(affected, "Started node3");
-        assertThatThrownBy(() -> executeSql(affected, "SELECT id FROM shop.bookings")).hasFieldOrPropertyWithValue("errorCode", 1047);
+        assertThatThrownBy(() -> executeSql(affected, "SELECT id FROM shop.bookings"))
+                .hasFieldOrPropertyWithValue("errorCode", 1047);
         writer.waitForCommits();
 
         affected.kill();
@@ -131,7 +137,8 @@ class EnvironmentFaultTest {
         healthy.kill();
 
         assertRejoins(healthy);
-        assertThat(executeSql(healthy, "SELECT id FROM shop.bookings WHERE id < 0")).containsExactly("-1");
+        assertThat(executeSql(healthy, "SELECT id FROM shop.bookings WHERE id < 0"))
+                .containsExactly("-1");
     }
 
     private void startUnderLoad() throws Exception {
@@ -149,7 +156,8 @@ class EnvironmentFaultTest {
 
     /** Sets the host of node3 in {@code configFile}, and returns the node of that file. */
     private LocalNode moveAffectedMember(Path configFile, String host) throws IOException {
-        Files.writeString(configFile, Files.readString(configFile).replaceFirst("(\"node3\"\nhost = ).*", "$1\"" + host + "\""));
+        Files.writeString(
+                configFile, Files.readString(configFile).replaceFirst("(\"node3\"\nhost = ).*", "$1\"" + host + "\""));
         LocalNode node = new LocalNode(ConfigReader.readConfig(configFile));
         closer.register(node::kill);
         return node;
@@ -159,8 +167,11 @@ class EnvironmentFaultTest {
         Path nextFile = Files.writeString(directory.resolve("next-offset"), "%+d".formatted(offset.toSeconds()));
         Files.move(nextFile, offsetFile, StandardCopyOption.ATOMIC_MOVE);
         Operator.waitUntil("the clock has jumped", () -> {
-            long seconds = Long.parseLong(executeSql(affected, "SELECT UNIX_TIMESTAMP()").getFirst());
-            return Duration.between(Instant.now().plus(offset), Instant.ofEpochSecond(seconds)).toDays() == 0;
+            long seconds = Long.parseLong(
+                    executeSql(affected, "SELECT UNIX_TIMESTAMP()").getFirst());
+            return Duration.between(Instant.now().plus(offset), Instant.ofEpochSecond(seconds))
+                            .toDays()
+                    == 0;
         });
     }
 }

@@ -1,6 +1,5 @@
 package io.blipdb.testkit.operations;
 
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import com.google.common.net.HostAndPort;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -92,7 +92,9 @@ final class Operator {
     }
 
     static void waitForLogMessage(LocalNode node, String message) throws Exception {
-        waitUntil(node.getName() + " logs '" + message + "'", () -> Files.readString(node.getLogFile()).contains(message));
+        waitUntil(
+                node.getName() + " logs '" + message + "'",
+                () -> Files.readString(node.getLogFile()).contains(message));
     }
 
     static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
