@@ -44,6 +44,10 @@ public final class CatalogKeys {
         return encodeCatalogKey(TABLE_KIND, name.database(), name.name());
     }
 
+    public static boolean isTableKey(byte[] key) {
+        return key[Keys.KEYSPACE_ID_BYTES] == TABLE_KIND;
+    }
+
     public static byte[] encodeViewKey(QualifiedName name) {
         return encodeCatalogKey(VIEW_KIND, name.database(), name.name());
     }

@@ -65,6 +65,46 @@ class PlanReuseTest {
         assertThat(statement.findCachedPlan(cache, laterRequest)).isNotNull();
     }
 
+    @Test
+    void planSurvivesChangesToOtherTables() {
+        TestConnection connection = database.connect();
+        connection.execute("CREATE TABLE seat (id INT PRIMARY KEY, price INT, KEY (price))");
+        connection.execute(QUERY);
+        connection.execute("CREATE TABLE other (id INT PRIMARY KEY); ALTER TABLE other ADD COLUMN size INT; SELECT 1");
+
+        long workerTaskCount = countWorkerTasks();
+        connection.execute(QUERY);
+        assertThat(countWorkerTasks()).as("planning runs on a worker").isEqualTo(workerTaskCount);
+    }
+
+    @Test
+    void cachedWriteOfAParentSeesANewChildAndItsNewIndex() {
+        TestConnection connection = database.connect();
+        connection.execute("CREATE TABLE parent (id INT PRIMARY KEY); INSERT INTO parent VALUES (1), (2), (3)");
+        connection.execute("DELETE FROM parent WHERE id = 1");
+        connection.execute("CREATE TABLE child (id INT PRIMARY KEY, code INT,"
+                + " FOREIGN KEY (id) REFERENCES parent (id) ON DELETE CASCADE)");
+        connection.execute("INSERT INTO child VALUES (2, 20), (3, 30)");
+
+        connection.execute("DELETE FROM parent WHERE id = 2");
+        assertThat(connection.queryRow("SELECT COUNT(*) FROM child")).isEqualTo("1");
+        connection.execute("CREATE INDEX by_code ON child (code)");
+        connection.execute("DELETE FROM parent WHERE id = 3");
+        assertThat(connection.queryRow("SELECT COUNT(*) FROM child FORCE INDEX (by_code) WHERE code = 30"))
+                .isEqualTo("0");
+    }
+
+    @Test
+    void cachedQueryOfAViewSeesItsNewDefinition() {
+        TestConnection connection = database.connect();
+        connection.execute("CREATE TABLE seat (id INT PRIMARY KEY); INSERT INTO seat VALUES (1)");
+        connection.execute("CREATE VIEW seat_view AS SELECT id FROM seat");
+        assertThat(connection.queryRow("SELECT id FROM seat_view")).isEqualTo("1");
+
+        connection.execute("CREATE OR REPLACE VIEW seat_view AS SELECT id + 1 AS id FROM seat");
+        assertThat(connection.queryRow("SELECT id FROM seat_view")).isEqualTo("2");
+    }
+
     private long countWorkerTasks() {
         return database.getEngine().getCounter(StatusCounter.WORKER_TASKS).sum();
     }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session.plan;
 
+import org.jspecify.annotations.Nullable;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.executor.ExecutableStatement;
@@ -14,6 +15,7 @@ import java.util.List;
  * @param tableLockNames the locks that LOCK TABLES holds on the tables of the statement at {@code catalogVersion}
  * @param strict whether invalid data is an error rather than a warning
  * @param expiryNanos the {@link System#nanoTime} from which the statement is planned again, with current table sizes
+ * @param dependencies null if the plan may depend on anything in its catalog
  */
 public record Plan(
         Statement syntax,
@@ -25,7 +27,17 @@ public record Plan(
         boolean strict,
         long timeoutHintMillis,
         long catalogVersion,
-        long expiryNanos) {
+        long expiryNanos,
+        @Nullable PlanDependencies dependencies) {
+
+    /** Returns a copy with the version of {@code catalog}, or null if the statement has to be planned for it. */
+    @Nullable
+    Plan transferTo(Catalog catalog) {
+        if (dependencies == null || !dependencies.areUnchangedIn(catalog)) {
+            return null;
+        }
+        return new Plan(syntax, executable, description, requiredPrivileges, descriptorKeys, tableLockNames, strict, timeoutHintMillis, catalog.getVersion(), expiryNanos, dependencies);
+    }
 
     public boolean isReusable(Catalog catalog, long nowNanos) {
         return catalogVersion == catalog.getVersion() && nowNanos - expiryNanos < 0;

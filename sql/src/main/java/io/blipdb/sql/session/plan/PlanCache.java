@@ -1,5 +1,6 @@
 package io.blipdb.sql.session.plan;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.blipdb.replication.WouldBlockException;
@@ -78,13 +79,20 @@ public final class PlanCache {
         }
         Plan plan =
                 versions.newest.catalogVersion() > request.catalog().getVersion() ? versions.previous : versions.newest;
+        if (plan.catalogVersion() != request.catalog().getVersion()) {
+            plan = plan.transferTo(request.catalog());
+            if (plan == null) {
+                return null;
+            }
+            storePlan(key, plan, request);
+        }
         if (plan.isReusable(request.catalog(), request.nowNanos())) {
             return plan;
         }
         // An expired plan is still correct, so it serves until its replacement is ready.
         boolean isRefreshDeferred =
                 !planner.canRefreshPlans() || (!request.canBlock() && planningLocks.containsKey(key));
-        return isRefreshDeferred && plan.catalogVersion() == request.catalog().getVersion() ? plan : null;
+        return isRefreshDeferred ? plan : null;
     }
 
     Plan getPlan(Key key, Statement syntax, PlanRequest request) {
@@ -114,6 +122,7 @@ public final class PlanCache {
         }
     }
 
+    @CanIgnoreReturnValue
     private Plan storePlan(Key key, Plan plan, PlanRequest request) {
         if (key.text().length() <= MAX_CACHED_TEXT_LENGTH && plan.isReusable(request.catalog(), request.nowNanos())) {
             plans.asMap().merge(key, new Versions(plan, plan), (cached, _) -> cached.addPlan(plan));

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session.plan;
 
+import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.account.RequiredPrivilege;
@@ -31,6 +32,8 @@ final class SessionPlanningContext implements PlanningContext {
     private final Set<RequiredPrivilege> requiredPrivileges = new LinkedHashSet<>();
     private final List<byte[]> descriptorKeys = new ArrayList<>();
     private final Set<String> tableLockNames = new LinkedHashSet<>();
+    private final Set<QualifiedName> tableNames = new LinkedHashSet<>();
+    private boolean usesOnlyBaseTables = true;
     private boolean dependsOnUserVariables;
 
     SessionPlanningContext(
@@ -54,6 +57,12 @@ final class SessionPlanningContext implements PlanningContext {
 
     List<String> getTableLockNames() {
         return List.copyOf(tableLockNames);
+    }
+
+    /** Returns null for a statement on a view or a system table. */
+    @Nullable
+    PlanDependencies getDependencies() {
+        return usesOnlyBaseTables ? new PlanDependencies(List.copyOf(tableNames), getCatalog()) : null;
     }
 
     boolean dependsOnUserVariables() {
@@ -91,6 +100,7 @@ final class SessionPlanningContext implements PlanningContext {
     @Override
     public void recordDescriptorRead(byte[] descriptorKey) {
         descriptorKeys.add(descriptorKey);
+ usesOnlyBaseTables &= CatalogKeys.isTableKey(descriptorKey);
     }
 
     @Override
@@ -120,11 +130,14 @@ final class SessionPlanningContext implements PlanningContext {
 
     @Override
     public @Nullable VirtualTable findVirtualTable(String databaseName, String tableName) {
-        return SystemTables.findTable(new QualifiedName(databaseName, tableName), this);
+        VirtualTable table = SystemTables.findTable(new QualifiedName(databaseName, tableName), this);
+ usesOnlyBaseTables &= table == null;
+ return table;
     }
 
     @Override
     public void recordTableUse(QualifiedName table) {
+        tableNames.add(table);
         String lockName = SessionLocks.normalizeName(table.toString());
         if (getCatalog().getTableLocks().containsKey(lockName)) {
             tableLockNames.add(lockName);

@@ -69,7 +69,8 @@ public final class StatementPlanner {
                         ? select.timeoutMillis()
                         : 0,
                 request.catalog().getVersion(),
-                request.nowNanos() + (isReusable ? chooseLifetimeNanos() : 0));
+                request.nowNanos() + (isReusable ? chooseLifetimeNanos() : 0),
+ syntax instanceof Query || syntax instanceof WriteStatement ? context.getDependencies() : null);
     }
 
     /** An application's plans are created together. If they expired together, planning them would delay all clients. */

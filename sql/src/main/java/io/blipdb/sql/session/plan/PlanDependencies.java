@@ -1,0 +1,53 @@
+package io.blipdb.sql.session.plan;
+
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.SchemaChange;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.session.lock.SessionLocks;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The parts of a catalog from which a statement on base tables was planned. While they are unchanged, the plan serves
+ * other catalog versions too, so a schema change does not make a node plan all of its statements again.
+ */
+final class PlanDependencies {
+    private final List<QualifiedName> tableNames;
+    private final List<Object> definitions;
+
+    PlanDependencies(List<QualifiedName> tableNames, Catalog catalog) {
+        this.tableNames = tableNames;
+        this.definitions = listDefinitions(tableNames, catalog);
+    }
+
+    boolean areUnchangedIn(Catalog catalog) {
+        return definitions.equals(listDefinitions(tableNames, catalog));
+    }
+
+    /** Tables are compared by identity: catalogs share the instance of a table whose stored definition is the same. */
+    private static List<Object> listDefinitions(List<QualifiedName> tableNames, Catalog catalog) {
+        // A foreign key that is being added also involves the writers of its parent, which nothing below records.
+        if (catalog.getChangingTables().stream().anyMatch(PlanDependencies::isAddingForeignKey)) {
+            return List.of(catalog.getVersion());
+        }
+        List<Object> definitions = new ArrayList<>();
+        for (QualifiedName name : tableNames) {
+            Table table = catalog.findTable(name);
+            if (table == null) {
+                return List.of(catalog.getVersion());
+            }
+            definitions.add(table);
+            definitions.add(catalog.getDatabase(table.getDatabaseName()));
+            definitions.add(catalog.getOutgoingForeignKeys(table));
+            definitions.add(catalog.getIncomingForeignKeys(table));
+            definitions.add(catalog.getTableLocks().containsKey(SessionLocks.normalizeName(name.toString())));
+        }
+        return definitions;
+    }
+
+    private static boolean isAddingForeignKey(Table table) {
+        SchemaChange change = table.getPendingChange();
+        return change != null && !change.validatedForeignKeys().isEmpty();
+    }
+}
