@@ -1,12 +1,15 @@
 package io.blipdb.server.node;
 
+import com.google.common.base.Stopwatch;
+import java.time.Duration;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import javax.management.NotificationEmitter;
 
 /**
- * Raises ZGC's soft heap limit by one step per collection. ZGC fills whatever limit it has before it reuses memory, and
+ * Raises ZGC's soft heap limit by one step per collection while they are frequent.
+ * ZGC fills whatever limit it has before it reuses memory, and
  * the first touch of a page costs several times the work that allocates it. With the final limit from the start, a node
  * runs at half speed until it has touched gigabytes (journal/jvm-settings.md).
  */
@@ -14,10 +17,15 @@ public final class HeapSizer {
     private static final long INITIAL_BYTES = 384L << 20;
     private static final long STEP_BYTES = 16L << 20;
     private static final long MAX_PREFAULT_BYTES = 1L << 30;
+
+    /** A young collection takes about 0.1 s of CPU whatever the limit, so beyond this interval more memory gains little. */
+    private static final Duration SUFFICIENT_INTERVAL = Duration.ofSeconds(4);
+
     private static final HeapSizer INSTANCE = new HeapSizer();
 
     private final HeapPrefaulter prefaulter = HeapPrefaulter.start();
-    private long collectionCount;
+    private final Stopwatch sinceCollection = Stopwatch.createStarted();
+    private long stepCount;
     private long targetBytes = Runtime.getRuntime().maxMemory();
 
     private HeapSizer() {}
@@ -36,13 +44,16 @@ public final class HeapSizer {
     }
 
     private synchronized void recordCollection() {
-        collectionCount++;
+        if (sinceCollection.elapsed().compareTo(SUFFICIENT_INTERVAL) < 0) {
+            stepCount++;
+        }
+        sinceCollection.reset().start();
         updateSoftLimit(targetBytes);
     }
 
     private synchronized void updateSoftLimit(long newTargetBytes) {
         targetBytes = newTargetBytes;
-        long limitBytes = Math.min(targetBytes, INITIAL_BYTES + collectionCount * STEP_BYTES);
+        long limitBytes = Math.min(targetBytes, INITIAL_BYTES + stepCount * STEP_BYTES);
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
         long committedBytes = Runtime.getRuntime().totalMemory();
