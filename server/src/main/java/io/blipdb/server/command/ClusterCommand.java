@@ -7,6 +7,7 @@ import io.blipdb.group.Member;
 import io.blipdb.server.config.MemberConfig;
 import io.blipdb.server.config.MemberConfig.Ports;
 import io.blipdb.server.config.NodeConfig;
+import io.blipdb.server.local.CpuAffinity;
 import io.blipdb.server.local.FreePorts;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
@@ -146,7 +147,13 @@ public final class ClusterCommand {
         for (LocalNode node : cluster.getNodes()) {
             if (node.findProcess().isEmpty()) {
                 // Detaches the node from the terminal's signals.
-                node.setCommandPrefix(List.of(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup"));
+                List<String> prefix =
+                        new ArrayList<>(List.of(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup"));
+                if (node.getConfig().limits().coreCount().isEmpty()) {
+                    prefix.addAll(CpuAffinity.getWindowPrefix(
+                            cluster.getNodes().indexOf(node), cluster.getNodes().size()));
+                }
+                node.setCommandPrefix(prefix);
                 stoppedNodes.add(node);
             }
         }

@@ -1,10 +1,10 @@
 package io.blipdb.server.node;
 
 import com.google.common.base.Stopwatch;
-import java.time.Duration;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import javax.management.NotificationEmitter;
 
 /**

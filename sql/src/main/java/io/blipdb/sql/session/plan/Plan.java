@@ -1,12 +1,12 @@
 package io.blipdb.sql.session.plan;
 
-import org.jspecify.annotations.Nullable;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.session.command.SessionCommand;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An executable statement with the conditions under which it may be reused. Sessions share it.
@@ -36,7 +36,18 @@ public record Plan(
         if (dependencies == null || !dependencies.areUnchangedIn(catalog)) {
             return null;
         }
-        return new Plan(syntax, executable, description, requiredPrivileges, descriptorKeys, tableLockNames, strict, timeoutHintMillis, catalog.getVersion(), expiryNanos, dependencies);
+        return new Plan(
+                syntax,
+                executable,
+                description,
+                requiredPrivileges,
+                descriptorKeys,
+                tableLockNames,
+                strict,
+                timeoutHintMillis,
+                catalog.getVersion(),
+                expiryNanos,
+                dependencies);
     }
 
     public boolean isReusable(Catalog catalog, long nowNanos) {

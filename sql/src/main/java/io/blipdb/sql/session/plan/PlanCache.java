@@ -1,8 +1,8 @@
 package io.blipdb.sql.session.plan;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.session.state.PlanningSettings;

@@ -1,10 +1,10 @@
 package io.blipdb.sql.session.plan;
 
-import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -100,7 +100,7 @@ final class SessionPlanningContext implements PlanningContext {
     @Override
     public void recordDescriptorRead(byte[] descriptorKey) {
         descriptorKeys.add(descriptorKey);
- usesOnlyBaseTables &= CatalogKeys.isTableKey(descriptorKey);
+        usesOnlyBaseTables &= CatalogKeys.isTableKey(descriptorKey);
     }
 
     @Override
@@ -131,8 +131,8 @@ final class SessionPlanningContext implements PlanningContext {
     @Override
     public @Nullable VirtualTable findVirtualTable(String databaseName, String tableName) {
         VirtualTable table = SystemTables.findTable(new QualifiedName(databaseName, tableName), this);
- usesOnlyBaseTables &= table == null;
- return table;
+        usesOnlyBaseTables &= table == null;
+        return table;
     }
 
     @Override

@@ -70,7 +70,7 @@ public final class StatementPlanner {
                         : 0,
                 request.catalog().getVersion(),
                 request.nowNanos() + (isReusable ? chooseLifetimeNanos() : 0),
- syntax instanceof Query || syntax instanceof WriteStatement ? context.getDependencies() : null);
+                syntax instanceof Query || syntax instanceof WriteStatement ? context.getDependencies() : null);
     }
 
     /** An application's plans are created together. If they expired together, planning them would delay all clients. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
+import io.blipdb.server.local.CpuAffinity;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -61,7 +62,7 @@ public final class TestHosts implements Closeable {
     public List<String> getCommandPrefix(int nodeIndex) {
         return Stream.concat(
                         network.getCommandPrefix(nodeIndex).stream(),
-                        CoreAllocation.getCommandPrefix(cores.getNodeCores(nodeIndex)).stream())
+                        CpuAffinity.getCommandPrefix(cores.getNodeCores(nodeIndex)).stream())
                 .toList();
     }
 
@@ -102,7 +103,7 @@ public final class TestHosts implements Closeable {
     /** Makes a node share one of its cores with 16 busy loops until the result is closed. */
     public Closeable starveProcess(int nodeIndex, long processId) throws IOException {
         List<Integer> nodeCores = cores.getNodeCores(nodeIndex);
-        List<String> command = new ArrayList<>(CoreAllocation.getCommandPrefix(nodeCores.subList(0, 1)));
+        List<String> command = new ArrayList<>(CpuAffinity.getCommandPrefix(nodeCores.subList(0, 1)));
         command.addAll(List.of("sh", "-c", "while kill -0 $PPID; do :; done"));
         Closer recovery = Closer.create();
         recovery.register(() -> CoreAllocation.setAffinity(processId, nodeCores));
