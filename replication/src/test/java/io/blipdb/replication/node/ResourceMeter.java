@@ -12,14 +12,18 @@ import java.util.TreeMap;
 final class ResourceMeter {
     private final long startNanos = System.nanoTime();
     private final Map<String, Long> startCpuNanos = readCpuNanosByThreadName();
+    /** Includes threads that end before the report, such as those of subcompactions. */
+    private final long startProcessCpuNanos = readProcessCpuNanos();
+
     private final long startWrittenBytes = readWrittenBytes();
 
     /** Returns the rate, and the costs per operation, since this meter was created. */
     String formatCosts(long operationCount) {
-        var text = new StringBuilder("%.0f/s, %d bytes written each; us each:"
+        var text = new StringBuilder("%.0f/s, %d bytes written each; us each: total %.1f,"
                 .formatted(
                         operationCount * 1e9 / (System.nanoTime() - startNanos),
-                        (readWrittenBytes() - startWrittenBytes) / operationCount));
+                        (readWrittenBytes() - startWrittenBytes) / operationCount,
+ (readProcessCpuNanos() - startProcessCpuNanos) / 1e3 / operationCount));
         readCpuNanosByThreadName().forEach((name, nanos) -> {
             double micros = (nanos - startCpuNanos.getOrDefault(name, 0L)) / 1e3 / operationCount;
             if (micros >= 0.1) {
@@ -36,6 +40,10 @@ final class ResourceMeter {
             nanosByName.merge(name, Long.parseLong(readField(task.resolve("schedstat"), 0)), Long::sum);
         }
         return nanosByName;
+    }
+
+    private static long readProcessCpuNanos() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
     }
 
     private static long readWrittenBytes() {
