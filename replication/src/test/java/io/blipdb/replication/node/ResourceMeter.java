@@ -23,7 +23,7 @@ final class ResourceMeter {
                 .formatted(
                         operationCount * 1e9 / (System.nanoTime() - startNanos),
                         (readWrittenBytes() - startWrittenBytes) / operationCount,
- (readProcessCpuNanos() - startProcessCpuNanos) / 1e3 / operationCount));
+                        (readProcessCpuNanos() - startProcessCpuNanos) / 1e3 / operationCount));
         readCpuNanosByThreadName().forEach((name, nanos) -> {
             double micros = (nanos - startCpuNanos.getOrDefault(name, 0L)) / 1e3 / operationCount;
             if (micros >= 0.1) {

@@ -8,6 +8,7 @@ import io.blipdb.storage.Mutation;
 import io.blipdb.storage.Store;
 import io.blipdb.storage.cache.CachedSnapshot;
 import io.blipdb.storage.index.SearchKey;
+import io.blipdb.storage.index.TreeCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -77,12 +78,7 @@ final class BufferDrain {
         List<ImmutableLongArray.Builder> stages = Stream.generate(ImmutableLongArray::builder)
                 .limit(stageEnds.length)
                 .toList();
-        for (Leaf leaf : buffer.getLeaves().listValues()) {
-            long permutation = leaf.getPermutation();
-            for (int rank = 0; rank < Leaf.getKeyCount(permutation); rank++) {
-                addVersions(leaf.getAddress(permutation, rank), stages);
-            }
-        }
+        buffer.forEachLatestAddress(address -> addVersions(address, stages));
         return stages;
     }
 
@@ -123,9 +119,9 @@ final class BufferDrain {
             }
         }
         List<Mutation> mutations = new ArrayList<>();
-        var cursor = new LeafCursor(from, to, false);
+        var cursor = new TreeCursor(from, to, false);
         while (mutations.size() <= maxCount) {
-            long address = cursor.findNextAddress(buffer, buffer.getVersion());
+            long address = buffer.findNextAddress(cursor, buffer.getVersion());
             if (address == NO_ADDRESS) {
                 return mutations;
             }

@@ -65,9 +65,7 @@ public final class BufferedStore implements Store {
 
     @Override
     public void write(List<Mutation> mutations) {
-        for (Mutation mutation : mutations) {
-            buffer.applyMutation(mutation);
-        }
+        buffer.applyMutations(mutations);
         registry.publishWrite(buffer, mutations);
         latestPacer.setNextBufferBytes(buffer.getSizeBytes());
     }

@@ -1,22 +1,27 @@
 package io.blipdb.storage.buffer;
 
+import io.blipdb.storage.index.KeyResolver;
+import io.blipdb.storage.index.KeyTree;
 import java.util.Arrays;
 
 /**
  * Stores entries consecutively in large arrays, which the garbage collector need not trace. Addresses increase, so an
  * address is also a version. One thread appends; others may read any entry whose address was safely published.
  */
-final class EntryArena {
+final class EntryArena implements KeyResolver {
     /** Precedes every address. */
-    static final long NO_ADDRESS = -1;
+    static final long NO_ADDRESS = KeyTree.NO_REFERENCE;
 
-    private static final int OFFSET_BITS = 16;
-    private static final int CHUNK_BYTES = 1 << OFFSET_BITS;
+    private static final int OFFSET_BITS = 19;
+
+    /** ZGC keeps objects above 256 KiB apart from short-lived ones, and so has no reason to copy them. */
+    private static final int CHUNK_BYTES = 500 << 10;
 
     private volatile byte[][] chunks = new byte[16][];
     private int chunkCount;
     private long endAddress;
     private long sizeBytes;
+    private int freeBytes;
 
     /** Returns a bound above the address of every existing entry, and at or below that of every future one. */
     long getEndAddress() {
@@ -24,23 +29,34 @@ final class EntryArena {
     }
 
     long getSizeBytes() {
-        return sizeBytes;
+        return sizeBytes - freeBytes;
     }
 
     Entry getEntry(long address) {
-        return new Entry(chunks[(int) (address >>> OFFSET_BITS)], (int) address & (CHUNK_BYTES - 1));
+        return new Entry(chunks[(int) (address >>> OFFSET_BITS)], (int) address & ((1 << OFFSET_BITS) - 1));
     }
 
     /** Returns the address of {@code entryBytes} unused bytes. An oversized entry gets a chunk of its own. */
     long allocateEntry(int entryBytes) {
-        long nextChunkAddress = (long) chunkCount << OFFSET_BITS;
-        if (endAddress + entryBytes > nextChunkAddress) {
-            addChunk(Math.max(entryBytes, CHUNK_BYTES));
-            endAddress = nextChunkAddress;
+        if (entryBytes > freeBytes) {
+            endAddress = (long) chunkCount << OFFSET_BITS;
+            freeBytes = Math.max(entryBytes, CHUNK_BYTES);
+            addChunk(freeBytes);
         }
+        freeBytes -= entryBytes;
         long address = endAddress;
         endAddress += Math.min(entryBytes, CHUNK_BYTES);
         return address;
+    }
+
+    @Override
+    public int compareKey(long address, byte[] key) {
+        return getEntry(address).compareKey(key);
+    }
+
+    @Override
+    public byte[] readKey(long address) {
+        return getEntry(address).copyKey();
     }
 
     private void addChunk(int chunkBytes) {

@@ -4,13 +4,14 @@ import static io.blipdb.storage.buffer.EntryArena.NO_ADDRESS;
 
 import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.StoreCursor;
+import io.blipdb.storage.index.TreeCursor;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Merges one layer of a {@link LayerStack} with everything older. Like {@link LeafCursor}, it retains no buffer. */
+/** Merges one layer of a {@link LayerStack} with everything older. Like {@link TreeCursor}, it retains no buffer. */
 final class LayerCursor {
     private final int layerIndex;
-    private final LeafCursor leafCursor;
+    private final TreeCursor treeCursor;
     private final @Nullable LayerCursor olderLayer;
     private final StoreCursor baseCursor;
     private final boolean cacheOnly;
@@ -24,12 +25,12 @@ final class LayerCursor {
 
     LayerCursor(
             int layerIndex,
-            LeafCursor leafCursor,
+            TreeCursor treeCursor,
             @Nullable LayerCursor olderLayer,
             StoreCursor baseCursor,
             boolean cacheOnly) {
         this.layerIndex = layerIndex;
-        this.leafCursor = leafCursor;
+        this.treeCursor = treeCursor;
         this.olderLayer = olderLayer;
         this.baseCursor = baseCursor;
         this.cacheOnly = cacheOnly;
@@ -58,7 +59,7 @@ final class LayerCursor {
         long version = layers[layerIndex].version();
         for (int skipCount = 0; !cacheOnly || skipCount < CacheMissException.MAX_SKIPPED_KEY_COUNT; skipCount++) {
             if (order <= 0) {
-                address = leafCursor.findNextAddress(buffer, version);
+                address = buffer.findNextAddress(treeCursor, version);
                 entry = address == NO_ADDRESS ? null : buffer.getArena().getEntry(address);
                 entryKey = entry == null ? null : entry.copyKey();
             }
@@ -79,7 +80,7 @@ final class LayerCursor {
             return entryKey == null ? 1 : -1;
         }
         int ascendingOrder = Arrays.compareUnsigned(entryKey, olderKey);
-        return leafCursor.isReverse() ? -ascendingOrder : ascendingOrder;
+        return treeCursor.isReverse() ? -ascendingOrder : ascendingOrder;
     }
 
     private boolean isLive(byte[] key, WriteBuffer buffer, long version) {

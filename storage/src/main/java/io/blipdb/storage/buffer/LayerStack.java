@@ -4,6 +4,7 @@ import static io.blipdb.storage.buffer.EntryArena.NO_ADDRESS;
 
 import io.blipdb.storage.cache.CachedSnapshot;
 import io.blipdb.storage.index.SearchKey;
+import io.blipdb.storage.index.TreeCursor;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,8 @@ record LayerStack(Layer[] layers, CachedSnapshot base) {
     long countBufferedKeys(SearchKey from, SearchKey to) {
         long keyCount = 0;
         for (Layer layer : layers) {
-            var cursor = new LeafCursor(from, to, false);
-            while (cursor.findNextAddress(layer.buffer(), layer.version()) != NO_ADDRESS) {
+            var cursor = new TreeCursor(from, to, false);
+            while (layer.buffer().findNextAddress(cursor, layer.version()) != NO_ADDRESS) {
                 keyCount++;
             }
         }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.storage.StoreCursor;
 import io.blipdb.storage.index.SearchKey;
+import io.blipdb.storage.index.TreeCursor;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +79,7 @@ final class SnapshotCursor implements StoreCursor {
         layerCount = stack.layers().length;
         newestLayer = null;
         for (int index = layerCount - 1; index >= 0; index--) {
-            newestLayer = new LayerCursor(index, new LeafCursor(start, end, reverse), newestLayer, base, cacheOnly);
+            newestLayer = new LayerCursor(index, new TreeCursor(start, end, reverse), newestLayer, base, cacheOnly);
         }
         return LayerCursor.findNextKey(newestLayer, base, stack.layers());
     }

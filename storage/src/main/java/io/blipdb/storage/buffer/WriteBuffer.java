@@ -4,19 +4,18 @@ import static io.blipdb.storage.buffer.EntryArena.NO_ADDRESS;
 
 import com.google.common.collect.ImmutableList;
 import io.blipdb.storage.Mutation;
-import io.blipdb.storage.index.RangeIndex;
+import io.blipdb.storage.index.KeyTree;
 import io.blipdb.storage.index.SearchKey;
+import io.blipdb.storage.index.TreeCursor;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * An ordered multi-version map of recent mutations, with one writer and lock-free readers. A reader at a version sees
- * the entries whose addresses are below it. A full leaf is replaced and never changes again, so a reader that still
- * holds it misses only entries that are newer than its version.
+ * the entries whose addresses are below it.
  */
 final class WriteBuffer {
-    /** A leaf with its start key and its share of the index. */
-    private static final int LEAF_BYTES = 540;
-
     /** Hides the entries below {@code address}, and all older layers, in its range. */
     record RangeTombstone(Mutation.DeleteRange range, long address) {
         boolean containsKey(byte[] key) {
@@ -29,16 +28,16 @@ final class WriteBuffer {
     }
 
     private final EntryArena arena = new EntryArena();
-    private final RangeIndex<Leaf> leaves = new RangeIndex<>(Leaf.class, new Leaf(SearchKey.EMPTY, null));
+    private final KeyTree latestAddresses = new KeyTree(arena);
     private volatile ImmutableList<RangeTombstone> rangeTombstones = ImmutableList.of();
-    private long leafCount = 1;
 
     EntryArena getArena() {
         return arena;
     }
 
-    RangeIndex<Leaf> getLeaves() {
-        return leaves;
+    /** Visits the address of each key's latest entry, in key order. The buffer must be sealed. */
+    void forEachLatestAddress(LongConsumer consumer) {
+        latestAddresses.forEachReference(consumer);
     }
 
     ImmutableList<RangeTombstone> getRangeTombstones() {
@@ -51,27 +50,35 @@ final class WriteBuffer {
     }
 
     long getSizeBytes() {
-        return arena.getSizeBytes() + leafCount * LEAF_BYTES;
+        return arena.getSizeBytes() + latestAddresses.getSizeBytes();
     }
 
-    void applyMutation(Mutation mutation) {
-        if (mutation instanceof Mutation.DeleteRange range) {
-            ImmutableList<RangeTombstone> earlier = rangeTombstones;
-            rangeTombstones = ImmutableList.<RangeTombstone>builder()
-                    .addAll(earlier)
-                    .add(new RangeTombstone(range, arena.allocateEntry(1)))
-                    .build();
-        } else {
-            addVersion(SearchKey.of(mutation.key()), mutation);
+    void applyMutations(List<Mutation> mutations) {
+        int startIndex = 0;
+        for (int index = 0; index < mutations.size(); index++) {
+            if (mutations.get(index) instanceof Mutation.DeleteRange range) {
+                addVersions(mutations.subList(startIndex, index));
+                addRangeTombstone(range);
+                startIndex = index + 1;
+            }
         }
+        addVersions(startIndex == 0 ? mutations : mutations.subList(startIndex, mutations.size()));
     }
 
     /** Returns the address of the entry of {@code key} at {@code version}, or {@code NO_ADDRESS}. */
     long findAddress(SearchKey key, long version) {
-        Leaf leaf = leaves.findFloor(key);
-        long permutation = leaf.getPermutation();
-        int rank = leaf.findRank(permutation, key, arena);
-        return rank < 0 ? NO_ADDRESS : findVisibleAddress(leaf.getAddress(permutation, rank), version);
+        return findVisibleAddress(latestAddresses.findReference(key), version);
+    }
+
+    /** Returns the address of the entry of the next key that exists at {@code version}, or {@code NO_ADDRESS}. */
+    long findNextAddress(TreeCursor cursor, long version) {
+        while (true) {
+            long latestAddress = cursor.findNextReference(latestAddresses);
+            long address = findVisibleAddress(latestAddress, version);
+            if (address != NO_ADDRESS || latestAddress == NO_ADDRESS) {
+                return address;
+            }
+        }
     }
 
     /** Follows a key's version chain from {@code latestAddress} to the first address below {@code version}. */
@@ -95,42 +102,24 @@ final class WriteBuffer {
         return false;
     }
 
-    private void addVersion(SearchKey key, Mutation mutation) {
-        Leaf leaf = leaves.findFloor(key);
-        long permutation = leaf.getPermutation();
-        int rank = leaf.findRank(permutation, key, arena);
-        if (rank >= 0) {
-            leaf.setAddress(rank, appendEntry(mutation, leaf.getAddress(permutation, rank)));
-        } else if (Leaf.getKeyCount(permutation) < Leaf.CAPACITY) {
-            leaf.insertKey(~rank, key.high(), key.low(), appendEntry(mutation, NO_ADDRESS));
-        } else {
-            splitAndInsert(leaf, ~rank, key, appendEntry(mutation, NO_ADDRESS));
-        }
+    private void addRangeTombstone(Mutation.DeleteRange range) {
+        ImmutableList<RangeTombstone> earlier = rangeTombstones;
+        rangeTombstones = ImmutableList.<RangeTombstone>builder()
+                .addAll(earlier)
+                .add(new RangeTombstone(range, arena.allocateEntry(1)))
+                .build();
+    }
+
+    private void addVersions(List<Mutation> mutations) {
+        latestAddresses.putKeys(
+                mutations.size(),
+                index -> mutations.get(index).key(),
+                (index, previousAddress) -> appendEntry(mutations.get(index), previousAddress));
     }
 
     private long appendEntry(Mutation mutation, long previousAddress) {
         long address = arena.allocateEntry(Entry.computeSizeBytes(mutation));
         arena.getEntry(address).writeMutation(mutation, previousAddress);
         return address;
-    }
-
-    private void splitAndInsert(Leaf leaf, int rank, SearchKey key, long address) {
-        int splitRank = leaf.chooseSplitRank(rank);
-        SearchKey separator = splitRank == Leaf.CAPACITY
-                ? key
-                : SearchKey.of(arena.getEntry(leaf.getAddress(leaf.getPermutation(), splitRank))
-                        .copyKey());
-        Leaf left = leaf.copyRange(0, splitRank, leaf.getStart(), separator);
-        Leaf right = leaf.copyRange(splitRank, Leaf.CAPACITY, separator, leaf.getEnd());
-        if (key.isBefore(separator)) {
-            left.insertKey(rank, key.high(), key.low(), address);
-        } else {
-            right.insertKey(rank - splitRank, key.high(), key.low(), address);
-        }
-        // In this order every key is covered at every instant: the full leaf serves the left range until it is
-        // replaced.
-        leaves.putValue(separator, right);
-        leaves.putValue(left.getStart(), left);
-        leafCount++;
     }
 }

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toList;
 
 import com.google.common.collect.Iterables;
 import io.blipdb.storage.Mutation;
-import io.blipdb.storage.index.RangeIndex;
 import io.blipdb.storage.index.SearchKey;
 import java.util.List;
 import java.util.TreeMap;
@@ -29,7 +28,7 @@ final class PageCache {
     private final long capacityBytes;
     private final Executor executor;
     private final AdmissionPolicy admissionPolicy;
-    private volatile RangeIndex<Page> pages = createIndex();
+    private volatile PageIndex pages = new PageIndex();
     private volatile int epoch;
 
     /** False during an eviction, and once the cache is closed. */
@@ -52,7 +51,7 @@ final class PageCache {
     @Nullable
     Page findPage(SearchKey key) {
         Page page = pages.findFloor(key);
-        if (!page.endsAfter(key)) {
+        if (page == null || !page.endsAfter(key)) {
             return null;
         }
         if (page.getLastUsedEpoch() != epoch) {
@@ -62,7 +61,7 @@ final class PageCache {
         return page;
     }
 
-    @Nullable
+    /** Returns the start of the first page after {@code key}, or the end of the key space. */
     SearchKey findNextPageStart(SearchKey key) {
         return pages.findHigherStart(key);
     }
@@ -93,7 +92,7 @@ final class PageCache {
     PageCache createSuccessor(ChangeSource changes) {
         var successor = new PageCache(capacityBytes, executor, admissionPolicy, epoch + 1);
         var builder = new PageBuilder(2 * PAGE_ROW_COUNT, 2 * PAGE_BYTES);
-        for (Page page : pages.listValues()) {
+        for (Page page : listPages()) {
             Page updated = updatePage(page, changes, builder);
             if (updated != null) {
                 successor.putPage(updated);
@@ -135,7 +134,7 @@ final class PageCache {
     }
 
     private void putPage(Page page) {
-        pages.putValue(page.getStart(), page);
+        pages.putPage(page);
         sizeBytes += page.getSizeBytes();
     }
 
@@ -149,12 +148,12 @@ final class PageCache {
     /** Rebuilds the index from the most recently used pages that fill three quarters of the capacity. */
     private void evictPages() {
         TreeMap<Integer, List<Page>> pagesByEpoch =
-                pages.listValues().stream().collect(groupingBy(Page::getLastUsedEpoch, TreeMap::new, toList()));
-        RangeIndex<Page> retained = createIndex();
+                listPages().stream().collect(groupingBy(Page::getLastUsedEpoch, TreeMap::new, toList()));
+        PageIndex retained = new PageIndex();
         long retainedBytes = 0;
         for (Page page : Iterables.concat(pagesByEpoch.descendingMap().values())) {
             if (retainedBytes + page.getSizeBytes() <= getRetainedCapacityBytes()) {
-                retained.putValue(page.getStart(), page);
+                retained.putPage(page);
                 retainedBytes += page.getSizeBytes();
             }
         }
@@ -170,7 +169,7 @@ final class PageCache {
         return capacityBytes / 4 * 3;
     }
 
-    private static RangeIndex<Page> createIndex() {
-        return new RangeIndex<>(Page.class, Page.of(SearchKey.EMPTY, SearchKey.EMPTY, List.of(), 0));
+    private synchronized List<Page> listPages() {
+        return pages.listPages();
     }
 }

@@ -3,7 +3,6 @@ package io.blipdb.storage.cache;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Bytes;
-import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.Mutation;
@@ -16,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies consecutive pages from a snapshot into its cache, with one seek. */
 final class PageLoader {
-    private static final SearchKey FIRST_RESERVED_KEY = SearchKey.of(Ints.toByteArray(-1));
-
     private final PageCache cache;
     private final List<Mutation.Put> rows = new ArrayList<>();
     private SearchKey pageStart;
@@ -38,7 +35,7 @@ final class PageLoader {
     @CanIgnoreReturnValue
     @Nullable
     Page loadPages(StoreSnapshot source, int maxPageCount, boolean cacheOnly) {
-        SearchKey maxEnd = requireNonNullElse(cache.findNextPageStart(pageStart), FIRST_RESERVED_KEY);
+        SearchKey maxEnd = cache.findNextPageStart(pageStart);
         try (StoreCursor cursor = source.scan(pageStart.bytes(), maxEnd.bytes(), false, cacheOnly)) {
             readPages(cursor, maxPageCount, maxEnd);
         } catch (CacheMissException miss) {

@@ -6,28 +6,32 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * A key with an order-preserving 128-bit prefix: its first 15 bytes, padded with zeros, and its length, capped at 16.
- * Index nodes store the prefix inline, so that a comparison seldom costs the CPU cache miss of following a pointer.
+ * A key with an order-preserving prefix: its first 15 bytes, padded with zeros, and its length, capped at 16. The two
+ * words hold 63 bits each, so the sign of a difference is a comparison. Index nodes store the prefix inline, so that a
+ * comparison seldom costs the CPU cache miss of following a pointer.
  */
 public record SearchKey(byte[] bytes, long high, long low) {
     /** The smallest key. */
     public static final SearchKey EMPTY = new SearchKey(new byte[0], 0, 0);
 
     private static final int PREFIX_BYTES = 15;
+    private static final int LENGTH_MASK = 0x3F;
     private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     public static SearchKey of(byte[] bytes) {
-        long low = (readPaddedLong(bytes, Long.BYTES) & ~0xFFL) | Math.min(bytes.length, PREFIX_BYTES + 1);
-        return new SearchKey(bytes, readPaddedLong(bytes, 0), low);
+        long first = readPaddedLong(bytes, 0);
+        long second = readPaddedLong(bytes, Long.BYTES) & ~0xFFL;
+        long low = ((first & 1) << (Long.SIZE - 2)) | (second >>> 2) | Math.min(bytes.length, PREFIX_BYTES + 1);
+        return new SearchKey(bytes, first >>> 1, low);
     }
 
     /** Returns whether the key is longer than its prefix, so that equal prefixes do not imply equal keys. */
     public boolean isTruncated() {
-        return (low & 0xFF) > PREFIX_BYTES;
+        return (low & LENGTH_MASK) > PREFIX_BYTES;
     }
 
     public int comparePrefix(long otherHigh, long otherLow) {
-        return high != otherHigh ? Long.compareUnsigned(high, otherHigh) : Long.compareUnsigned(low, otherLow);
+        return high != otherHigh ? Long.compare(high, otherHigh) : Long.compare(low, otherLow);
     }
 
     public boolean isBefore(SearchKey other) {
@@ -43,6 +47,10 @@ public record SearchKey(byte[] bytes, long high, long low) {
     private static long readPaddedLong(byte[] bytes, int offset) {
         if (offset + Long.BYTES <= bytes.length) {
             return (long) LONG_VIEW.get(bytes, offset);
+        }
+        if (offset < bytes.length && bytes.length >= Long.BYTES) {
+            int lastOffset = bytes.length - Long.BYTES;
+            return (long) LONG_VIEW.get(bytes, lastOffset) << (Byte.SIZE * (offset - lastOffset));
         }
         long value = 0;
         for (int index = offset; index < bytes.length; index++) {

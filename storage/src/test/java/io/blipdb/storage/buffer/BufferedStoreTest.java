@@ -16,6 +16,7 @@ import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -108,17 +109,23 @@ class BufferedStoreTest {
         List<WeakReference<byte[]>> chunks = new CopyOnWriteArrayList<>();
         backingStore.writeListener =
                 batch -> chunks.add(new WeakReference<>(((Mutation.Put) batch.getLast()).buffer()));
-        writeRows(0, 100, 50_000);
+        writeRows(0, 100, 300_000);
         try (StoreSnapshot snapshot = store.createSnapshot();
                 StoreCursor cursor = snapshot.scan(toByteArray(0), toByteArray(200), false, false)) {
             assertThat(cursor.next()).isTrue();
             writeRows(0, 200, 1);
             flushAndWait(1);
-            while (!chunks.stream().allMatch(chunk -> chunk.refersTo(null))) {
+            // The cursor needs only the chunk of its current row.
+            while (chunks.stream()
+                            .map(WeakReference::get)
+                            .filter(Objects::nonNull)
+                            .distinct()
+                            .count()
+                    > 1) {
                 System.gc();
             }
 
-            assertThat(listValueLengths(cursor)).hasSize(99).containsOnly(50_000);
+            assertThat(listValueLengths(cursor)).hasSize(99).containsOnly(300_000);
         }
     }
 
