@@ -4,6 +4,7 @@ import io.blipdb.group.transport.Transport;
 import io.blipdb.group.transport.repair.ConnectionRepair;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.WriteBufferWaterMark;
 import org.jspecify.annotations.Nullable;
 
 /** The sending side of an authenticated connection. It joins length-prefixed packets into one buffer per flush. */
@@ -21,12 +22,15 @@ final class Connection {
     private final long remoteProcessId;
     private final ConnectionRepair repair;
     private @Nullable ByteBuf buffer;
+    private long unflushedBytes;
     private int silentTickCount;
 
     Connection(Channel channel, long remoteProcessId, ConnectionRepair repair) {
         this.channel = channel;
         this.remoteProcessId = remoteProcessId;
         this.repair = repair;
+        // Above the water mark TLS stops encrypting, which would leave the repair nothing to send.
+        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(QUEUE_LIMIT_BYTES, QUEUE_LIMIT_BYTES));
     }
 
     ConnectionRepair getRepair() {
@@ -46,14 +50,14 @@ final class Connection {
     }
 
     boolean isWritable() {
-        return channel.isWritable()
-                || (channel.isActive() && repair.getUnacknowledgedBytes() < WRITABLE_LIMIT_BYTES / 2);
+        return channel.isActive() && getBacklogBytes() < WRITABLE_LIMIT_BYTES;
     }
 
     /** Returns the size of the queued packets that neither the kernel has accepted nor datagrams have delivered. */
     long getBacklogBytes() {
-        long pendingBytes = WRITABLE_LIMIT_BYTES - channel.bytesBeforeUnwritable();
-        return Math.min(pendingBytes, repair.getUnacknowledgedBytes()) + (buffer == null ? 0 : buffer.readableBytes());
+        long pendingBytes =
+                QUEUE_LIMIT_BYTES - channel.bytesBeforeUnwritable() + (buffer == null ? 0 : buffer.readableBytes());
+        return Math.min(pendingBytes, repair.getUnacknowledgedBytes() + unflushedBytes);
     }
 
     int getSilentTickCount() {
@@ -70,7 +74,7 @@ final class Connection {
     }
 
     void send(byte[] header, byte[] body) {
-        if (channel.bytesBeforeWritable() > QUEUE_LIMIT_BYTES) {
+        if (!channel.isWritable()) {
             return;
         }
         int packetBytes = header.length + body.length;
@@ -80,6 +84,7 @@ final class Connection {
             }
             buffer = channel.alloc().directBuffer(Math.max(MIN_BUFFER_BYTES, Integer.BYTES + packetBytes));
         }
+        unflushedBytes += packetBytes;
         buffer.writeInt(packetBytes).writeBytes(header).writeBytes(body);
     }
 
@@ -87,6 +92,7 @@ final class Connection {
         ByteBuf filled = buffer;
         if (filled != null) {
             buffer = null;
+            unflushedBytes = 0;
             channel.writeAndFlush(filled, channel.voidPromise());
         }
         repair.flushOutput(nowNanos);
