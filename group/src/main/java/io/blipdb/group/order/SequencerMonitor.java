@@ -17,8 +17,8 @@ public final class SequencerMonitor {
     /** One recent epoch change is forgotten per this many handover timeouts. */
     private static final int BACKOFF_DECAY_TIMEOUTS = 30;
 
-    /** A sequencer without a route is suspected after this fraction of the timeout. */
-    private static final int UNREACHABLE_TIMEOUT_DIVISOR = 10;
+    /** A sequencer without a route is suspected after this fraction of the timeout, times 4 per recent handover. */
+    private static final int UNREACHABLE_TIMEOUT_DIVISOR = 20;
 
     private final NodeContext context;
     private final Replica replica;
@@ -65,7 +65,7 @@ public final class SequencerMonitor {
             }
             return;
         }
-        if (Epochs.getNumber(epoch) != Epochs.getNumber(observedEpoch)) {
+        if (observedEpoch != 0 && Epochs.getNumber(epoch) != Epochs.getNumber(observedEpoch)) {
             recentEpochCount = Math.min(recentEpochCount + 1, MAX_BACKOFF_SHIFT + 1);
             backoffDecay.restart();
         }
@@ -95,14 +95,14 @@ public final class SequencerMonitor {
 
     /**
      * The transport sees every packet and combines all members' reports, so it finds a failure long before heartbeats
-     * do. The short delay lets the reports of a partial cut arrive. An echo after the loss overrules the transport.
+     * do. An echo after the loss overrules the transport.
      */
     private boolean hasLostRoute(Peer owner) {
         if (context.messenger().isReachable(owner.getId())) {
             reachableNanos = clock.getNowNanos();
         }
-        return confirmedNanos <= reachableNanos
-                && clock.hasElapsed(reachableNanos, getTimeoutNanos() / UNREACHABLE_TIMEOUT_DIVISOR);
+        long delayNanos = (context.timeouts().handoverNanos() / UNREACHABLE_TIMEOUT_DIVISOR) << (2 * recentEpochCount);
+        return confirmedNanos <= reachableNanos && clock.hasElapsed(reachableNanos, delayNanos);
     }
 
     /** A needless handover costs milliseconds and a late one its whole delay, so this timeout at most doubles. */
