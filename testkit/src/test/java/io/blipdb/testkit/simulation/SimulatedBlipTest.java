@@ -72,7 +72,7 @@ class SimulatedBlipTest {
         try (var test = new ScriptedCluster(5)) {
             SimulatedNode target = test.getSequencer();
             assertThat(countHandovers(test, blip.injectInto(test, target))).isOne();
-            assertThat(test.findMaxLatency(List.of(target))).isLessThan(Duration.ofMillis(160));
+            assertThat(test.findMaxLatency(List.of(target))).isLessThan(Duration.ofMillis(70));
         }
     }
 
@@ -84,7 +84,7 @@ class SimulatedBlipTest {
             Runnable repair = test.network.partitionNodes(
                     Set.of(zone.getFirst().getId(), zone.getLast().getId()));
             assertThat(countHandovers(test, repair)).isOne();
-            assertThat(test.findMaxLatency(zone)).isLessThan(Duration.ofMillis(160));
+            assertThat(test.findMaxLatency(zone)).isLessThan(Duration.ofMillis(70));
         }
     }
 
@@ -94,7 +94,7 @@ class SimulatedBlipTest {
             SimulatedNode center = test.getFollowers().getFirst();
             assertThat(countHandovers(test, test.network.reduceToStar(center))).isOne();
             assertThat(test.getSequencer()).isEqualTo(center);
-            assertThat(test.findMaxLatency(List.of())).isLessThan(Duration.ofMillis(160));
+            assertThat(test.findMaxLatency(List.of())).isLessThan(Duration.ofMillis(70));
         }
     }
 
@@ -109,7 +109,7 @@ class SimulatedBlipTest {
                 Runnable repair = test.network.cutLinks((senderId, receiverId) -> cut.isLinkCut(
                         Math.floorMod(senderId - target.getId(), 5), Math.floorMod(receiverId - target.getId(), 5)));
                 assertThat(countHandovers(test, repair, LONG_CUT_MILLIS)).isLessThanOrEqualTo(2);
-                assertThat(test.findMaxLatency(List.of())).isLessThan(Duration.ofMillis(250));
+                assertThat(test.findMaxLatency(List.of())).isLessThan(Duration.ofMillis(80));
             }
         }
     }
