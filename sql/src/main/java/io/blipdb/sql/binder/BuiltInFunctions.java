@@ -1,5 +1,7 @@
 package io.blipdb.sql.binder;
 
+import io.blipdb.sql.function.string.SoundexFunction;
+import io.blipdb.sql.function.string.CompressionFunctions;
 import io.blipdb.sql.function.ControlFlowFunctions;
 import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.function.SessionFunctions;
@@ -48,7 +50,7 @@ final class BuiltInFunctions {
         StringInspection.registerAll(registry);
         EncodingFunctions.registerAll(registry);
         RegularExpressionFunctions.registerAll(registry);
-        DigestFunctions.registerAll(registry);
+        SoundexFunction.registerAll(registry); CompressionFunctions.registerAll(registry); DigestFunctions.registerAll(registry);
         EncryptionFunctions.registerAll(registry);
         UuidFunctions.registerAll(registry);
         AddressFunctions.registerAll(registry);

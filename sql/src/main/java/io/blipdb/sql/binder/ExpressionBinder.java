@@ -1,5 +1,7 @@
 package io.blipdb.sql.binder;
 
+import io.blipdb.sql.expression.operator.BitwiseOperators;
+import io.blipdb.sql.parser.tree.ArithmeticOperator;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -79,7 +81,8 @@ public final class ExpressionBinder {
                 Variables.bindAssignment(assignment.name(), bind(assignment.value()));
             case ExpressionNode.SystemVariable variable -> Variables.bindSystemVariable(variable, context);
             case ExpressionNode.Unary unary -> bindUnary(unary.operator(), bind(unary.operand()));
-            case ExpressionNode.Arithmetic arithmetic ->
+            case ExpressionNode.Arithmetic difference when difference.operator() == ArithmeticOperator.SUBTRACT && context.hasSqlMode("NO_UNSIGNED_SUBTRACTION") -> Arithmetic.createSignedSubtraction(bind(difference.left()), bind(difference.right()));
+case ExpressionNode.Arithmetic arithmetic ->
                 Arithmetic.create(arithmetic.operator(), bind(arithmetic.left()), bind(arithmetic.right()));
             case ExpressionNode.Comparison comparison ->
                 Comparisons.createRowComparison(
@@ -128,7 +131,7 @@ public final class ExpressionBinder {
         return switch (operator) {
             case NEGATE -> Arithmetic.createNegation(operand);
             case NOT -> Logic.createNot(operand);
-            case BITWISE_NOT -> Arithmetic.createBitwiseNot(operand);
+            case BITWISE_NOT -> BitwiseOperators.createNot(operand);
         };
     }
 
@@ -172,7 +175,7 @@ public final class ExpressionBinder {
                 bind(selection.operand()),
                 operand -> Conditionals.createCase(
                         conditions.stream()
-                                .map(candidate -> Comparisons.create(ComparisonOperator.EQUAL, operand, candidate))
+                                .map(candidate -> Comparisons.createLenient(ComparisonOperator.EQUAL, operand, candidate))
                                 .toList(),
                         results));
     }

@@ -35,7 +35,7 @@ final class Variables {
     static Expression bindAssignment(String name, Expression source) {
         SqlType type = widenType(source.type());
         Expression converted = Coercions.coerceFamily(source, type);
-        return Derivation.of(converted.type())
+        return Derivation.of(source.type().isInteger() ? type : converted.type())
                 .withVariability(Variability.VOLATILE)
                 .build(List.of(source), (row, context) -> {
                     Object value = converted.evaluate(row, context);

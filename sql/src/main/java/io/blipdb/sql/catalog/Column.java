@@ -46,7 +46,8 @@ public record Column(
             type = SqlType.ofText(
                     type.length() * type.collation().getCharacterSet().getMaxBytesPerCharacter(), type.collation());
         } else if (type.isInteger() && !type.equals(SqlType.BOOLEAN)) {
-            type = SqlType.ofInteger(type.kind(), type.unsigned());
+            boolean fitsInt = type.kind() == TypeKind.BIGINT && type.getDisplayLength() < SqlType.INT.length();
+type = SqlType.ofInteger(fitsInt ? TypeKind.INT : type.kind(), type.unsigned());
         }
         boolean hasDefault = !nullable && !type.isLargeObject() && (type.isNumeric() || type.isString());
         ValueSource source =

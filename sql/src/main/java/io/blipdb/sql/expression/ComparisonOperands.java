@@ -1,5 +1,10 @@
 package io.blipdb.sql.expression;
 
+import io.blipdb.sql.type.TypeFamily;
+import io.blipdb.sql.type.Collation;
+import java.util.List;
+import io.blipdb.sql.expression.operator.Conditionals;
+import java.time.Duration;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.operator.Casts;
@@ -19,45 +24,53 @@ public final class ComparisonOperands {
     /** Returns {@code operand}, which is compared with a value of {@code otherType}, in the comparison's family. */
     public static Expression convertOperand(Expression operand, SqlType otherType, SqlType comparisonType) {
         if (comparisonType.hasDate() && !operand.type().isTemporal()) {
-            return convertToDate(operand, otherType, comparisonType);
+            return convertToDate(operand, otherType, comparisonType, isStringConstant(operand));
         }
         if (comparisonType.kind() == TypeKind.JSON) {
             return Derivation.of(SqlType.JSON).apply(JsonOperands.asScalar(operand), (value, _) -> value);
         }
         if (comparisonType.kind() == TypeKind.TIME && !operand.type().isTemporal()) {
             // Unlike a DATETIME constant, a TIME constant is rounded to the precision of the column.
-            return CachedValue.cacheIfFixed(Casts.createCast(operand, otherType, false));
+            return convertToTime(operand, otherType);
         }
         boolean isYear = otherType.kind() == TypeKind.YEAR
                 && operand.variability().isFixedInStatement()
-                && operand.type().isInteger();
-        return Coercions.coerceFamily(isYear ? expandYear(operand) : operand, comparisonType);
-    }
+                && (operand.type().isInteger() || operand.type().family() == TypeFamily.STRING);
+return Coercions.coerceFamily(isYear ? expandYear(operand) : operand, comparisonType);
+}
 
-    private static Expression expandYear(Expression operand) {
-        return Derivation.of(operand.type())
-                .apply(
-                        Operand.asBits(operand),
-                        (year, _) ->
-                                year > 0 && year < 100 ? Temporals.expandTwoDigitYear(year.intValue()) : (long) year);
-    }
+/** Prepares an operand of BETWEEN, IN or CASE, which unlike {@code =} take an invalid date for the zero date. */
+public static Expression tolerateInvalidDate(Expression operand, Expression other) {
+return other.type().hasDate() && isStringConstant(operand) ? convertToDate(operand, other.type(), Coercions.getComparisonType(other, operand), false) : operand;
+}
 
-    /** An invalid string constant is an error; any other invalid value compares as the zero date. */
-    private static Expression convertToDate(Expression operand, SqlType otherType, SqlType comparisonType) {
-        SqlType source = operand.type();
-        boolean isStringConstant = source.isString() && operand.variability().isFixedInStatement();
+private static boolean isStringConstant(Expression operand) { return operand.type().isString() && operand.variability().isFixedInStatement(); }
+
+private static Expression expandYear(Expression operand) {
+return Derivation.of(operand.type().isInteger() ? operand.type() : SqlType.BIGINT).apply(Operand.asBits(operand), (year, _) -> year > 0 && year < 100 ? Temporals.expandTwoDigitYear(year.intValue()) : (long) year);
+}
+
+/** A blank string is midnight. Any other invalid one sorts after all times, as a letter does after the digits. */
+private static Expression convertToTime(Expression operand, SqlType columnType) {
+Expression time = Casts.createCast(operand, columnType, false);
+Expression substitute = Derivation.of(columnType).apply(Operand.asString(operand, Collation.DEFAULT), (text, _) -> text.isBlank() ? Duration.ZERO : Temporals.MAX_TIME.plusSeconds(1));
+return CachedValue.cacheIfFixed(Conditionals.createCoalesce(List.of(time, substitute)));
+}
+
+    /** An invalid value is an error if {@code rejectsInvalid}, and otherwise compares as the zero date. */
+private static Expression convertToDate(Expression operand, SqlType otherType, SqlType comparisonType, boolean rejectsInvalid) { SqlType source = operand.type();
         return CachedValue.cacheIfFixed(Derivation.of(comparisonType)
                 .withInheritedNullability()
                 .apply(Operand.asValue(operand), (value, context) -> {
                     TemporalParser.Result<LocalDateTime> parsed =
                             TemporalConversions.parseDateTime(value, source, context);
                     if (parsed != null
-                            && !(isStringConstant && TemporalConversions.isForbiddenZero(parsed.value(), context))) {
+                            && !(rejectsInvalid && TemporalConversions.isForbiddenZero(parsed.value(), context))) {
                         return Conversions.fromDateTime(parsed.value(), comparisonType, context);
                     }
                     String text = Conversions.toUnquotedText(value, source, context);
                     context.reportInvalidData(ErrorCode.INCORRECT_TEMPORAL_VALUE, otherType.getName(), text);
-                    if (isStringConstant) {
+                    if (rejectsInvalid) {
                         throw new SqlException(ErrorCode.WRONG_VALUE, otherType.kind(), text);
                     }
                     return Values.getImplicitDefault(comparisonType);

@@ -1,5 +1,6 @@
 package io.blipdb.sql.expression;
 
+import io.blipdb.sql.type.ConversionContext;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import java.time.Instant;
@@ -10,7 +11,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the expressions of a table definition without a session. Invalid data is always an error. Immutable. */
-public final class StrictEvaluationContext implements EvaluationContext {
+public class StrictEvaluationContext implements EvaluationContext {
     private final ZoneId timeZone;
     private final Instant statementTime;
     private final Predicate<String> sqlMode;
@@ -21,7 +22,10 @@ public final class StrictEvaluationContext implements EvaluationContext {
         this.sqlMode = sqlMode;
     }
 
-    @Override
+    /** Takes the time zone, time and SQL mode of {@code session}. */
+public StrictEvaluationContext(ConversionContext session) { this(session.getTimeZone(), session.getStatementTime(), session::hasSqlMode); }
+
+@Override
     public ZoneId getTimeZone() {
         return timeZone;
     }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.function;
 
+import io.blipdb.sql.expression.ConstantFolding;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercibility;
@@ -42,9 +43,9 @@ public record Call(String name, List<Expression> arguments, Collation connection
         return getType(index).getDisplayLength();
     }
 
-    /** Returns the value of an integer literal, or {@code fallback} if the argument is anything else. */
+    /** Returns the value of a constant integer, or {@code fallback} if the argument is anything else. */
     public long getConstantOr(int index, long fallback) {
-        return get(index) instanceof Constant(Long value, SqlType _) ? value : fallback;
+        return ConstantFolding.foldIfConstant(get(index)) instanceof Constant(Long value, SqlType _) ? value : fallback;
     }
 
     /** Returns this call with {@code value} as the argument at {@code index} if the statement omitted it. */

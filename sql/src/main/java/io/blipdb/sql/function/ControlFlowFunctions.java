@@ -1,5 +1,8 @@
 package io.blipdb.sql.function;
 
+import java.util.Objects;
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.convert.Conversions;
 import io.blipdb.sql.expression.CachedValue;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Constant;
@@ -40,15 +43,13 @@ public final class ControlFlowFunctions {
     }
 
     private static Expression bindNullIf(Call call) {
-        return CachedValue.shareOperand(
-                call.get(0),
-                value -> Conditionals.createCase(
-                        List.of(Comparisons.create(ComparisonOperator.EQUAL, value, call.get(1))),
-                        List.of(Constant.NULL, value)));
+        Expression result = CachedValue.shareOperand(call.get(0), value -> Conditionals.createCase(List.of(Comparisons.create(ComparisonOperator.EQUAL, value, call.get(1))), List.of(Constant.NULL, value)));
+return result.type().isTemporal() || result.type().kind() == TypeKind.YEAR ? Coercions.coerceTo(result, SqlType.ofVarchar(call.getDisplayLength(0))) : result;
     }
 
     private static Expression bindExtreme(Call call, int direction) {
-        SqlType resultType = Coercions.unifyTypes(call.arguments());
+        SqlType commonType = Coercions.unifyTypes(call.arguments());
+SqlType resultType = commonType.kind() == TypeKind.JSON ? SqlType.JSON_TEXT : commonType;
         // Strings are compared as dates if any argument is one, although the result is a string.
         SqlType type = call.arguments().stream()
                 .map(Expression::type)
@@ -56,7 +57,7 @@ public final class ControlFlowFunctions {
                 .reduce(CommonTypes::unify)
                 .orElse(resultType);
         Operand<List<Object>> candidates = Operand.ofAll(
-                call.convertFrom(0, index -> Operand.asValue(Coercions.coerceFamily(call.get(index), type))));
+                call.convertFrom(0, index -> asCandidate(call.get(index), type)));
         Comparator<Object> order = (left, right) -> direction * Integer.signum(Values.compare(type, left, right));
         // Among equal strings, GREATEST returns the last and LEAST the first.
         return Coercions.coerceTo(
@@ -68,7 +69,13 @@ public final class ControlFlowFunctions {
                 resultType);
     }
 
-    /** INTERVAL(value, limits...) is the index of the first limit above the value, or -1 for NULL. */
+    /** An invalid date, such as the 0 of {@code IFNULL(date, 0)}, competes as the zero date. */
+private static Operand<Object> asCandidate(Expression argument, SqlType type) {
+if (!type.hasDate()) { return Operand.asValue(Coercions.coerceFamily(argument, type)); }
+return Operand.asValue(argument).map((value, context) -> Objects.requireNonNullElse(Conversions.convert(value, argument.type(), type, context), Values.getImplicitDefault(type)));
+}
+
+/** INTERVAL(value, limits...) is the index of the first limit above the value, or -1 for NULL. */
     private static Expression bindInterval(Call call) {
         List<Expression> results = IntStream.range(-1, call.size())
                 .<Expression>mapToObj(index -> new Constant((long) index, SqlType.BIGINT))

@@ -73,10 +73,7 @@ public class ViewDescriber extends SessionlessBindingContext implements Planning
         return manager;
     }
 
-    @Override
-    public boolean hasSqlMode(String name) {
-        return false;
-    }
+    
 
     @Override
     public @Nullable VirtualTable findVirtualTable(String databaseName, String tableName) {

@@ -151,7 +151,7 @@ final class ExpressionParser {
             throw tokens.createError("expected IN, BETWEEN, LIKE or REGEXP");
         }
         if (tokens.acceptSequence("SOUNDS", "LIKE")) {
-            throw SqlException.unsupported("SOUNDS LIKE");
+            return new Comparison(ComparisonOperator.EQUAL, new FunctionCall("SOUNDEX", List.of(operand)), new FunctionCall("SOUNDEX", List.of(ArithmeticParser.parseArithmetic(tokens))));
         }
         if (tokens.accept("MEMBER")) {
             tokens.accept("OF");

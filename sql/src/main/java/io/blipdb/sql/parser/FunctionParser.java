@@ -1,5 +1,7 @@
 package io.blipdb.sql.parser;
 
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
 import io.blipdb.sql.error.SqlException;
@@ -90,7 +92,8 @@ final class FunctionParser {
                     "UTC_TIMESTAMP" -> new FunctionCall(name, parsePrecision(tokens));
             case "DEFAULT" -> new DefaultValue(NameParser.parseColumnReference(tokens));
             case "VALUES" -> new InsertedValue(NameParser.parseColumnReference(tokens));
-            case "ROW" -> parseRow(tokens);
+            case "JSON_VALUE" -> parseJsonValue(tokens);
+case "ROW" -> parseRow(tokens);
             default -> parsePlainArguments(tokens, name);
         };
     }
@@ -98,13 +101,26 @@ final class FunctionParser {
     private static FunctionCall parsePlainArguments(TokenCursor tokens, String name) {
         List<ExpressionNode> arguments =
                 tokens.isAt(")") ? List.of() : tokens.parseList(ExpressionParser::parseExpression);
-        if (name.equals("JSON_VALUE") || name.equals("WEIGHT_STRING")) {
-            tokens.rejectUnsupported(name + " with ", "RETURNING", "NULL", "ERROR", "DEFAULT", "AS");
-        }
+        if (name.equals("WEIGHT_STRING")) { tokens.rejectUnsupported(name + " with ", "AS"); }
         return new FunctionCall(name, arguments);
     }
 
-    private static RowConstructor parseRow(TokenCursor tokens) {
+    private static FunctionCall parseJsonValue(TokenCursor tokens) {
+ExpressionNode document = ExpressionParser.parseExpression(tokens);
+ExpressionNode path = ExpressionParser.parseAfter(tokens, ",");
+DataType type = tokens.accept("RETURNING") ? DataTypeParser.parseCastType(tokens) : DataType.of(DataType.Name.CHAR, 512L);
+Cast typedNull = new Cast(Literal.NULL, type.characterSet() == null ? type.withCollation("utf8mb4_0900_bin") : type);
+Map<String, ExpressionNode> defaultsByEvent = new HashMap<>();
+while (!tokens.isAt(")")) {
+tokens.rejectUnsupported("JSON_VALUE with ", "ERROR");
+ExpressionNode value = tokens.accept("NULL") ? Literal.NULL : ExpressionParser.parseAfter(tokens, "DEFAULT");
+tokens.expect("ON");
+defaultsByEvent.put(tokens.expectAny("EMPTY", "ERROR"), value);
+}
+return new FunctionCall("JSON_VALUE", List.of(document, path, typedNull, defaultsByEvent.getOrDefault("EMPTY", Literal.NULL), defaultsByEvent.getOrDefault("ERROR", Literal.NULL)));
+}
+
+private static RowConstructor parseRow(TokenCursor tokens) {
         List<ExpressionNode> values = tokens.parseList(ExpressionParser::parseExpression);
         if (values.size() < 2) {
             throw tokens.createError("ROW requires at least two values");

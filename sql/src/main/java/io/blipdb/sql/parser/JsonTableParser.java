@@ -20,17 +20,17 @@ final class JsonTableParser {
         ExpressionNode document = ExpressionParser.parseAfter(tokens, "(");
         tokens.expect(",");
         String rowPath = LiteralParser.parseString(tokens);
-        tokens.expect("COLUMNS");
-        List<JsonColumn> columns = tokens.parseParenthesizedList(JsonTableParser::parseColumn);
+        List<JsonColumn> columns = parseColumns(tokens);
         tokens.expect(")");
         tokens.accept("AS");
         return new JsonTable(document, rowPath, columns, NameParser.parseIdentifier(tokens));
     }
 
-    private static JsonColumn parseColumn(TokenCursor tokens) {
-        if (tokens.acceptSequence("NESTED", "PATH")) {
-            throw SqlException.unsupported("NESTED PATH in JSON_TABLE");
-        }
+    private static List<JsonColumn> parseColumns(TokenCursor tokens) { tokens.expect("COLUMNS"); return tokens.parseParenthesizedList(JsonTableParser::parseColumn); }
+
+private static JsonColumn parseColumn(TokenCursor tokens) {
+        if (tokens.acceptSequence("NESTED", "PATH") || (tokens.peek(1).type() == TokenType.STRING && tokens.accept("NESTED"))) {
+return new JsonColumn("", JsonColumnKind.VALUE, DataType.of(DataType.Name.JSON, null), LiteralParser.parseString(tokens), JSON_NULL, JSON_NULL, tokens.parseNested(JsonTableParser::parseColumns)); }
         String name = NameParser.parseIdentifier(tokens);
         if (tokens.acceptSequence("FOR", "ORDINALITY")) {
             return new JsonColumn(
@@ -39,7 +39,7 @@ final class JsonTableParser {
                     DataType.of(DataType.Name.BIGINT, null),
                     "$",
                     JSON_NULL,
-                    JSON_NULL);
+                    JSON_NULL, List.of());
         }
         DataType type = DataTypeParser.parseColumnType(tokens);
         String collation = NameParser.parseOptionalCollation(tokens);
@@ -60,6 +60,6 @@ final class JsonTableParser {
                 collation == null ? type : type.withCollation(collation),
                 path,
                 defaultsByEvent.getOrDefault("EMPTY", JSON_NULL),
-                defaultsByEvent.getOrDefault("ERROR", JSON_NULL));
+                defaultsByEvent.getOrDefault("ERROR", JSON_NULL), List.of());
     }
 }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.parser;
 
+import java.util.regex.Pattern;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.SqlException;
 import java.util.HexFormat;
@@ -12,7 +13,10 @@ final class Lexer {
     /** Version comments up to this version are executed. */
     private static final int SERVER_VERSION = 80499;
 
-    private static final int VERSION_DIGIT_COUNT = 5;
+    /** SET_VAR of anything but a tuning variable. */
+private static final Pattern SEMANTIC_HINT = Pattern.compile("SET_VAR(?!\\s*\\(\\s*(optimizer_\\w+|\\w+_size)\\s*=)", Pattern.CASE_INSENSITIVE);
+
+private static final int VERSION_DIGIT_COUNT = 5;
     private static final char BYTE_ORDER_MARK = 0xFEFF;
 
     private final String sql;
@@ -214,7 +218,7 @@ final class Lexer {
         }
         // Other optimizer hints cannot change a result, so they are comments.
         if (marker == '+'
-                && Ascii.toUpperCase(sql.substring(position, commentEnd)).contains("SET_VAR")) {
+                && SEMANTIC_HINT.matcher(sql).region(position, commentEnd).find()) {
             throw SqlException.unsupported("the SET_VAR hint");
         }
         position = commentEnd + 2;

@@ -54,9 +54,10 @@ final class SelectParser {
                 ? TableReferenceParser.parseReferences(tokens)
                 : List.of();
         ExpressionNode where = ExpressionParser.parseClause(tokens, "WHERE");
-        List<ExpressionNode> groupBy =
-                tokens.acceptSequence("GROUP", "BY") ? tokens.parseList(ExpressionParser::parseExpression) : List.of();
-        boolean withRollup = !groupBy.isEmpty() && tokens.acceptSequence("WITH", "ROLLUP");
+        boolean withRollup = tokens.isAt(3, "(") && tokens.acceptSequence("GROUP", "BY", "ROLLUP");
+List<ExpressionNode> groupBy = List.of();
+if (withRollup) { groupBy = tokens.parseParenthesizedList(ExpressionParser::parseExpression); }
+else if (tokens.acceptSequence("GROUP", "BY")) { groupBy = tokens.parseList(ExpressionParser::parseExpression); withRollup = tokens.acceptSequence("WITH", "ROLLUP"); }
         ExpressionNode having = ExpressionParser.parseClause(tokens, "HAVING");
         List<NamedWindow> windows =
                 tokens.accept("WINDOW") ? tokens.parseList(SelectParser::parseNamedWindow) : List.of();

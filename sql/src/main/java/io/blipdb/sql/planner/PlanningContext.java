@@ -26,8 +26,7 @@ public interface PlanningContext extends BindingContext {
     /** Returns the source of size estimates. */
     TransactionManager getTransactionManager();
 
-    /** Returns whether {@code sql_mode} contains the flag {@code name}. The plan is valid only while that holds. */
-    boolean hasSqlMode(String name);
+    
 
     /** Returns the system table with this name, or null if there is none. */
     @Nullable

@@ -35,13 +35,8 @@ import org.jspecify.annotations.Nullable;
 public final class QueryPlanner {
     private QueryPlanner() {}
 
-    /** Plans a query whose rows another statement consumes. */
-    public static ExecutableStatement planQuery(Query query, PlanningContext context) {
-        return planWithOperator(query, new PlanningState(context), source -> source);
-    }
-
-    /** Plans a query whose values are assigned to variables. */
-    public static ExecutableStatement planVariableValues(Query query, PlanningContext context) {
+    /** Plans a query whose values another statement assigns to columns or variables. */
+public static ExecutableStatement planQuery(Query query, PlanningContext context) {
         PlanningState state = new PlanningState(context);
         state.disableRounding(query);
         return planWithOperator(query, state, source -> source);
@@ -60,7 +55,7 @@ public final class QueryPlanner {
     }
 
     public static ExecutableStatement planSelectInto(Statement.SelectInto statement, PlanningContext context) {
-        ExecutableStatement query = planVariableValues(statement.query(), context);
+        ExecutableStatement query = planQuery(statement.query(), context);
         if (query.getResultColumns().size() != statement.variableNames().size()) {
             throw new SqlException(ErrorCode.WRONG_NUMBER_OF_COLUMNS_IN_SELECT);
         }

@@ -15,7 +15,10 @@ public final class CommonTypes {
                     ? SqlType.ofVarchar(type.length(), type.collation())
                     : type.withZerofillWidth(null);
         }
-        if (left.isNumeric() && right.isNumeric()) {
+        if (left.kind() == TypeKind.BIGINT && right.kind() == TypeKind.FLOAT) {
+return SqlType.DOUBLE; // MySQL's table of merged types is asymmetric here.
+}
+if (left.isNumeric() && right.isNumeric()) {
             return left.kind().compareTo(right.kind()) <= 0
                     ? unifyNumbers(left, right)
                     : unifyNumbers(/* narrow= */ right, /* wide= */ left);

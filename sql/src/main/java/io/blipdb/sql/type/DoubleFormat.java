@@ -1,5 +1,6 @@
 package io.blipdb.sql.type;
 
+import java.util.List;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -19,13 +20,28 @@ public final class DoubleFormat {
         return formatDigits(value, new BigDecimal(value, FLOAT_PRECISION));
     }
 
-    private static String formatDigits(double value, BigDecimal rounded) {
+    /** Keeps as many digits as fit in {@code maxLength} characters. The result is longer only if no digit fits. */
+public static String formatRounded(double value, int maxLength) {
+for (int digitCount = maxLength; digitCount > 0; digitCount--) {
+BigDecimal rounded = new BigDecimal(value, new MathContext(digitCount, RoundingMode.HALF_EVEN)).stripTrailingZeros();
+for (String text : List.of(rounded.toPlainString(), formatScientific(rounded))) {
+if (text.length() <= maxLength) { return text; } }
+}
+return formatDouble(value);
+}
+
+private static String formatScientific(BigDecimal number) {
+int exponent = number.precision() - number.scale() - 1;
+return number.scaleByPowerOfTen(-exponent).toPlainString() + "e" + exponent;
+}
+
+private static String formatDigits(double value, BigDecimal rounded) {
         String sign = Double.doubleToRawLongBits(value) < 0 ? "-" : "";
         BigDecimal magnitude = rounded.abs().stripTrailingZeros();
         int pointPosition = magnitude.precision() - magnitude.scale();
         if (pointPosition > -MAX_PLAIN_DIGITS && (pointPosition <= MAX_PLAIN_DIGITS || magnitude.scale() > 0)) {
             return sign + magnitude.toPlainString();
         }
-        return sign + magnitude.scaleByPowerOfTen(1 - pointPosition).toPlainString() + "e" + (pointPosition - 1);
+        return sign + formatScientific(magnitude);
     }
 }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.binder;
 
+import io.blipdb.sql.binder.BuiltInFunctions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -74,8 +75,8 @@ class ExpressionLimitTest {
             3699; REPEAT('a', 60) REGEXP '(.*a){20}b'
             3699; REPEAT('ab', 5000000) REGEXP '^(a|bc?)*$'
             3157; CAST(REPEAT('[', 100000) AS JSON)
-            1235; SOUNDEX('a')
-            1235; _binary'a' & _binary'b'
+            1235; LOAD_FILE('a')
+            1235; BIT_OR(_binary'a')
             1439; CAST('a' AS BINARY(4000000000))
             """)
     void excessiveOrUnsupportedWorkIsRefused(int expectedError, String expression) {

@@ -89,9 +89,7 @@ class DifferentialTest {
             for (int id = 0; id < 20; id++) {
                 if (servers.compareStatement(
                         grammar.expandTemplate("<insert_verb> " + table + " VALUES (" + id + ", <any_value>)"),
-                        type.matches("(DATE|TIME).*")
-                                ? Detail.TYPES_AND_TEMPORAL_WARNINGS
-                                : Detail.TYPES_AND_WARNINGS)) {
+                         Detail.TYPES_AND_WARNINGS)) {
                     servers.compareStatement("SELECT c FROM " + table + " WHERE id = " + id, Detail.TYPES);
                 }
             }

@@ -28,8 +28,7 @@ record Outcome(int errorCode, long updateCount, List<String> columns, List<Strin
         TYPE_FAMILIES,
         TYPES,
         TYPES_AND_WARNINGS,
-        /** Like {@link #TYPES_AND_WARNINGS}, but an invalid date may be out of range (1264) or truncated (1265). */
-        TYPES_AND_TEMPORAL_WARNINGS,
+        
         /** Like {@link #TYPES}, but ignores which key is reported for a row that violates several. */
         ANY_KEY_VIOLATION
     }
@@ -37,8 +36,7 @@ record Outcome(int errorCode, long updateCount, List<String> columns, List<Strin
     /** InnoDB checks unique and foreign keys index by index, so its choice among them follows its index order. */
     private static final List<Integer> KEY_VIOLATION_CODES = List.of(1062, 1451, 1452, 1761);
 
-    /** MySQL's code for data that does not fit an altered column depends on its ALTER TABLE algorithm. */
-    private static final List<Integer> CONVERSION_CODES = List.of(1265, 1138, 1406);
+    
 
     private static final Pattern SUPPLEMENTARY_CHARACTER = Pattern.compile("[^\\x{0}-\\x{FFFF}]");
     private static final Pattern PARENTHESES = Pattern.compile("\\([^()]*\\)");
@@ -51,9 +49,9 @@ record Outcome(int errorCode, long updateCount, List<String> columns, List<Strin
         if (code == 0) {
             throw new AssertionError("The driver or the connection failed: " + sql, error);
         }
-        List<Integer> equivalentCodes = sql.startsWith("ALTER") ? CONVERSION_CODES : KEY_VIOLATION_CODES;
-        boolean hasEquivalents = detail == Detail.ANY_KEY_VIOLATION && equivalentCodes.contains(code);
-        return new Outcome(hasEquivalents ? equivalentCodes.getFirst() : code, -1, List.of(), List.of(), Set.of());
+        
+        boolean hasEquivalents = detail == Detail.ANY_KEY_VIOLATION && KEY_VIOLATION_CODES.contains(code);
+        return new Outcome(hasEquivalents ? KEY_VIOLATION_CODES.getFirst() : code, -1, List.of(), List.of(), Set.of());
     }
 
     static Outcome executeStatement(Connection connection, Protocol protocol, String sql, Detail detail)
@@ -145,7 +143,7 @@ record Outcome(int errorCode, long updateCount, List<String> columns, List<Strin
 
     /** MySQL picks between VARCHAR and the TEXT sizes by a length estimate that BlipDB does not reproduce exactly. */
     private static String normalizeType(String type, Detail detail) {
-        String name = type.replaceAll("(DECIMAL|DOUBLE) UNSIGNED", "$1")
+        String name = type
                 .replaceAll(".*(CHAR|TEXT)", "CHAR")
                 .replaceAll(".*(BINARY|BLOB)", "BINARY");
         return detail == Detail.TYPE_FAMILIES ? name.replace(" UNSIGNED", "").replaceAll(".*INT", "INT") : name;
@@ -153,7 +151,7 @@ record Outcome(int errorCode, long updateCount, List<String> columns, List<Strin
 
     /** Ignores notes, and MySQL's warnings about deprecated date delimiters. */
     private static Set<Integer> readWarningCodes(Connection connection, Detail detail) throws SQLException {
-        if (detail != Detail.TYPES_AND_WARNINGS && detail != Detail.TYPES_AND_TEMPORAL_WARNINGS) {
+        if (detail != Detail.TYPES_AND_WARNINGS ) {
             return Set.of();
         }
         Set<Integer> codes = new TreeSet<>();
@@ -162,8 +160,7 @@ record Outcome(int errorCode, long updateCount, List<String> columns, List<Strin
             while (warnings.next()) {
                 if (warnings.getString("Level").equals("Warning")
                         && !warnings.getString("Message").contains("deprecated")) {
-                    int code = warnings.getInt("Code");
-                    codes.add(code == 1264 && detail == Detail.TYPES_AND_TEMPORAL_WARNINGS ? 1265 : code);
+                    codes.add(warnings.getInt("Code"));
                 }
             }
         }

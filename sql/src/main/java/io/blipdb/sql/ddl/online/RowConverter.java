@@ -1,5 +1,7 @@
 package io.blipdb.sql.ddl.online;
 
+import io.blipdb.sql.type.Values;
+import io.blipdb.sql.type.TypeKind;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -99,8 +101,17 @@ final class RowConverter {
         }
         SqlType sourceType = source.getColumns().get(mapping.sourcePosition()).type();
         Object value = sourceRow[mapping.sourcePosition()];
-        return !isRebuild() || sourceType.equals(column.type()) ? value : assignValue(column, value, sourceType);
-    }
+        return !isRebuild() || sourceType.equals(column.type()) ? value : convertValue(column, value, sourceType); }
+
+/** Assigns a value to its column's new type, with the few rules and errors that differ from those of INSERT. */
+private @Nullable Object convertValue(Column column, @Nullable Object value, SqlType sourceType) {
+SqlType type = column.type();
+if (type.kind() == TypeKind.ENUM && value instanceof Number number && number.doubleValue() == 0) { return ""; }
+boolean isShortened = type.kind() == TypeKind.VARCHAR && sourceType.withLength(type.length()).equals(type);
+if (value == null ? !column.nullable() && !column.isAutoIncrement() : isShortened && Values.countCharacters((String) value) > type.length()) {
+throw new SqlException(ErrorCode.WARN_DATA_TRUNCATED, column.name(), 1); }
+return assignValue(column, value, sourceType);
+}
 
     /**
      * A temporary counter changes in the row's own transaction, so a rebuild numbers the rows without gaps. Locking the

@@ -81,7 +81,7 @@ final class ColumnFactory {
         }
         try {
             var strictContext =
-                    new StrictEvaluationContext(context.getTimeZone(), context.getStatementTime(), context::hasSqlMode);
+                    new StrictEvaluationContext(context);
             return ValueSource.ofConstant(
                     type,
                     requireNonNull(new ColumnAssigner(column.name(), type)

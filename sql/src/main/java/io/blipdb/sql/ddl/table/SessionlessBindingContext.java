@@ -27,4 +27,6 @@ public class SessionlessBindingContext implements BindingContext {
     public SqlType getSystemVariableType(VariableScope scope, String name) {
         throw SqlException.unsupported("system variables in the definition of a table or view");
     }
+
+@Override public boolean hasSqlMode(String name) { return false; }
 }

@@ -16,8 +16,8 @@ import io.blipdb.sql.type.json.JsonValue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** JSON_TABLE: one row for each value that {@code rowPath} selects in {@code document}. */
-public record JsonTableRows(Operand<JsonValue> document, JsonPath rowPath, List<Field> fields) implements RowSource {
+/** JSON_TABLE: one row for each value that {@code rowPath} selects in {@code document}. The value goes to {@code rowSlot}. */
+public record JsonTableRows(Operand<JsonValue> document, JsonPath rowPath, int rowSlot, List<Field> fields) implements RowSource {
     /** A column, whose value goes to the frame at {@code slot}. */
     public record Field(
             int slot,
@@ -33,7 +33,7 @@ public record JsonTableRows(Operand<JsonValue> document, JsonPath rowPath, List<
                 case EXISTS -> assigner.assign(matches.isEmpty() ? 0L : 1L, SqlType.BIGINT, rowNumber, context);
                 case VALUE ->
                     matches.isEmpty()
-                            ? convertValue(onEmpty, context)
+                            ? assigner.assignJsonScalar(onEmpty, context)
                             : convertMatch(
                                     matches.size() == 1 ? matches.getFirst() : new JsonValue.Array(matches), context);
             };
@@ -43,31 +43,24 @@ public record JsonTableRows(Operand<JsonValue> document, JsonPath rowPath, List<
             boolean isStorable = assigner.type().kind() == TypeKind.JSON
                     || !(match instanceof JsonValue.Array || match instanceof JsonValue.Mapping);
             try {
-                return convertValue(isStorable ? match : onError, context);
+                return assigner.assignJsonScalar(isStorable ? match : onError, context);
             } catch (SqlException _) {
-                return convertValue(onError, context);
+                return assigner.assignJsonScalar(onError, context);
             }
         }
 
-        private @Nullable Object convertValue(JsonValue value, ConversionContext context) {
-            if (value == JsonValue.Literal.NULL) {
-                return null;
-            }
-            return value instanceof JsonValue.Text text && assigner.type().kind() != TypeKind.JSON
-                    ? assigner.assign(text.value(), SqlType.LONGTEXT, 1, context)
-                    : assigner.assign(value, SqlType.JSON, 1, context);
-        }
+        
     }
 
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         JsonValue root = document.evaluate(frame, context);
         var strictContext =
-                new StrictEvaluationContext(context.getTimeZone(), context.getStatementTime(), context::hasSqlMode);
+                new StrictEvaluationContext(context);
         long rowNumber = 0;
         for (JsonValue row : root == null ? List.<JsonValue>of() : rowPath.selectValues(root)) {
             context.countExaminedRow();
-            rowNumber++;
+            rowNumber++; frame[rowSlot] = row;
             for (Field field : fields) {
                 frame[field.slot] = field.computeValue(row, rowNumber, strictContext);
             }

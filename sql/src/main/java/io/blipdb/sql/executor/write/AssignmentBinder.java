@@ -17,8 +17,8 @@ import io.blipdb.sql.type.Values;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Binds the values that a statement assigns to columns, with both forms of DEFAULT. */
-record AssignmentBinder(RowSourcePlanner planner) implements Scope {
+/** Binds the values that a statement assigns to columns, which may be the keyword DEFAULT. */
+record AssignmentBinder(RowSourcePlanner planner)  {
     /** See {@link Assignments} for {@code frameOffset}. */
     Assignments bindAssignments(List<ColumnWriter> columns, List<ExpressionNode> values, int frameOffset) {
         @Nullable Expression[] expressions = new Expression[values.size()];
@@ -40,25 +40,5 @@ record AssignmentBinder(RowSourcePlanner planner) implements Scope {
         }
     }
 
-    @Override
-    public @Nullable Expression bindSpecial(ExpressionNode node) {
-        if (!(node instanceof DefaultValue call) || call.column() == null) {
-            return null;
-        }
-        TableColumn resolved = planner.resolveColumn(call.column());
-        Table table = resolved.table().getTable();
-        if (table == null) {
-            throw SqlException.unsupported("DEFAULT() of a view or derived table");
-        }
-        Column column = table.getColumns().get(resolved.position());
-        if (column.source().expression() != null) {
-            throw new SqlException(ErrorCode.DEFAULT_AS_VAL_GENERATED);
-        }
-        if (!column.nullable() && column.source().kind() == ValueSource.Kind.NONE) {
-            throw new SqlException(ErrorCode.NO_DEFAULT_FOR_FIELD, column.name());
-        }
-        return new Constant(
-                column.isAutoIncrement() ? Values.getImplicitDefault(column.type()) : column.decodeConstantDefault(),
-                column.type());
-    }
+    
 }

@@ -58,7 +58,7 @@ final class InsertPlanner {
             planner.presentAsView(view, name.name());
         }
         planner.requirePrivilege(Privilege.INSERT, target);
-        planner.setScopeExtension(binder);
+        
     }
 
     InsertStatement planInsert(Insert insert) {
@@ -86,10 +86,7 @@ final class InsertPlanner {
 
     /** Gives {@code scope} the first chance to bind each node of later assignments. */
     void extendScope(Scope scope) {
-        planner.setScopeExtension(node -> {
-            Expression bound = scope.bindSpecial(node);
-            return bound != null ? bound : binder.bindSpecial(node);
-        });
+        planner.setScopeExtension(scope);
     }
 
     /** Resolves a column list; an empty one stands for all visible columns. */

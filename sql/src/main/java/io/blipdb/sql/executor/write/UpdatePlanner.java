@@ -33,7 +33,7 @@ final class UpdatePlanner {
         }
         RowSourcePlanner planner = new RowSourcePlanner(context, update.with(), update.tables());
         AssignmentBinder binder = new AssignmentBinder(planner);
-        planner.setScopeExtension(binder);
+        
         Map<SourceTable, List<Assignment>> assignmentsByTable = new LinkedHashMap<>();
         for (Assignment assignment : update.assignments()) {
             assignmentsByTable

@@ -22,19 +22,17 @@ public final class Arithmetic {
     public static Expression create(ArithmeticOperator operator, Expression left, Expression right) {
         return switch (operator) {
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, INTEGER_DIVIDE, MODULO ->
-                createNumeric(NumericOperator.valueOf(operator.name()), left, right);
-            case BITWISE_AND -> createBitwise(left, right, (first, second) -> first & second);
-            case BITWISE_OR -> createBitwise(left, right, (first, second) -> first | second);
-            case BITWISE_XOR -> createBitwise(left, right, (first, second) -> first ^ second);
-            case SHIFT_LEFT ->
-                createBitwise(left, right, (bits, count) -> count >= 0 && count < Long.SIZE ? bits << count : 0);
-            case SHIFT_RIGHT ->
-                createBitwise(left, right, (bits, count) -> count >= 0 && count < Long.SIZE ? bits >>> count : 0);
-        };
-    }
+                createNumeric(NumericOperator.valueOf(operator.name()), left, right, true);
+            case BITWISE_AND -> BitwiseOperators.createCombination(left, right, (first, second) -> first & second);
+case BITWISE_OR -> BitwiseOperators.createCombination(left, right, (first, second) -> first | second);
+case BITWISE_XOR -> BitwiseOperators.createCombination(left, right, (first, second) -> first ^ second);
+case SHIFT_LEFT, SHIFT_RIGHT -> BitwiseOperators.createShift(left, right, operator == ArithmeticOperator.SHIFT_LEFT); }; }
+
+/** Creates the subtraction of NO_UNSIGNED_SUBTRACTION. */
+public static Expression createSignedSubtraction(Expression left, Expression right) { return createNumeric(NumericOperator.SUBTRACT, left, right, false); }
 
     public static Expression createNegation(Expression operand) {
-        SqlType type = Coercions.getNumericType(operand.type());
+        SqlType type = Coercions.getUnaryNumericType(operand.type());
         if (operand instanceof Constant(Long value, SqlType _)
                 && (value >= 0 || (value == Long.MIN_VALUE && type.unsigned()))) {
             return new Constant(-value, type.withUnsigned(false));
@@ -57,31 +55,11 @@ public final class Arithmetic {
                 .apply(Operand.asBits(operand), (value, context) -> subtraction.apply(0L, value, context));
     }
 
-    public static Expression createBitwiseNot(Expression operand) {
-        return createBitwise(operand, new Constant(-1L, SqlType.BIGINT), (bits, mask) -> bits ^ mask);
-    }
-
-    /** Converts an operand of a bitwise operator or aggregate. */
-    public static Operand<Long> asBitwiseOperand(Expression operand) {
-        if (operand.type().family() == TypeFamily.BINARY && !operand.type().isBinaryLiteral()) {
-            throw SqlException.unsupported("bitwise operations on binary strings");
-        }
-        return Operand.asBits(operand);
-    }
-
-    private static Expression createBitwise(Expression left, Expression right, LongBinaryOperator operation) {
-        return Derivation.of(SqlType.BIGINT_UNSIGNED)
-                .withInheritedNullability()
-                .apply(
-                        asBitwiseOperand(left),
-                        asBitwiseOperand(right),
-                        (first, second, _) -> operation.applyAsLong(first, second));
-    }
-
-    private static Expression createNumeric(NumericOperator operator, Expression left, Expression right) {
+    private static Expression createNumeric(NumericOperator operator, Expression left, Expression right, boolean mayBeUnsigned) {
         SqlType leftType = Coercions.getNumericType(left.type());
         SqlType rightType = Coercions.getNumericType(right.type());
-        SqlType type = getResultType(operator, leftType, rightType);
+        SqlType resultType = getResultType(operator, leftType, rightType);
+SqlType type = mayBeUnsigned ? resultType : resultType.withUnsigned(false);
         Derivation derivation =
                 Derivation.of(type).withNullable(operator.isDivision() || left.nullable() || right.nullable());
         if (type.kind() == TypeKind.DOUBLE) {
@@ -103,7 +81,9 @@ public final class Arithmetic {
         boolean isUnsigned = left.unsigned() || (right.unsigned() && operator != NumericOperator.MODULO);
         if (operator == NumericOperator.INTEGER_DIVIDE
                 || (left.isInteger() && right.isInteger() && operator != NumericOperator.DIVIDE)) {
-            return isUnsigned ? SqlType.BIGINT_UNSIGNED : SqlType.BIGINT;
+            long digitCount = operator == NumericOperator.MULTIPLY ? left.length() + right.length() : Math.max(left.length(), right.length()) + 1;
+SqlType widest = isUnsigned ? SqlType.BIGINT_UNSIGNED : SqlType.BIGINT;
+return operator.isDivision() ? widest : widest.withLength(Math.min(digitCount, widest.length()));
         }
         int scale = Math.max(left.scale(), right.scale());
         if (left.kind() == TypeKind.DOUBLE || right.kind() == TypeKind.DOUBLE) {

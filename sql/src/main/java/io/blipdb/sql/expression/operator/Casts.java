@@ -1,5 +1,7 @@
 package io.blipdb.sql.expression.operator;
 
+import io.blipdb.sql.type.convert.NumericConversions;
+import io.blipdb.sql.type.convert.NumericPrefix;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -70,8 +72,7 @@ public final class Casts {
                 });
             case JSON ->
                 derivation.apply(
-                        operand.type().family() == TypeFamily.STRING
-                                ? JsonOperands.asDocument(operand, 1, "cast_as_json")
+                        operand.type().family() == TypeFamily.STRING && !operand.type().hasMembers() ? JsonOperands.asDocument(operand, 1, "cast_as_json")
                                 : JsonOperands.asScalar(operand),
                         (document, _) -> document);
         };
@@ -93,6 +94,8 @@ public final class Casts {
     }
 
     private static Operand<Long> asYearNumber(Expression operand) {
+if (operand.type().isString() && !operand.type().hasMembers()) {
+return Operand.asString(operand, Collation.DEFAULT).map((text, context) -> NumericPrefix.parseInteger(text).isPresent() ? NumericConversions.toLong(text, SqlType.TEXT, false, context) : null); }
         return operand.type().isTemporal()
                 ? Operand.asDateTime(operand).map((value, _) -> (long) value.getYear())
                 : Operand.asLong(operand);

@@ -1,5 +1,7 @@
 package io.blipdb.sql.expression.operator;
 
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.expression.CaseSelection;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
@@ -13,22 +15,14 @@ public final class Conditionals {
 
     /** Selects the result of the first true condition. {@code results} has one more element, the ELSE result. */
     public static Expression createCase(List<Expression> conditions, List<Expression> results) {
-        SqlType type = Coercions.unifyTypes(results);
-        List<Expression> alternatives = convertAll(results, type);
-        return Derivation.of(type)
-                .withNullable(alternatives.stream().anyMatch(Expression::nullable))
-                .build(Stream.concat(conditions.stream(), results.stream()).toList(), (row, context) -> {
-                    int index = 0;
-                    while (index < conditions.size() && !conditions.get(index).isTrue(row, context)) {
-                        index++;
-                    }
-                    return alternatives.get(index).evaluate(row, context);
-                });
+        // Unlike WHERE and the logical operators, a branch takes a document as its number.
+List<Expression> truthValues = conditions.stream().map(condition -> condition.type().kind() == TypeKind.JSON ? Coercions.coerceTo(condition, SqlType.DOUBLE) : condition).toList();
+return new CaseSelection(Coercions.unifyTypes(results), truthValues, results);
     }
 
     public static Expression createCoalesce(List<Expression> operands) {
         SqlType type = Coercions.unifyTypes(operands);
-        List<Expression> alternatives = convertAll(operands, type);
+        List<Expression> alternatives = operands.stream().map(operand -> Coercions.coerceFamily(operand, type)).toList();
         return Derivation.of(type)
                 .withNullable(alternatives.stream().allMatch(Expression::nullable))
                 .build(operands, (row, context) -> {
@@ -40,9 +34,5 @@ public final class Conditionals {
                 });
     }
 
-    private static List<Expression> convertAll(List<Expression> operands, SqlType type) {
-        return operands.stream()
-                .map(operand -> Coercions.coerceFamily(operand, type))
-                .toList();
-    }
+    
 }

@@ -21,7 +21,8 @@ public final class InLists {
 
     private InLists() {}
 
-    public static Expression create(Expression operand, List<Expression> values) {
+    public static Expression create(Expression operand, List<Expression> listedValues) {
+List<Expression> values = prepareValues(operand, listedValues);
         if (values.size() >= MIN_HASHED_SIZE
                 && Variability.CONSTANT.combineWith(values).isFixedInStatement()) {
             List<SqlType> types = values.stream()
@@ -39,7 +40,12 @@ public final class InLists {
                         .toList()));
     }
 
-    private static Expression createHashLookup(Expression operand, List<Expression> values, SqlType type) {
+    /** Returns the values with which {@code operand} is compared. A list of one value is an ordinary equality. */
+public static List<Expression> prepareValues(Expression operand, List<Expression> values) {
+return values.size() == 1 ? values : values.stream().map(value -> ComparisonOperands.tolerateInvalidDate(value, operand)).toList();
+}
+
+private static Expression createHashLookup(Expression operand, List<Expression> values, SqlType type) {
         Object nullKey = Values.toHashKey(type, null);
         Operand<Set<Object>> keys = Operand.ofNonNull(values.stream()
                         .map(value -> toHashKey(value, operand.type(), type))

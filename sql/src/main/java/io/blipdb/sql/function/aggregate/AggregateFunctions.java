@@ -1,5 +1,6 @@
 package io.blipdb.sql.function.aggregate;
 
+import io.blipdb.sql.expression.operator.BitwiseOperators;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -89,7 +90,7 @@ public final class AggregateFunctions {
     }
 
     private static Aggregate createBitwise(Call call, long identity, BinaryOperator<Long> operation) {
-        return new Reduction<Long>(Arithmetic.asBitwiseOperand(call.get(0)), operation, identity, (bits, _) -> bits)
+        return new Reduction<Long>(BitwiseOperators.asIntegerOperand(call.get(0)), operation, identity, (bits, _) -> bits)
                 .toAggregate(SqlType.BIGINT_UNSIGNED);
     }
 }

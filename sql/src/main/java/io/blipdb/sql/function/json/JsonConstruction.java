@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** Functions that build or merge documents, or turn them into text. */
 public final class JsonConstruction {
-    static final SqlType TEXT_TYPE = SqlType.LONGTEXT.withCollation(Collation.UTF8MB4_BIN);
+    
 
     private JsonConstruction() {}
 
@@ -39,7 +39,7 @@ public final class JsonConstruction {
         registry.define(
                 "json_pretty",
                 1,
-                call -> Derivation.of(TEXT_TYPE)
+                call -> Derivation.of(SqlType.JSON_TEXT)
                         .apply(JsonArguments.asDocument(call, 0), (document, _) -> JsonWriter.formatPretty(document)));
         registry.define(
                 "json_quote",

@@ -1,5 +1,6 @@
 package io.blipdb.sql.function.numeric;
 
+import io.blipdb.sql.expression.operator.BitwiseOperators;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercions;
@@ -67,7 +68,7 @@ public final class MathFunctions {
                 1,
                 call -> Derivation.of(SqlType.BIGINT)
                         .withInheritedNullability()
-                        .apply(Arithmetic.asBitwiseOperand(call.get(0)), (bits, _) -> (long) Long.bitCount(bits)));
+                        .apply(BitwiseOperators.asIntegerOperand(call.get(0)), (bits, _) -> (long) Long.bitCount(bits)));
         registry.define("rand", 0, 1, MathFunctions::bindRandom);
     }
 
@@ -120,7 +121,7 @@ public final class MathFunctions {
     }
 
     private static Expression bindAbsoluteValue(Call call) {
-        SqlType type = Coercions.getNumericType(call.getType(0));
+        SqlType type = Coercions.getUnaryNumericType(call.getType(0));
         return Derivation.of(type)
                 .withInheritedNullability()
                 .apply(Operand.asValue(Coercions.coerceFamily(call.get(0), type)), (value, _) -> switch (value) {

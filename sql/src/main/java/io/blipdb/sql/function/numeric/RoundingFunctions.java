@@ -43,7 +43,7 @@ public final class RoundingFunctions {
     }
 
     private static Expression bindRounding(Call call, RoundingMode mode, DoubleUnaryOperator doubleRounding) {
-        SqlType source = Coercions.getNumericType(call.getType(0));
+        SqlType source = Coercions.getUnaryNumericType(call.getType(0));
         Operand<Integer> digitCount = call.asLong(1).map((digits, _) -> Math.clamp(digits, -MAX_DIGITS, MAX_DIGITS));
         boolean nullable = call.get(0).nullable() || call.get(1).nullable();
         if (source.kind() == TypeKind.DOUBLE) {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.function.temporal;
 
+import io.blipdb.sql.expression.ConstantFolding;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.expression.Constant;
@@ -59,7 +60,7 @@ public final class FormattedDateParser {
     }
 
     private static SqlType getResultType(Expression formatArgument) {
-        if (!(formatArgument instanceof Constant(String format, SqlType _))) {
+        if (!(ConstantFolding.foldIfConstant(formatArgument) instanceof Constant(String format, SqlType _))) {
             return SqlType.ofDateTime(SqlType.MAX_TEMPORAL_SCALE);
         }
         if (!TIME_SPECIFIER.matcher(format).find()) {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.function.temporal;
 
+import io.blipdb.sql.expression.ConstantFolding;
 import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
@@ -22,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class TemporalOperands {
     private TemporalOperands() {}
 
-    /** Returns the fractional second digits of {@code operand}. Those of a string literal are read from its text. */
+    /** Returns the fractional second digits of {@code operand}. Those of a constant string are read from its text. */
     static int getScale(Expression operand) {
-        if (operand instanceof Constant(String text, SqlType _)) {
+        if (ConstantFolding.foldIfConstant(operand) instanceof Constant(String text, SqlType _)) {
             TemporalParser.Result<Duration> parsed = TemporalParser.parseTime(text, ZoneOffset.UTC);
             if (parsed != null || TemporalParser.parseDateTime(text) != null) {
                 return parsed == null ? 0 : parsed.scale();

@@ -96,6 +96,7 @@ public sealed interface ExpressionNode {
      *       LOCATE(a, b)}; {@code CHAR(... USING x)} is a {@link Cast} of {@code CHAR(...)};
      *   <li>REGEXP is REGEXP_LIKE, {@code ->} is JSON_EXTRACT, {@code ->>} adds JSON_UNQUOTE, and {@code a MEMBER OF
      *       (b)} is {@code MEMBER OF(a, b)};
+     *   <li>JSON_VALUE also gets a NULL of its result type, and its values ON EMPTY and ON ERROR;
      *   <li>the first argument of GET_FORMAT is a string.
      * </ul>
      */

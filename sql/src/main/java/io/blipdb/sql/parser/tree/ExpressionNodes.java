@@ -111,7 +111,10 @@ public final class ExpressionNodes {
                 || node instanceof QuantifiedComparison;
     }
 
-    private static List<ExpressionNode> getCaseChildren(Case conditional) {
+    /** Returns whether {@code node} is an aggregate or a window function. */
+public static boolean combinesRows(ExpressionNode node) { return node instanceof AggregateCall || node instanceof WindowCall; }
+
+private static List<ExpressionNode> getCaseChildren(Case conditional) {
         List<ExpressionNode> children = new ArrayList<>();
         if (conditional.operand() != null) {
             children.add(conditional.operand());

@@ -1,5 +1,7 @@
 package io.blipdb.sql.planner.binder;
 
+import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.expression.Derivation;
 import com.google.common.base.Joiner;
 import io.blipdb.sql.binder.ExpressionBinder;
 import io.blipdb.sql.binder.Scope;
@@ -111,7 +113,8 @@ class BlockScope implements Scope {
         if (node instanceof ColumnReference reference) {
             return bindName(reference);
         }
-        if (node instanceof ExpressionNode.IsNull test && matchesZeroDate(test)) {
+        if (node instanceof ExpressionNode.DefaultValue(ColumnReference column) && column != null) { return getColumn(column).bindDefault(); }
+if (node instanceof ExpressionNode.IsNull test && matchesZeroDate(test)) {
             return Logic.createIsNull(
                     Operand.asDateTime(bindExpression(test.operand())).expression());
         }
@@ -162,8 +165,9 @@ class BlockScope implements Scope {
     Expression bindColumn(TableColumn column) {
         column.table().getRelation().markColumnRead(column.position());
         queries.markDependencies(this, column.table().getMask());
-        return column.toValue();
-    }
+        RowValue value = column.toValue();
+// Unlike a plain column, a derived expression is rounded where it is grouped or returned.
+return getState().getUnroundedSlots().get(value.index()) ? Derivation.of(value.type()).withInheritedNullability().build(List.of(value), value::evaluate) : value; }
 
     /** Returns a node that denotes {@code column} even if its name is ambiguous. */
     final ColumnReference createReference(TableColumn column) {

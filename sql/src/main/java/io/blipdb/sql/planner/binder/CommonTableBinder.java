@@ -61,7 +61,7 @@ final class CommonTableBinder {
     }
 
     Relation bindUse() {
-        if (!mayRecurse) {
+        if (!mayRecurse) { queries.getState().disableRoundingIfMerged(definition.query());
             return queries.bindBody(definition.query(), environment, Explanation.SelectType.DERIVED);
         }
         if (activeRecursion != null) {

@@ -1,5 +1,8 @@
 package io.blipdb.sql.planner.binder;
 
+import io.blipdb.sql.expression.ComparisonOperands;
+import io.blipdb.sql.expression.operator.InLists;
+import java.util.stream.Stream;
 import io.blipdb.sql.executor.scan.IntervalCondition;
 import io.blipdb.sql.executor.scan.KeyCondition;
 import io.blipdb.sql.executor.scan.PointCondition;
@@ -120,10 +123,13 @@ final class ConditionBinder {
                         || scope.bindExpression(between.high()).type().isNumeric())) {
             return Restriction.NONE;
         }
-        return Restriction.ofAll(List.of(
-                restrictScalars(ComparisonOperator.GREATER_OR_EQUAL, between.operand(), between.low()),
-                restrictScalars(ComparisonOperator.LESS_OR_EQUAL, between.operand(), between.high())));
-    }
+        return Restriction.ofAll(List.of(restrictToLimit(between.operand(), between.low(), true), restrictToLimit(between.low(), between.operand(), false), restrictToLimit(between.operand(), between.high(), false), restrictToLimit(between.high(), between.operand(), true))); }
+
+private Restriction restrictToLimit(ExpressionNode column, ExpressionNode limit, boolean isLower) {
+return restrictColumn(column, type -> {
+Expression value = ComparisonOperands.tolerateInvalidDate(scope.bindExpression(limit), new RowValue(0, type, true));
+return Optional.ofNullable(IndexProbe.create(type, value, false)).map(probe -> IntervalCondition.ofBound(probe, isLower, true));
+}); }
 
     private Restriction restrictInList(ExpressionNode.InList in) {
         if (in.operand() instanceof ExpressionNode.RowConstructor) {
@@ -132,9 +138,7 @@ final class ConditionBinder {
                     .toList());
         }
         return restrictColumn(in.operand(), type -> {
-            List<IndexProbe> probes = in.values().stream()
-                    .flatMap(value -> createProbe(type, value, true).stream())
-                    .toList();
+            List<IndexProbe> probes = InLists.prepareValues(new RowValue(0, type, true), in.values().stream().map(scope::bindExpression).toList()).stream().flatMap(value -> Stream.ofNullable(IndexProbe.create(type, value, true))).toList();
             return probes.size() == in.values().size()
                     ? Optional.of(new PointCondition.AnyOf(probes))
                     : Optional.empty();

@@ -72,7 +72,7 @@ final class GroupBinder {
                     itemIndex < 0 ? written : scope.getItems().getNodes().get(itemIndex);
             if (itemIndex >= 0
                     && ExpressionNodes.containsMatch(
-                            node, part -> part instanceof AggregateCall || part instanceof ExpressionNode.WindowCall)) {
+                            node, ExpressionNodes::combinesRows)) {
                 throw new SqlException(
                         ErrorCode.WRONG_GROUP_FIELD, scope.getItems().getName(itemIndex));
             }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.binder;
 
+import io.blipdb.sql.planner.optimizer.Dependencies;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
@@ -56,6 +57,12 @@ public final class RowSourcePlanner {
                 Expression special = extension.bindSpecial(node);
                 return special != null ? special : super.bindSpecial(node);
             }
+
+@Override @Nullable Expression bindLocalName(ExpressionNode.ColumnReference reference, boolean isInSubquery) {
+Expression special = isInSubquery ? extension.bindSpecial(reference) : null;
+if (special == null) { return super.bindLocalName(reference, isInSubquery); }
+queries.markDependencies(this, Dependencies.NONE);
+return special; }
         };
         queries.enterScope(scope);
         this.from = new FromBinder(scope, block, List.of());
@@ -119,7 +126,7 @@ public final class RowSourcePlanner {
         return image;
     }
 
-    /** Lets {@code extension} bind any node outside subqueries first, such as DEFAULT and VALUES(). */
+    /** Lets {@code extension} bind first any node outside subqueries, and their outer references. */
     public void setScopeExtension(Scope extension) {
         this.extension = extension;
     }

@@ -48,8 +48,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds one table of a FROM clause: a base table, system table, view, common table expression or derived table. */
 final class TableBinder {
-    private static final String JSON_TABLE = "json_table";
-    private static final double JSON_TABLE_ROW_COUNT = 10;
+    
     private static final Set<ErrorCode> INVALID_VIEW_CAUSES =
             Set.of(ErrorCode.NO_SUCH_TABLE, ErrorCode.BAD_DB_ERROR, ErrorCode.BAD_FIELD_ERROR);
 
@@ -78,27 +77,7 @@ final class TableBinder {
     }
 
     NamedRelation bindJsonTable(TableReference.JsonTable table) {
-        List<RelationColumn> columns = new ArrayList<>();
-        List<JsonTableRows.Field> fields = new ArrayList<>();
-        for (TableReference.JsonColumn column : table.columns()) {
-            RowValue value = state.allocateValue(
-                    DataTypes.resolve(column.type(), context.getConnectionCollation(), column.name()), true);
-            columns.add(new RelationColumn(column.name(), value));
-            fields.add(new JsonTableRows.Field(
-                    value.index(),
-                    column.kind(),
-                    new ColumnAssigner(column.name(), value.type()),
-                    JsonPathParser.parsePath(column.path()),
-                    JsonReader.parseArgument(column.onEmpty(), 1, JSON_TABLE),
-                    JsonReader.parseArgument(column.onError(), 1, JSON_TABLE)));
-        }
-        RowSource rows = new JsonTableRows(
-                JsonOperands.asDocument(scope.bindExpression(table.document()), 1, JSON_TABLE),
-                JsonPathParser.parsePath(table.rowPath()),
-                fields);
-        return new NamedRelation(
-                new TableName(null, table.alias()),
-                renameColumns(new ComputedRelation(columns, JSON_TABLE_ROW_COUNT, () -> rows), List.of()));
+return new NamedRelation(new TableName(null, table.alias()), renameColumns(new JsonTableBinder(scope).bindTable(table), List.of()));
     }
 
     NamedRelation bindNamedTable(TableReference.NamedTable table) {
@@ -213,7 +192,7 @@ final class TableBinder {
         return new SqlException(code, view.name().database(), view.name().name());
     }
 
-    private Relation bindQuery(Query query, Environment inner) {
+    private Relation bindQuery(Query query, Environment inner) { state.disableRoundingIfMerged(query);
         return materializeIfVolatile(
                 () -> scope.getQueryBinder().bindBody(query, inner, Explanation.SelectType.DERIVED),
                 state.allocateSlot());

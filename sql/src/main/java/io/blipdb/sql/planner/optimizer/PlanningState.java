@@ -1,5 +1,8 @@
 package io.blipdb.sql.planner.optimizer;
 
+import java.util.BitSet;
+import io.blipdb.sql.parser.tree.ExpressionNodes;
+import io.blipdb.sql.parser.tree.SelectItem;
 import com.google.common.collect.Sets;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -21,7 +24,8 @@ public final class PlanningState {
     private final PlanningContext context;
     private final Explanation explanation = new Explanation();
     private final Set<QueryBody> unroundedBlocks = Sets.newIdentityHashSet();
-    private int frameSize;
+    private final BitSet unroundedSlots = new BitSet();
+private int frameSize;
     private int tableCount;
     private int blockCount;
     private boolean readsData;
@@ -88,4 +92,13 @@ public final class PlanningState {
     public boolean roundsResultsOf(QueryBody block) {
         return !unroundedBlocks.contains(block);
     }
+
+/** Does so for a derived table or view that MySQL merges into its parent instead of materializing it. */
+public void disableRoundingIfMerged(Query query) {
+if (query.limit() == null && query.body() instanceof QueryBody.Select select && !select.from().isEmpty() && select.groupBy().isEmpty() && select.having() == null
+&& select.items().stream().noneMatch(item -> item instanceof SelectItem.SingleColumn column && ExpressionNodes.containsMatch(column.expression(), ExpressionNodes::combinesRows))) { disableRounding(query); }
+}
+
+/** Returns the mutable set of the slots whose DECIMAL values can have digits beyond their types. */
+public BitSet getUnroundedSlots() { return unroundedSlots; }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The expressions of a session command, planned as a one-row SELECT so that they may contain subqueries. */
 record ValueList(ExecutableStatement query) {
     static ValueList planQuery(Query query, PlanningContext planning) {
-        return new ValueList(QueryPlanner.planVariableValues(query, planning));
+        return new ValueList(QueryPlanner.planQuery(query, planning));
     }
 
     static ValueList planExpressions(List<ExpressionNode> expressions, PlanningContext planning) {

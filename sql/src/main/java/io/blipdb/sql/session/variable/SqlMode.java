@@ -18,7 +18,7 @@ public record SqlMode(ImmutableSet<String> flags) {
             "ANSI_QUOTES",
             "IGNORE_SPACE",
             "ONLY_FULL_GROUP_BY",
-            "NO_DIR_IN_CREATE",
+            "NO_UNSIGNED_SUBTRACTION", "NO_DIR_IN_CREATE",
             "ANSI",
             "NO_AUTO_VALUE_ON_ZERO",
             "NO_BACKSLASH_ESCAPES",
@@ -30,7 +30,7 @@ public record SqlMode(ImmutableSet<String> flags) {
             "TRADITIONAL",
             "NO_ENGINE_SUBSTITUTION");
     private static final ImmutableSet<String> UNSUPPORTED_FLAGS = ImmutableSet.of(
-            "NO_UNSIGNED_SUBTRACTION",
+            
             "ALLOW_INVALID_DATES",
             "HIGH_NOT_PRECEDENCE",
             "PAD_CHAR_TO_FULL_LENGTH",

@@ -1,5 +1,7 @@
 package io.blipdb.sql.type.convert;
 
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.json.JsonValue;
 import io.blipdb.sql.type.ConversionContext;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
@@ -34,4 +36,10 @@ public record ColumnAssigner(String columnName, SqlType type) {
             case TIME -> TemporalAssignment.toTime(assigned);
         };
     }
+
+/** Assigns a part of a document, as JSON_TABLE and JSON_VALUE do: null is SQL NULL, and a string loses its quotes. */
+public @Nullable Object assignJsonScalar(JsonValue value, ConversionContext context) {
+if (value == JsonValue.Literal.NULL) { return null; }
+return value instanceof JsonValue.Text text && type.kind() != TypeKind.JSON ? assign(text.value(), SqlType.LONGTEXT, 1, context) : assign(value, SqlType.JSON, 1, context);
+}
 }

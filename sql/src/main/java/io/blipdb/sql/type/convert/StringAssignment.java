@@ -1,5 +1,6 @@
 package io.blipdb.sql.type.convert;
 
+import io.blipdb.sql.type.DoubleFormat;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
@@ -25,7 +26,7 @@ final class StringAssignment {
 
     static String toCharacters(AssignedValue assigned) {
         SqlType target = assigned.target();
-        String text = readSupportedText(assigned);
+        String text = assigned.value() instanceof BigDecimal || assigned.value() instanceof Double ? formatNumber(assigned) : readSupportedText(assigned);
         int end = target.kind() == TypeKind.TEXT
                 ? target.collation().getCharacterSet().findPrefixEnd(text, target.length())
                 : findCharacterLimit(text, target);
@@ -111,7 +112,15 @@ final class StringAssignment {
                         -1L);
     }
 
-    private static String readSupportedText(AssignedValue assigned) {
+    /** A quotient is stored with all its digits, and a floating-point number with as many as fit. */
+private static String formatNumber(AssignedValue assigned) {
+String text = assigned.getText();
+if (assigned.value() instanceof BigDecimal exact) { return exact.scale() > assigned.source().scale() ? exact.toPlainString() : text; }
+long maxLength = assigned.target().length();
+return text.length() <= maxLength ? text : DoubleFormat.formatRounded((Double) assigned.value(), (int) maxLength);
+}
+
+private static String readSupportedText(AssignedValue assigned) {
         CharacterSet characterSet = assigned.target().collation().getCharacterSet();
         String text = (String) requireNonNull(
                 Conversions.convert(assigned.value(), assigned.source(), assigned.target(), assigned.context()));

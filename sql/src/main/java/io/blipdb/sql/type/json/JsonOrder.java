@@ -1,12 +1,13 @@
 package io.blipdb.sql.type.json;
 
+import java.math.BigDecimal;
 import com.google.common.collect.Comparators;
 import io.blipdb.sql.type.Collation;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
-/** MySQL's order of JSON values: null, numbers, strings, objects, arrays, booleans. */
+/** MySQL's order of JSON values: null, numbers, strings, objects, arrays, booleans, temporal and binary values. */
 public final class JsonOrder {
     private static final Comparator<Iterable<JsonValue>> ELEMENT_ORDER =
             Comparators.lexicographical(JsonOrder::compare);
@@ -25,7 +26,8 @@ public final class JsonOrder {
         return switch (left) {
             case JsonValue.Literal literal -> literal.compareTo((JsonValue.Literal) right);
             case JsonValue.Numeric number -> number.value().compareTo(((JsonValue.Numeric) right).value());
-            case JsonValue.Text text ->
+            case JsonValue.Text time when time.typeName().equals("TIME") -> parseTimeDigits(time).compareTo(parseTimeDigits((JsonValue.Text) right));
+case JsonValue.Text text ->
                 Collation.UTF8MB4_0900_BIN.compare(text.value(), ((JsonValue.Text) right).value());
             case JsonValue.Array array -> ELEMENT_ORDER.compare(array.elements(), right.getChildren());
             case JsonValue.Mapping object -> OBJECT_ORDER.compare(object, (JsonValue.Mapping) right);
@@ -39,7 +41,7 @@ public final class JsonOrder {
         return switch (value) {
             case JsonValue.Literal literal -> literal;
             case JsonValue.Numeric number -> number.value().stripTrailingZeros();
-            case JsonValue.Text text -> text.value();
+            case JsonValue.Text text -> text;
             case JsonValue.Array _ -> childKeys;
             case JsonValue.Mapping object -> Map.entry(object.members().keySet(), childKeys);
         };
@@ -49,9 +51,11 @@ public final class JsonOrder {
         return switch (value) {
             case JsonValue.Literal literal -> literal == JsonValue.Literal.NULL ? 0 : 5;
             case JsonValue.Numeric _ -> 1;
-            case JsonValue.Text _ -> 2;
+            case JsonValue.Text text -> switch (text.typeName()) { case "STRING" -> 2; case "DATE" -> 6; case "TIME" -> 7; case "DATETIME" -> 8; default -> 9; };
             case JsonValue.Mapping _ -> 3;
             case JsonValue.Array _ -> 4;
         };
     }
+
+private static BigDecimal parseTimeDigits(JsonValue.Text time) { return new BigDecimal(time.value().replace(":", "")); }
 }
