@@ -18,14 +18,14 @@ import org.jspecify.annotations.Nullable;
 /** Every schema object and account at one catalog version. Immutable. Listings are ordered by name. */
 public final class Catalog {
     private final long version;
-    private final SortedMap<String, Database> databases = new TreeMap<>();
+    private final SortedMap<String, Database> databases;
     private final ImmutableMap<QualifiedName, Table> tables;
     private final ImmutableMap<QualifiedName, View> views;
-    private final Accounts accounts;
+    private final Accounts accounts; private final TemporarySchema temporarySchema;
     private final ImmutableMap<String, byte[]> tableLocks;
     private final List<Table> changingTables;
-    private final ListMultimap<QualifiedName, ResolvedForeignKey> foreignKeysByChild = ArrayListMultimap.create();
-    private final ListMultimap<QualifiedName, ResolvedForeignKey> foreignKeysByParent = ArrayListMultimap.create();
+    private final ListMultimap<QualifiedName, ResolvedForeignKey> foreignKeysByChild ;
+    private final ListMultimap<QualifiedName, ResolvedForeignKey> foreignKeysByParent ;
 
     public Catalog(
             long version,
@@ -34,7 +34,7 @@ public final class Catalog {
             List<View> views,
             Accounts accounts,
             Map<String, byte[]> tableLocks) {
-        this.version = version;
+        this.version = version; this.temporarySchema = TemporarySchema.EMPTY; this.databases = new TreeMap<>(); this.foreignKeysByChild = ArrayListMultimap.create(); this.foreignKeysByParent = ArrayListMultimap.create();
         this.tables = Maps.uniqueIndex(tables, Table::getQualifiedName);
         this.views = Maps.uniqueIndex(views, View::name);
         this.accounts = accounts;
@@ -58,7 +58,15 @@ public final class Catalog {
         }
     }
 
-    public long getVersion() {
+    private Catalog(Catalog source, TemporarySchema temporarySchema) {
+this.temporarySchema = temporarySchema; version = source.version; databases = source.databases; tables = source.tables; views = source.views; accounts = source.accounts; tableLocks = source.tableLocks; changingTables = source.changingTables; foreignKeysByChild = source.foreignKeysByChild; foreignKeysByParent = source.foreignKeysByParent; }
+
+/** Returns the catalog of a session, whose temporary tables hide other objects in lookups but are not listed. */
+public Catalog withTemporarySchema(TemporarySchema schema) { return schema.equals(temporarySchema) ? this : new Catalog(this, schema); }
+
+public @Nullable Table findTemporaryTable(QualifiedName name) { return temporarySchema.findTable(name); }
+
+public long getVersion() {
         return version;
     }
 
@@ -89,13 +97,12 @@ public final class Catalog {
         return changingTables;
     }
 
-    public @Nullable Table findTable(QualifiedName name) {
-        return tables.get(name);
+    public @Nullable Table findTable(QualifiedName name) { Table temporary = findTemporaryTable(name); return temporary != null ? temporary : tables.get(name);
     }
 
     /** Returns the base table, or throws error 1049, 1146 or, for a view, 1347. */
     public Table getTable(QualifiedName name) {
-        Table table = tables.get(name);
+        Table table = findTable(name);
         if (table != null) {
             return table;
         }
@@ -111,17 +118,17 @@ public final class Catalog {
     }
 
     public @Nullable View findView(QualifiedName name) {
-        return views.get(name);
+        return findTemporaryTable(name) == null ? views.get(name) : null;
     }
 
     /** Returns the foreign keys whose child is {@code table}. */
     public List<ResolvedForeignKey> getOutgoingForeignKeys(Table table) {
-        return List.copyOf(foreignKeysByChild.get(table.getQualifiedName()));
+        return table.isTemporary() ? List.of() : List.copyOf(foreignKeysByChild.get(table.getQualifiedName()));
     }
 
     /** Returns the foreign keys whose parent is {@code table}. */
     public List<ResolvedForeignKey> getIncomingForeignKeys(Table table) {
-        return List.copyOf(foreignKeysByParent.get(table.getQualifiedName()));
+        return table.isTemporary() ? List.of() : List.copyOf(foreignKeysByParent.get(table.getQualifiedName()));
     }
 
     public Accounts getAccounts() {

@@ -12,7 +12,10 @@ public final class CatalogKeys {
     /** Lower ids are reserved for system keyspaces, whose writes do not change the catalog version. */
     public static final int FIRST_USER_KEYSPACE_ID = 64;
 
-    /** The keyspace of the locks of GET_LOCK. */
+    /** The keyspaces from this id on belong to temporary tables. They exist only within a session. */
+public static final int FIRST_TEMPORARY_KEYSPACE_ID = 1 << 30;
+
+/** The keyspace of the locks of GET_LOCK. */
     public static final int NAMED_LOCK_KEYSPACE_ID = 3;
 
     static final byte ACCOUNT_KIND = 'a';

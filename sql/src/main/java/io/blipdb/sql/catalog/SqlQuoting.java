@@ -1,5 +1,6 @@
 package io.blipdb.sql.catalog;
 
+import io.blipdb.sql.account.RoleGrant;
 import static java.util.stream.Collectors.joining;
 
 import io.blipdb.sql.account.AccountName;
@@ -29,7 +30,9 @@ public final class SqlQuoting {
         return quoteIdentifier(name.user()) + "@" + quoteIdentifier(name.host());
     }
 
-    public static String quoteString(String text) {
+    public static String quoteRoles(List<RoleGrant> roles) { return roles.stream().map(grant -> quoteAccount(grant.role())).collect(joining(",")); }
+
+public static String quoteString(String text) {
         String escaped = text.replace("\\", "\\\\")
                 .replace("'", "''")
                 .replace("\0", "\\0")

@@ -69,7 +69,9 @@ public final class Table {
         return getIndexes().getFirst();
     }
 
-    public boolean hasHiddenPrimaryKey() {
+    public boolean isTemporary() { return getPrimaryIndex().keyspaceId() >= CatalogKeys.FIRST_TEMPORARY_KEYSPACE_ID; }
+
+public boolean hasHiddenPrimaryKey() {
         return getColumns().getLast().isRowId();
     }
 

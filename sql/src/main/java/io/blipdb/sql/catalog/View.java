@@ -1,5 +1,6 @@
 package io.blipdb.sql.catalog;
 
+import org.jspecify.annotations.Nullable;
 import io.blipdb.sql.account.AccountName;
 import java.util.List;
 
@@ -10,6 +11,7 @@ import java.util.List;
  * @param columnNames the names of the view's columns
  * @param queryColumnNames the query's own column names
  * @param invokerSecurity whether the query needs the privileges of its user rather than those of {@code definer}
+ * @param checkOption CASCADED or LOCAL if written rows must satisfy the query's condition
  */
 public record View(
         QualifiedName name,
@@ -19,7 +21,7 @@ public record View(
         List<String> queryColumnNames,
         String algorithm,
         AccountName definer,
-        boolean invokerSecurity) {
+        boolean invokerSecurity, @Nullable String checkOption) {
 
     public View withName(QualifiedName newName) {
         return new View(
@@ -29,7 +31,6 @@ public record View(
                 columnNames,
                 queryColumnNames,
                 algorithm,
-                definer,
-                invokerSecurity);
+                definer, invokerSecurity, checkOption);
     }
 }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl;
 
+import io.blipdb.sql.catalog.NameResolver;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -30,35 +31,23 @@ import java.util.List;
 final class CreateTableAsSelect {
 
     private final SchemaStatement.CreateTable statement;
-    private final List<Column> selectedColumns;
+    private final SelectedColumns selection;
 
     CreateTableAsSelect(SchemaStatement.CreateTable statement, PlanningContext planning) {
         this.statement = statement;
-        this.selectedColumns =
-                QueryPlanner.planQuery(requireNonNull(statement.query()), planning).getResultColumns().stream()
-                        .map(column -> deriveColumn(column, planning.getCatalog()))
-                        .toList();
-    }
+        this.selection = SelectedColumns.describe(requireNonNull(statement.query()), planning);
+if (planning.getCatalog().findTemporaryTable(new NameResolver(planning.getDefaultDatabase()).resolveTable(statement.name())) != null) {
+throw SqlException.unsupported("CREATE TABLE ... SELECT under the name of a temporary table"); } }
 
     void execute(DefinitionContext context) {
         QualifiedName name = context.authorizeTable(statement.name(), Privilege.CREATE, Privilege.INSERT);
-        List<String> columnNames = Lists.transform(selectedColumns, Column::name);
-        Identifiers.checkDistinct(columnNames, ErrorCode.DUP_FIELDNAME);
-        if (!TableStatements.createTableWithColumns(statement, selectedColumns, context)) {
+        
+        if (!TableStatements.createTableWithColumns(statement, selection.columns(), context)) {
             return;
         }
-        var insert = new WriteStatement.Insert(
-                statement.name(),
-                WriteStatement.DuplicateHandling.ERROR,
-                columnNames.stream()
-                        .map(column -> new ExpressionNode.ColumnReference(null, null, column))
-                        .toList(),
-                List.of(),
-                statement.query(),
-                null,
-                List.of());
+        
         try {
-            context.setAffectedRowCount(context.session().executeNested(insert));
+            context.setAffectedRowCount(context.session().executeNested(selection.createInsert(statement.name())));
         } catch (SqlException | TransactionException failure) {
             dropIfEmpty(name, context);
             throw failure;
@@ -70,7 +59,7 @@ final class CreateTableAsSelect {
         try {
             context.executeEdit(editor -> {
                 Table table = editor.findTable(name);
-                if (table != null && isEmpty(table, editor.getTransaction())) {
+                if (table != null && !editor.hasRows(table)) {
                     new TableEdits(editor).dropTables(List.of(name), false);
                 }
             });
@@ -82,31 +71,7 @@ final class CreateTableAsSelect {
         }
     }
 
-    private static boolean isEmpty(Table table, Transaction transaction) {
-        int keyspaceId = table.getPrimaryIndex().keyspaceId();
-        try (Cursor rows = transaction.scan(
-                Keys.getKeyspaceStart(keyspaceId),
-                Keys.getKeyspaceEnd(keyspaceId),
-                false,
-                ColumnMask.EXISTENCE,
-                LockMode.PLAIN)) {
-            return !rows.next();
-        }
-    }
+    
 
-    /** A selected table column keeps its default and comment; any other column defaults to its type's zero value. */
-    private static Column deriveColumn(ResultColumn result, Catalog catalog) {
-        ResultColumn.Origin origin = result.origin();
-        Table table =
-                origin == null ? null : catalog.findTable(new QualifiedName(origin.databaseName(), origin.tableName()));
-        if (origin != null && table != null && table.findColumnPosition(origin.columnName()) >= 0) {
-            Column column = table.getColumns().get(table.findColumnPosition(origin.columnName()));
-            if (!column.isGenerated() && !column.isAutoIncrement()) {
-                return column.withName(result.name())
-                        .withType(column.type(), result.nullable())
-                        .withVisibility(true);
-            }
-        }
-        return Column.ofComputedValue(result.name(), result.type(), result.nullable());
-    }
+    
 }

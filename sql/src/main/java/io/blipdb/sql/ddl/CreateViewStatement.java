@@ -53,7 +53,7 @@ final class CreateViewStatement {
                 queryColumnNames,
                 statement.algorithm(),
                 authorizeDefiner(context),
-                statement.invokerSecurity());
+                statement.invokerSecurity(), statement.checkOption());
         context.executeEdit(editor -> {
             if (replaces && editor.findTable(name) != null) {
                 throw new SqlException(ErrorCode.WRONG_OBJECT, name.database(), name.name(), "VIEW");

@@ -68,7 +68,11 @@ record DefinitionContext(
         return user == null ? getAccount().name() : new AccountName(user.user(), user.host());
     }
 
-    void setAffectedRowCount(long rowCount) {
+    /** Checks that the session may change {@code account}, counting the privileges of all its roles. */
+void checkManageable(CatalogEditor editor, Account account) {
+if (!account.name().equals(getAccount().name())) { AccessControl.checkManageable(getAccount(), editor.getAccounts().activateRoles(account, _ -> true)); } }
+
+void setAffectedRowCount(long rowCount) {
         sink.setUpdateResult(rowCount, rowCount, 0, "");
     }
 

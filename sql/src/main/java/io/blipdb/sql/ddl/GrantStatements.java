@@ -71,8 +71,7 @@ final class GrantStatements {
         context.executeEdit(editor -> {
             for (UserName user : users) {
                 Account account = getGrantee(editor, context, user, ErrorCode.NONEXISTING_GRANT);
-                editor.putAccount(new Account(
-                        account.name(), account.credential(), account.locked(), account.tlsRequired(), List.of()));
+                editor.putAccount(account.withGrants(List.of(), account.roles()));
             }
         });
     }
@@ -85,7 +84,7 @@ final class GrantStatements {
                     ? new SqlException(notFoundError, user.user(), user.host())
                     : new SqlException(notFoundError);
         }
-        AccessControl.checkManageable(context.getAccount(), account);
+        context.checkManageable(editor, account);
         return account;
     }
 

@@ -1,5 +1,7 @@
 package io.blipdb.sql.ddl;
 
+import io.blipdb.sql.executor.ExecutableStatement.Kind;
+import io.blipdb.sql.catalog.Table;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
@@ -17,7 +19,10 @@ import io.blipdb.sql.type.SqlType;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** ANALYZE and OPTIMIZE TABLE. The store compacts itself and estimates sizes on demand, so they only report a status. */
+/**
+ * CHECK, ANALYZE, OPTIMIZE and REPAIR TABLE. Only CHECK has work to do: the store compacts itself and estimates sizes
+ * on demand.
+ */
 final class MaintainTableStatement implements ExecutableStatement {
     private final String operation;
     private final List<QualifiedName> names;
@@ -50,16 +55,16 @@ final class MaintainTableStatement implements ExecutableStatement {
     @Override
     public void execute(StatementContext context, ResultSink sink) {
         for (QualifiedName name : names) {
-            boolean exists = catalog.findTable(name) != null;
-            if (!exists) {
-                sink.addRow(new Object[] {
-                    name.toString(),
-                    operation,
-                    "Error",
-                    ErrorCode.NO_SUCH_TABLE.formatMessage(name.database(), name.name())
-                });
-            }
-            sink.addRow(new Object[] {name.toString(), operation, "status", exists ? "OK" : "Operation failed"});
-        }
-    }
+            Table table = catalog.findTable(name);
+if (table == null && !(operation.equals("check") && catalog.findView(name) != null)) {
+addMessage(name, "Error", ErrorCode.NO_SUCH_TABLE.formatMessage(name.database(), name.name()), sink);
+addMessage(name, "status", "Operation failed", sink);
+} else if (operation.equals("repair")) { addMessage(name, "note", "The storage engine for the table doesn't support repair", sink);
+} else {
+List<String> problems = table != null && operation.equals("check") ? new TableCheck(table, context).findProblems() : List.of();
+problems.forEach(problem -> addMessage(name, "Warning", problem, sink));
+addMessage(name, problems.isEmpty() ? "status" : "error", problems.isEmpty() ? "OK" : "Corrupt", sink);
+} } }
+
+private void addMessage(QualifiedName name, String type, String text, ResultSink sink) { sink.addRow(new Object[] {name.toString(), operation, type, text}); }
 }

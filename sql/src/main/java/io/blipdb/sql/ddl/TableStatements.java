@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl;
 
+import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.catalog.AutoIncrementCounter;
 import io.blipdb.sql.catalog.Column;
@@ -35,25 +36,19 @@ final class TableStatements {
             TableDraft draft = new TableDraft(
                     name,
                     editor.getOriginalCatalog().getDatabase(name.database()).collation());
-            draft.applyOptions(statement.options());
-            statement.elements().forEach(element -> draft.addElement(element, context.session()));
-            selectedColumns.forEach(draft::addSelectedColumn);
+            draft.addDefinition(statement, selectedColumns, context.session());
             Table table = draft.build(null, editor::allocateId);
             initializeCounter(editor, table, statement.options());
             return table;
         });
     }
 
-    static void createTableLike(SchemaStatement.CreateTableLike statement, DefinitionContext context) {
-        QualifiedName name = context.authorizeTable(statement.name(), Privilege.CREATE);
-        QualifiedName sourceName = context.authorizeTable(statement.source(), Privilege.SELECT);
-        storeNewTable(
-                name,
-                statement.ifNotExists(),
-                context,
-                editor -> TableDraft.copyOf(editor.getOriginalCatalog().getTable(sourceName), name)
-                        .build(null, editor::allocateId));
-    }
+    static void createTableLike(SchemaStatement.CreateTableLike statement, Catalog sessionCatalog, DefinitionContext context) {
+QualifiedName name = context.authorizeTable(statement.name(), Privilege.CREATE);
+Table temporarySource = sessionCatalog.findTemporaryTable(context.names().resolveTable(statement.source()));
+storeNewTable(name, statement.ifNotExists(), context, editor -> {
+Table source = temporarySource != null ? temporarySource : editor.getOriginalCatalog().getTable(context.authorizeTable(statement.source(), Privilege.SELECT));
+return TableDraft.copyOf(source, name).build(null, editor::allocateId); }); }
 
     static void initializeCounter(CatalogEditor editor, Table table, TableOptions options) {
         if (options.autoIncrement() != null && options.autoIncrement() != 0) {

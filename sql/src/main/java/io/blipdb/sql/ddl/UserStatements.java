@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl;
 
+import io.blipdb.sql.account.RoleGrant;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
@@ -48,9 +49,8 @@ final class UserStatements {
                         } else {
 
                             editor.putAccount(applySpecification(
-                                    new Account(name, Credential.NO_PASSWORD, false, false, List.of()),
-                                    user,
-                                    statement.options()));
+                                    new Account(name, Credential.NO_PASSWORD, false), user, statement.options()));
+statement.defaultRoles().forEach(role -> RoleStatements.addRole(editor, context, user.user(), new RoleGrant(context.resolveAccount(role), false, true)));
                         }
                     }
                 });
@@ -107,7 +107,7 @@ final class UserStatements {
                                     account.credential(),
                                     account.locked(),
                                     account.tlsRequired(),
-                                    account.grants()));
+                                    account.grants(), account.roles()));
                             editor.removeAccount(account.name());
                         });
             }
@@ -139,7 +139,7 @@ final class UserStatements {
         AccountName name = context.resolveAccount(user);
         Optional<Account> account = Optional.ofNullable(editor.findAccount(name));
         account.ifPresentOrElse(
-                target -> AccessControl.checkManageable(context.getAccount(), target), () -> skippedNames.add(name));
+                target -> context.checkManageable(editor, target), () -> skippedNames.add(name));
         return account;
     }
 
@@ -166,7 +166,7 @@ final class UserStatements {
                 createCredential(user, account),
                 requireNonNullElse(options.locked(), account.locked()),
                 requireNonNullElse(options.requireTls(), account.tlsRequired()),
-                account.grants());
+                account.grants(), account.roles());
     }
 
     private static Credential createCredential(UserSpecification user, Account account) {

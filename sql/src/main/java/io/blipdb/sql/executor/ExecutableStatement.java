@@ -26,5 +26,8 @@ public interface ExecutableStatement {
         return List.of();
     }
 
-    void execute(StatementContext context, ResultSink sink);
+    /** Returns whether the session's open transaction commits before the statement starts. */
+default boolean commitsFirst() { return getKind() == Kind.DEFINITION; }
+
+void execute(StatementContext context, ResultSink sink);
 }

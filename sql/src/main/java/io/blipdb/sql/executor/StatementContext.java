@@ -1,5 +1,7 @@
 package io.blipdb.sql.executor;
 
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.executor.write.AutoIncrementAllocator;
@@ -37,7 +39,7 @@ public interface StatementContext extends EvaluationContext {
 
     SessionMetadata getSessionMetadata();
 
-    AutoIncrementAllocator getAutoIncrementAllocator();
+    AutoIncrementSequence getAutoIncrementSequence(Table table);
 
     /** Returns {@code auto_increment_increment}. */
     long getAutoIncrementStep();

@@ -50,10 +50,10 @@ private static Expression expandYear(Expression operand) {
 return Derivation.of(operand.type().isInteger() ? operand.type() : SqlType.BIGINT).apply(Operand.asBits(operand), (year, _) -> year > 0 && year < 100 ? Temporals.expandTwoDigitYear(year.intValue()) : (long) year);
 }
 
-/** A blank string is midnight. Any other invalid one sorts after all times, as a letter does after the digits. */
+/** An invalid time sorts as its text would: a blank one before all times, and any other after them. */
 private static Expression convertToTime(Expression operand, SqlType columnType) {
 Expression time = Casts.createCast(operand, columnType, false);
-Expression substitute = Derivation.of(columnType).apply(Operand.asString(operand, Collation.DEFAULT), (text, _) -> text.isBlank() ? Duration.ZERO : Temporals.MAX_TIME.plusSeconds(1));
+Expression substitute = Derivation.of(columnType).apply(Operand.asString(operand, Collation.DEFAULT), (text, _) -> Temporals.MAX_TIME.plusSeconds(1).multipliedBy(text.isBlank() ? -1 : 1));
 return CachedValue.cacheIfFixed(Conditionals.createCoalesce(List.of(time, substitute)));
 }
 

@@ -23,7 +23,10 @@ public interface SessionAccess {
     /** Returns {@code user@host} of the authenticated account. */
     String getCurrentUser();
 
-    long getConnectionId();
+    /** Returns the quoted names of the active roles, or NONE. */
+String getCurrentRoles();
+
+long getConnectionId();
 
     long getLastInsertId();
 

@@ -42,7 +42,7 @@ final class ListingPlanner {
         String database = resolveDatabase(listing, planning);
         Catalog catalog = planning.getCatalog();
         VirtualTable table = SystemTables.createTable(
-                getSystemTableName(listing), planning, name -> matchesName(name, database, listing.table()));
+                getSystemTableName(listing), planning, new NameFilter(database, listing.table()));
         List<Element> projection = getProjection(listing);
         List<Integer> positions = projection.stream()
                 .map(element -> findColumn(
@@ -122,20 +122,14 @@ final class ListingPlanner {
         }
         QualifiedName name = new QualifiedName(database, table);
         if (SystemTables.findName(name) == null) {
-            ShowPlanner.checkTableAccess(context, name);
+            ShowPlanner.checkTableAccess(context, catalog, name);
             if (catalog.findView(name) == null) {
                 catalog.getTable(name);
             }
         }
     }
 
-    private static boolean matchesName(QualifiedName name, @Nullable String database, @Nullable String table) {
-        return name.database().equals(database)
-                && (table == null
-                        || name.name().equals(table)
-                        || (Database.isSystemName(name.database())
-                                && name.name().equalsIgnoreCase(table)));
-    }
+    
 
     private static boolean matchesPattern(@Nullable String pattern, String name, SqlType type) {
         if (pattern == null) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the rows of a system table are computed from. It lists only accessible objects that pass {@code nameFilter}. */
 record MetadataSource(
-        Catalog catalog, TransactionManager manager, StatementContext context, Predicate<QualifiedName> nameFilter) {
+        Catalog catalog, TransactionManager manager, StatementContext context, NameFilter nameFilter) {
     /** The only catalog name, in the sense of the SQL standard. */
     static final String CATALOG_NAME = "def";
 
@@ -35,19 +35,19 @@ record MetadataSource(
         return getSession().getAccount();
     }
 
-    List<Table> getTables() {
+    List<Table> getTables() { Table temporary = nameFilter.findTemporaryTable(catalog); if (temporary != null) { return List.of(temporary); }
         return catalog.getTables().stream()
                 .filter(table -> isListed(table.getQualifiedName()))
                 .toList();
     }
 
     List<View> getViews() {
-        return catalog.getViews().stream().filter(view -> isListed(view.name())).toList();
+        return catalog.getViews().stream().filter(view -> isListed(view.name()) && nameFilter.findTemporaryTable(catalog) == null).toList();
     }
 
     List<QualifiedName> getSystemTableNames() {
         return SystemTables.getNames().stream()
-                .filter(name -> nameFilter.test(name) && Database.isAccessible(name.database(), getAccount()))
+                .filter(name -> nameFilter.matchesName(name) && Database.isAccessible(name.database(), getAccount()))
                 .toList();
     }
 
@@ -72,6 +72,6 @@ record MetadataSource(
     }
 
     private boolean isListed(QualifiedName name) {
-        return nameFilter.test(name) && getAccount().canAccessTable(name.database(), name.name());
+        return nameFilter.matchesName(name) && getAccount().canAccessTable(name.database(), name.name());
     }
 }

@@ -1,5 +1,7 @@
 package io.blipdb.sql.metadata;
 
+import io.blipdb.sql.catalog.SqlQuoting;
+import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
@@ -57,9 +59,9 @@ public final class ShowPlanner {
         catalog.getDatabase(name);
     }
 
-    static void checkTableAccess(StatementContext context, QualifiedName name) {
+    static void checkTableAccess(StatementContext context, Catalog catalog, QualifiedName name) {
         Account account = context.getSessionMetadata().getAccount();
-        if (!account.canAccessTable(name.database(), name.name())) {
+        if (catalog.findTemporaryTable(name) == null && !account.canAccessTable(name.database(), name.name())) {
             throw new SqlException(
                     ErrorCode.TABLEACCESS_DENIED_ERROR,
                     "SHOW",
@@ -87,10 +89,10 @@ public final class ShowPlanner {
         }
         return new ShowPlan(Kind.READ, createTextColumns("Table", "Create Table"), (context, rows) -> {
             context.requireWorkerThread();
-            checkTableAccess(context, name);
+            checkTableAccess(context, catalog, name);
             Table table = catalog.getTable(name);
             Long nextAutoIncrement =
-                    new MetadataSource(catalog, manager, context, name::equals).readAutoIncrement(table);
+                    new MetadataSource(catalog, manager, context, NameFilter.ALL).readAutoIncrement(table);
             rows.addRow(name.name(), CreateStatementText.formatTable(table, nextAutoIncrement, context.getTimeZone()));
         });
     }
@@ -132,7 +134,10 @@ public final class ShowPlanner {
             if (account == null) {
                 throw new SqlException(ErrorCode.NONEXISTING_GRANT, name.user(), name.host());
             }
-            AccountRows.addGrantStatements(account, rows);
+            AccountRows.addGrantStatements(user == null ? reader : account, rows);
+for (boolean adminOption : List.of(false, true)) {
+List<RoleGrant> roles = account.roles().stream().filter(grant -> grant.adminOption() == adminOption).toList();
+if (!roles.isEmpty()) { rows.addRow("GRANT " + SqlQuoting.quoteRoles(roles) + " TO " + SqlQuoting.quoteAccount(name) + (adminOption ? " WITH ADMIN OPTION" : "")); } }
         });
     }
 

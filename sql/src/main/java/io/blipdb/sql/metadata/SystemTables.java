@@ -34,7 +34,7 @@ public final class SystemTables {
     /** Returns the system table with the case-insensitive {@code name}, or null. */
     public static @Nullable VirtualTable findTable(QualifiedName name, PlanningContext planning) {
         QualifiedName canonicalName = findName(name);
-        return canonicalName == null ? null : createTable(canonicalName, planning, _ -> true);
+        return canonicalName == null ? null : createTable(canonicalName, planning, NameFilter.ALL);
     }
 
     static @Nullable QualifiedName findName(QualifiedName name) {
@@ -56,7 +56,7 @@ public final class SystemTables {
     }
 
     /** Returns the table, restricted to the rows about the tables and views that pass {@code nameFilter}. */
-    static VirtualTable createTable(QualifiedName name, PlanningContext planning, Predicate<QualifiedName> nameFilter) {
+    static VirtualTable createTable(QualifiedName name, PlanningContext planning, NameFilter nameFilter) {
         BiConsumer<MetadataSource, RowList> localProducer = findLocalProducer(Ascii.toUpperCase(name.name()));
         BiConsumer<MetadataSource, RowList> producer =
                 localProducer != null ? localProducer : getCatalogProducer(name.name());

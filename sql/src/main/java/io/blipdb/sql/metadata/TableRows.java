@@ -1,5 +1,6 @@
 package io.blipdb.sql.metadata;
 
+import java.util.Objects;
 import static io.blipdb.sql.metadata.MetadataSource.CATALOG_NAME;
 
 import io.blipdb.replication.RangeEstimate;
@@ -63,7 +64,7 @@ final class TableRows {
                     name.database(),
                     name.name(),
                     source.hasPrivilege(Privilege.SHOW_VIEW, name) ? view.queryText() : "",
-                    "NONE",
+                    Objects.requireNonNullElse(view.checkOption(), "NONE"),
                     UpdatableView.find(name, source.catalog()) != null,
                     view.definer().user() + "@" + view.definer().host(),
                     view.invokerSecurity() ? "INVOKER" : "DEFINER",

@@ -1,5 +1,6 @@
 package io.blipdb.sql.parser;
 
+import io.blipdb.sql.parser.tree.AccountStatement;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.AccountStatement.AccountOptions;
@@ -23,12 +24,16 @@ final class AccountParser {
 
     static CreateUser parseCreateUser(TokenCursor tokens) {
         boolean ifNotExists = SchemaParser.acceptIfNotExists(tokens);
-        return new CreateUser(tokens.parseList(AccountParser::parseSpecification), ifNotExists, parseOptions(tokens));
+        return new CreateUser(tokens.parseList(AccountParser::parseSpecification), tokens.acceptSequence("DEFAULT", "ROLE") ? RoleParser.parseNames(tokens) : List.of(), ifNotExists, parseOptions(tokens));
     }
 
-    static AlterUser parseAlterUser(TokenCursor tokens) {
+    static AccountStatement parseAlterUser(TokenCursor tokens) {
         boolean ifExists = tokens.acceptSequence("IF", "EXISTS");
-        return new AlterUser(tokens.parseList(AccountParser::parseSpecification), ifExists, parseOptions(tokens));
+        List<UserSpecification> users = tokens.parseList(AccountParser::parseSpecification);
+UserName first = users.getFirst().user();
+if (first != null && users.equals(List.of(new UserSpecification(first, null, null, null))) && tokens.acceptSequence("DEFAULT", "ROLE")) {
+return new AccountStatement.SetDefaultRoles(RoleParser.parseSelection(tokens), List.of(first)); }
+return new AlterUser(users, ifExists, parseOptions(tokens));
     }
 
     static AlterUser parseSetPassword(TokenCursor tokens) {
@@ -39,7 +44,7 @@ final class AccountParser {
         return new AlterUser(List.of(specification), false, new AccountOptions(null, null));
     }
 
-    static Grant parseGrant(TokenCursor tokens) {
+    static AccountStatement parseGrant(TokenCursor tokens) { if (RoleParser.isAtRoleList(tokens)) { return RoleParser.parseGrant(tokens); }
         List<String> privileges = tokens.parseList(AccountParser::parsePrivilege);
         PrivilegeLevel level = parseLevel(tokens);
         tokens.expect("TO");
@@ -52,7 +57,7 @@ final class AccountParser {
         return grant;
     }
 
-    static Revoke parseRevoke(TokenCursor tokens) {
+    static AccountStatement parseRevoke(TokenCursor tokens) { if (RoleParser.isAtRoleList(tokens)) { return RoleParser.parseRevoke(tokens); }
         if (tokens.acceptSequence("IF", "EXISTS")) {
             throw SqlException.unsupported("REVOKE IF EXISTS");
         }
@@ -149,9 +154,7 @@ final class AccountParser {
         while (tokens.isAt(TokenType.WORD) && !tokens.isAt("ON") && !isAtGrantee(tokens)) {
             words.add(tokens.advance().keyword());
         }
-        if (tokens.isAt(TokenType.STRING) || tokens.isAt(TokenType.QUOTED_IDENTIFIER)) {
-            throw SqlException.unsupported("roles");
-        }
+        
         if (words.isEmpty()) {
             throw tokens.createError("expected a privilege");
         }
@@ -166,9 +169,7 @@ final class AccountParser {
     }
 
     private static PrivilegeLevel parseLevel(TokenCursor tokens) {
-        if (isAtGrantee(tokens)) {
-            throw SqlException.unsupported("roles");
-        }
+        
         tokens.expect("ON");
         tokens.rejectUnsupported("privileges on a ", "FUNCTION", "PROCEDURE");
         tokens.accept("TABLE");

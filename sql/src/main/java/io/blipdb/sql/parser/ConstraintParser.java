@@ -1,5 +1,8 @@
 package io.blipdb.sql.parser;
 
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ExpressionNodes;
+import java.util.ArrayList;
 import com.google.common.collect.ImmutableSet;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -61,11 +64,25 @@ final class ConstraintParser {
         return new CheckDefinition(name, condition, enforced, columnName);
     }
 
-    /** Parses a parenthesized expression; its text excludes the parentheses. */
-    static StoredExpression parseStoredCondition(TokenCursor tokens) {
-        return tokens.parseParenthesized(
-                _ -> StoredText.parseStoredExpression(tokens, ExpressionParser::parseExpression));
-    }
+    /**
+ * Parses a parenthesized expression. Its text excludes these parentheses, but as in MySQL an operator has its own,
+ * which ORMs strip when they read the definition.
+ */
+static StoredExpression parseStoredCondition(TokenCursor tokens) {
+List<Token> consumedTokens = new ArrayList<>();
+ExpressionNode node = tokens.parseParenthesized(_ -> tokens.parseRecorded(ExpressionParser::parseExpression, consumedTokens));
+String text = StoredText.formatTokens(consumedTokens, tokens);
+boolean isOperator = !(node instanceof ExpressionNode.FunctionCall || node instanceof ExpressionNode.Cast || ExpressionNodes.getChildren(node).isEmpty());
+return new StoredExpression(node, isOperator && !isParenthesized(consumedTokens) ? "(" + text + ")" : text);
+}
+
+private static boolean isParenthesized(List<Token> expression) {
+int depth = 0;
+for (Token token : expression.subList(0, expression.size() - 1)) {
+depth += token.getNestingChange();
+if (depth == 0) { return false; } }
+return true;
+}
 
     static ForeignKeyDefinition parseReferences(
             TokenCursor tokens, @Nullable String name, @Nullable String indexName, List<String> columns) {
@@ -91,7 +108,7 @@ final class ConstraintParser {
 
     /** Consumes USING BTREE or USING HASH. Every index is ordered, as in InnoDB. */
     static boolean acceptIndexAlgorithm(TokenCursor tokens) {
-        if (!tokens.accept("USING")) {
+        if (!tokens.acceptAny("USING", "TYPE")) {
             return false;
         }
         tokens.rejectUnsupported("USING ", "RTREE");

@@ -29,7 +29,7 @@ final class JsonTableParser {
     private static List<JsonColumn> parseColumns(TokenCursor tokens) { tokens.expect("COLUMNS"); return tokens.parseParenthesizedList(JsonTableParser::parseColumn); }
 
 private static JsonColumn parseColumn(TokenCursor tokens) {
-        if (tokens.acceptSequence("NESTED", "PATH") || (tokens.peek(1).type() == TokenType.STRING && tokens.accept("NESTED"))) {
+        if (tokens.acceptSequence("NESTED", "PATH") ) {
 return new JsonColumn("", JsonColumnKind.VALUE, DataType.of(DataType.Name.JSON, null), LiteralParser.parseString(tokens), JSON_NULL, JSON_NULL, tokens.parseNested(JsonTableParser::parseColumns)); }
         String name = NameParser.parseIdentifier(tokens);
         if (tokens.acceptSequence("FOR", "ORDINALITY")) {

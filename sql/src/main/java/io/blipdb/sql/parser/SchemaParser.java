@@ -44,23 +44,21 @@ final class SchemaParser {
         "AGGREGATE",
         "TRIGGER",
         "EVENT",
-        "ROLE",
+        
         "SERVER",
         "TABLESPACE",
         "UNDO",
         "LOGFILE",
         "RESOURCE",
         "INSTANCE",
-        "SPATIAL",
-        "TEMPORARY"
+        "SPATIAL"
     };
 
     private SchemaParser() {}
 
     static Statement parseCreate(TokenCursor tokens) {
         ConstraintParser.rejectUnsupportedIndexKind(tokens);
-        if (tokens.accept("TABLE")) {
-            return parseCreateTable(tokens);
+        if (tokens.isAt("TABLE") || tokens.isAt("TEMPORARY")) { return parseCreateTable(tokens);
         }
         if (tokens.acceptAny("DATABASE", "SCHEMA")) {
             boolean ifNotExists = acceptIfNotExists(tokens);
@@ -75,7 +73,8 @@ final class SchemaParser {
         if (tokens.accept("USER")) {
             return AccountParser.parseCreateUser(tokens);
         }
-        return parseView(tokens, tokens.acceptSequence("OR", "REPLACE") ? ViewMode.CREATE_OR_REPLACE : ViewMode.CREATE);
+        if (tokens.accept("ROLE")) { return RoleParser.parseCreateRole(tokens); }
+return parseView(tokens, tokens.acceptSequence("OR", "REPLACE") ? ViewMode.CREATE_OR_REPLACE : ViewMode.CREATE);
     }
 
     static Statement parseAlter(TokenCursor tokens) {
@@ -100,13 +99,14 @@ final class SchemaParser {
             tokens.expect("ON");
             return completeIndexStatement(tokens, NameParser.parseTableName(tokens), action);
         }
-        String object = tokens.expectAny("TABLE", "TABLES", "VIEW", "DATABASE", "SCHEMA", "USER");
+        boolean temporary = tokens.accept("TEMPORARY");
+String object = temporary ? tokens.expectAny("TABLE", "TABLES") : tokens.expectAny("TABLE", "TABLES", "VIEW", "DATABASE", "SCHEMA", "USER", "ROLE");
         boolean ifExists = tokens.acceptSequence("IF", "EXISTS");
         return switch (object) {
             case "DATABASE", "SCHEMA" -> new DropDatabase(NameParser.parseIdentifier(tokens), ifExists);
-            case "USER" -> new AccountStatement.DropUser(tokens.parseList(AccountParser::parseUserName), ifExists);
+            case "USER", "ROLE" -> new AccountStatement.DropUser(tokens.parseList(AccountParser::parseUserName), ifExists);
             case "VIEW" -> new DropView(parseDroppedNames(tokens), ifExists);
-            default -> new DropTable(parseDroppedNames(tokens), ifExists);
+            default -> new DropTable(parseDroppedNames(tokens), temporary, ifExists);
         };
     }
 
@@ -128,7 +128,10 @@ final class SchemaParser {
         tokens.acceptAny("NO_WRITE_TO_BINLOG", "LOCAL");
         tokens.expectAny("TABLE", "TABLES");
         List<TableName> names = tokens.parseList(NameParser::parseTableName);
-        if (tokens.isAt(1, "HISTOGRAM")) {
+        while (tokens.acceptAny("QUICK", "FAST", "MEDIUM", "EXTENDED", "CHANGED") || tokens.acceptSequence("FOR", "UPGRADE")) {
+// InnoDB ignores these options too.
+}
+if (tokens.isAt(1, "HISTOGRAM")) {
             throw SqlException.unsupported("histograms");
         }
         return new MaintainTable(operation, names);
@@ -154,23 +157,24 @@ final class SchemaParser {
         return List.copyOf(elements);
     }
 
-    private static SchemaStatement parseCreateTable(TokenCursor tokens) {
+    private static SchemaStatement parseCreateTable(TokenCursor tokens) { boolean temporary = tokens.accept("TEMPORARY"); tokens.expect("TABLE");
         boolean ifNotExists = acceptIfNotExists(tokens);
         TableName name = NameParser.parseTableName(tokens);
         if (tokens.accept("LIKE")) {
-            return new CreateTableLike(name, ifNotExists, NameParser.parseTableName(tokens));
+            return new CreateTableLike(name, temporary, ifNotExists, NameParser.parseTableName(tokens));
         }
         if (tokens.acceptSequence("(", "LIKE")) {
             TableName source = NameParser.parseTableName(tokens);
             tokens.expect(")");
-            return new CreateTableLike(name, ifNotExists, source);
+            return new CreateTableLike(name, temporary, ifNotExists, source);
         }
         List<TableElement> elements =
                 tokens.isAt("(") && !QueryParser.isAtQuery(tokens) ? parseTableElements(tokens) : List.of();
         TableOptions options = requireNonNullElse(TableOptionParser.parseTableOptions(tokens, true), TableOptions.NONE);
-        tokens.rejectUnsupported("CREATE TABLE ... ", "IGNORE", "REPLACE");
+        boolean partitioned = PartitionParser.acceptPartitioning(tokens);
+tokens.rejectUnsupported("CREATE TABLE ... ", "IGNORE", "REPLACE");
         Query query = tokens.accept("AS") || QueryParser.isAtQuery(tokens) ? QueryParser.parseQuery(tokens) : null;
-        return new CreateTable(name, ifNotExists, elements, options, query);
+        return new CreateTable(name, temporary, ifNotExists, elements, options, partitioned, query);
     }
 
     private static AlterTable parseCreateIndex(TokenCursor tokens) {
@@ -209,11 +213,8 @@ final class SchemaParser {
         tokens.expect("AS");
         List<Token> queryTokens = new ArrayList<>();
         Query query = tokens.parseRecorded(QueryParser::parseQuery, queryTokens);
-        if (tokens.accept("WITH")) {
-            tokens.acceptAny("CASCADED", "LOCAL");
-            tokens.expect("CHECK", "OPTION");
-            throw SqlException.unsupported("WITH CHECK OPTION");
-        }
+        String checkOption = null;
+if (tokens.accept("WITH")) { checkOption = !tokens.accept("CASCADED") && tokens.accept("LOCAL") ? "LOCAL" : "CASCADED"; tokens.expect("CHECK", "OPTION"); }
         return new CreateView(
                 name,
                 mode,
@@ -221,8 +222,7 @@ final class SchemaParser {
                 query,
                 StoredText.formatTokens(queryTokens, tokens),
                 algorithm,
-                definer,
-                invokerSecurity);
+                definer, invokerSecurity, checkOption);
     }
 
     /** RESTRICT and CASCADE have no effect in MySQL. */

@@ -1,5 +1,6 @@
 package io.blipdb.sql.parser;
 
+import io.blipdb.sql.parser.tree.SessionStatement;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.ExpressionNode;
@@ -23,9 +24,8 @@ final class SetParser {
     private SetParser() {}
 
     static Statement parseSet(TokenCursor tokens) {
-        if (tokens.isAt("ROLE") || tokens.acceptSequence("DEFAULT", "ROLE")) {
-            throw SqlException.unsupported("roles");
-        }
+        if (tokens.accept("ROLE")) { return new SessionStatement.SetRole(tokens.accept("DEFAULT") ? null : RoleParser.parseSelection(tokens)); }
+if (tokens.acceptSequence("DEFAULT", "ROLE")) { return RoleParser.parseSetDefaultRole(tokens); }
         tokens.rejectUnsupported("SET ", "RESOURCE");
         if (tokens.accept("PASSWORD")) {
             return AccountParser.parseSetPassword(tokens);

@@ -17,7 +17,7 @@ final class StatementParser {
     private static final ImmutableSet<String> DATA_STATEMENTS =
             Keywords.splitWords("SELECT INSERT UPDATE DELETE REPLACE WITH TABLE VALUES (");
     private static final ImmutableSet<String> UNSUPPORTED_STATEMENTS = Keywords.splitWords(
-            "BINLOG CACHE CALL CHANGE CHECK CHECKSUM CLONE GET HANDLER HELP IMPORT INSTALL PURGE REPAIR RESET RESIGNAL RESTART SHUTDOWN SIGNAL STOP UNINSTALL XA");
+            "BINLOG CACHE CALL CHANGE CHECKSUM CLONE GET HANDLER HELP IMPORT INSTALL PURGE RESET RESIGNAL RESTART SHUTDOWN SIGNAL STOP UNINSTALL XA");
 
     private StatementParser() {}
 
@@ -67,7 +67,7 @@ final class StatementParser {
             case "DROP" -> tokens.isAt(1, "PREPARE") ? SessionParser::parseDeallocate : SchemaParser::parseDrop;
             case "RENAME" -> SchemaParser::parseRename;
             case "TRUNCATE" -> SchemaParser::parseTruncate;
-            case "ANALYZE", "OPTIMIZE" ->
+            case "ANALYZE", "CHECK", "OPTIMIZE", "REPAIR" ->
                 _ -> SchemaParser.parseMaintenance(tokens, MaintenanceOperation.valueOf(keyword));
             case "GRANT" -> AccountParser::parseGrant;
             case "REVOKE" -> AccountParser::parseRevoke;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses the options of tables and databases. */
 final class TableOptionParser {
     private static final ImmutableSet<String> NUMERIC_TUNING_OPTIONS = Keywords.splitWords(
-            "AUTOEXTEND_SIZE AVG_ROW_LENGTH CHECKSUM DELAY_KEY_WRITE KEY_BLOCK_SIZE MAX_ROWS MIN_ROWS PACK_KEYS STATS_AUTO_RECALC STATS_PERSISTENT STATS_SAMPLE_PAGES");
+            "AUTOEXTEND_SIZE AVG_ROW_LENGTH CHECKSUM DELAY_KEY_WRITE KEY_BLOCK_SIZE MAX_ROWS MIN_ROWS PACK_KEYS PAGE_CHECKSUM TRANSACTIONAL STATS_AUTO_RECALC STATS_PERSISTENT STATS_SAMPLE_PAGES");
 
     private final TokenCursor tokens;
     private @Nullable String engine;
@@ -75,7 +75,7 @@ final class TableOptionParser {
     private boolean acceptTableOption() {
         tokens.rejectUnsupported(
                 "the table option ",
-                "PARTITION",
+                
                 "DATA",
                 "INDEX",
                 "UNION",

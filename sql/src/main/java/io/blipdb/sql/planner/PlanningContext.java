@@ -1,5 +1,7 @@
 package io.blipdb.sql.planner;
 
+import io.blipdb.sql.account.Accounts;
+import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Privilege;
@@ -37,11 +39,11 @@ public interface PlanningContext extends BindingContext {
 
     /** Requires {@code privilege} from the definer of the last definer view of {@code views}, or else from the user. */
     default void requireTablePrivilege(Privilege privilege, QualifiedName object, List<View> views) {
-        RequiredPrivilege required = RequiredPrivilege.ofTable(privilege, object.database(), object.name());
+        if (views.isEmpty() && getCatalog().findTemporaryTable(object) != null) { return; }
+RequiredPrivilege required = RequiredPrivilege.ofTable(privilege, object.database(), object.name());
         for (View view : views.reversed()) {
             if (!view.invokerSecurity()) {
-                Account definer = getCatalog().getAccounts().findAccount(view.definer());
-                if (definer == null || !definer.hasPrivilege(privilege, required.scope())) {
+                Accounts accounts = getCatalog().getAccounts(); Account definer = accounts.findAccount(view.definer()); if (definer == null || !accounts.activateRoles(definer, RoleGrant::activeByDefault).hasPrivilege(privilege, required.scope())) {
                     throw new SqlException(
                             ErrorCode.VIEW_INVALID,
                             view.name().database(),

@@ -47,7 +47,7 @@ public record UpdatableView(
             return null;
         }
         Table table = catalog.findTable(new NameResolver(view.defaultDatabase()).resolveTable(source.name()));
-        if (table == null) {
+        if (table == null || table.isTemporary()) {
             return null;
         }
         List<Integer> positions = select.items().stream()

@@ -1,5 +1,11 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.account.Accounts;
+import io.blipdb.sql.account.RoleGrant;
+import java.util.function.Predicate;
+import java.util.Objects;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -206,9 +212,8 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
-    public AutoIncrementAllocator getAutoIncrementAllocator() {
-        return session.getEngine().getAutoIncrementAllocator();
-    }
+    public AutoIncrementSequence getAutoIncrementSequence(Table table) {
+return table.isTemporary() ? state.getTemporaryTables().getSequence(table) : session.getEngine().getAutoIncrementAllocator().getSequence(table); }
 
     @Override
     public long getAutoIncrementStep() {
@@ -243,7 +248,9 @@ final class ExecutionContext implements CommandContext {
         return new NestedWrite(session, control).executeAndCommit(statement);
     }
 
-    @Override
+    @Override public void executeWrite(WriteStatement statement, ResultSink sink) { new NestedWrite(session, control).executeIn(state.getTransaction().getTransaction(), statement, sink); }
+
+@Override
     public ZoneId getTimeZone() {
         return state.getVariables().getTimeZone();
     }
@@ -296,7 +303,13 @@ final class ExecutionContext implements CommandContext {
         return requireNonNull(account);
     }
 
-    @Override
+    @Override public Account getStoredAccount() {
+Accounts accounts = session.getEngine().getLocalCatalog().getLatest(control.canBlock()).getAccounts();
+return Objects.requireNonNullElse(accounts.findAccount(getAccount().name()), getAccount()); }
+
+@Override public void setActiveRoles(Predicate<RoleGrant> isActive) { session.setActiveRoles(isActive); }
+
+@Override
     public TransactionManager getTransactionManager() {
         return session.getEngine().getTransactionManager();
     }

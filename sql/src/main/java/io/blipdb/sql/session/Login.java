@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
@@ -57,7 +58,7 @@ public record Login(
         if (account.locked()) {
             throw new SqlException(ErrorCode.ACCOUNT_HAS_BEEN_LOCKED, user, address.getHostAddress());
         }
-        if (database != null && !Database.isAccessible(database, account)) {
+        if (database != null && !Database.isAccessible(database, catalog.getAccounts().activateRoles(account, RoleGrant::activeByDefault))) {
             throw AccessControl.createDatabaseAccessError(account, database);
         }
         return new Accepted(

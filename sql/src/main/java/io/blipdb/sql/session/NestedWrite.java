@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.replication.Transaction;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.sql.catalog.Catalog;
@@ -9,7 +10,7 @@ import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.PlanRequest;
 import org.jspecify.annotations.Nullable;
 
-/** Executes a write statement in a transaction of its own on the current worker, as CREATE TABLE ... SELECT needs. */
+/** Executes a write statement within another statement on the current worker, as CREATE TABLE ... SELECT needs. */
 final class NestedWrite implements ResultSink {
     private final Session session;
     private final ExecutionControl control;
@@ -25,16 +26,17 @@ final class NestedWrite implements ResultSink {
         SqlEngine engine = session.getEngine();
         return BlockingTransactions.executeTransaction(
                 engine.getTransactionManager(), IsolationLevel.REPEATABLE_READ, transaction -> {
-                    Catalog catalog = engine.getLocalCatalog().getAtSnapshot(transaction);
-                    control.checkInterruption();
-                    PlanRequest request = new PlanRequest(
-                            catalog, session.getState(), session.getAccount(catalog), true, System.nanoTime());
-                    Plan plan = engine.getPlanCache().createUncachedPlan(statement, request);
-                    session.getState().getUserVariables().undoAssignments();
-                    new ExecutionContext(session, control).executePlan(plan, new Object[0], transaction, this);
-                    return rowCount;
-                });
-    }
+                    executeIn(session.getState().getTemporaryTables().attachTo(transaction), statement, this); return rowCount; }); }
+
+void executeIn(Transaction transaction, WriteStatement statement, ResultSink sink) {
+SqlEngine engine = session.getEngine();
+Catalog catalog = engine.getLocalCatalog().getAtSnapshot(transaction);
+control.checkInterruption();
+PlanRequest request = new PlanRequest(catalog, session.getState(), session.getAccount(catalog), true, System.nanoTime());
+Plan plan = engine.getPlanCache().createUncachedPlan(statement, request);
+session.getState().getUserVariables().undoAssignments();
+new ExecutionContext(session, control).executePlan(plan, new Object[0], transaction, sink);
+}
 
     @Override
     public void addRow(@Nullable Object[] values) {

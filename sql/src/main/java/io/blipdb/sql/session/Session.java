@@ -1,5 +1,7 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.account.RoleGrant;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.sql.account.Account;
@@ -50,7 +52,7 @@ public final class Session implements AutoCloseable {
     private volatile @Nullable StatementExecution execution;
     private Collation loginCollation = Collation.DEFAULT;
     private @Nullable Account account;
-    private long accountCatalogVersion;
+    private Predicate<RoleGrant> activeRoles = RoleGrant::activeByDefault; private long accountCatalogVersion;
     private long idleSinceNanos = System.nanoTime();
     private boolean isMultiStatementsAllowed;
     private boolean isClosed;
@@ -200,16 +202,16 @@ public final class Session implements AutoCloseable {
     /** Returns the session's account in {@code catalog}. A dropped account has no privileges. */
     Account getAccount(Catalog catalog) {
         if (account == null || accountCatalogVersion != catalog.getVersion()) {
-
-            account = requireNonNullElse(
-                    catalog.getAccounts().findAccount(accountName),
-                    new Account(accountName, Credential.NO_PASSWORD, true, false, List.of()));
+            Account stored = requireNonNullElse(catalog.getAccounts().findAccount(accountName), new Account(accountName, Credential.NO_PASSWORD, true));
+account = catalog.getAccounts().activateRoles(stored, activeRoles);
             accountCatalogVersion = catalog.getVersion();
         }
         return account;
     }
 
-    /** Executes KILL QUERY. Any thread may call it. */
+    void setActiveRoles(Predicate<RoleGrant> isActive) { activeRoles = isActive; account = null; }
+
+/** Executes KILL QUERY. Any thread may call it. */
     void interruptStatement() {
         StatementExecution current = execution;
         if (current != null) {
@@ -266,8 +268,7 @@ public final class Session implements AutoCloseable {
 
     private void acceptLogin(Login login, Login.Accepted accepted) {
         accountName = accepted.accountName();
-        account = null;
-        loginCollation = login.collation();
+        setActiveRoles(RoleGrant::activeByDefault); loginCollation = login.collation();
         replaceState(accepted.database());
         if (login.interactive()) {
             getVariables()
@@ -285,7 +286,7 @@ public final class Session implements AutoCloseable {
 
     private void releaseResources() {
         state.getTransaction().rollback();
-        state.getUserVariables().clear();
+        state.getUserVariables().clear(); state.getTemporaryTables().clear();
         userLocks.abandonLocks();
         tableLocks.abandonLocks();
         preparedStatements.closeNamedStatements();

@@ -1,5 +1,7 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.catalog.SqlQuoting;
+import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.executor.SessionMetadata;
 import io.blipdb.sql.expression.SessionAccess;
@@ -59,7 +61,11 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
         return session.getUserName() + "@" + getAccount().name().host();
     }
 
-    @Override
+    @Override public String getCurrentRoles() {
+List<RoleGrant> roles = getAccount().roles();
+return roles.isEmpty() ? "NONE" : SqlQuoting.quoteRoles(roles); }
+
+@Override
     public long getConnectionId() {
         return session.getId();
     }

@@ -23,7 +23,7 @@ class AccountsTest {
         Credential credential = Credential.NO_PASSWORD;
         Accounts accounts =
                 new Accounts(Stream.of("%", "10.%", "10.1.2.0/24", "10.2.0.0/255.255.0.0", "10.1.2.3", "localhost")
-                        .map(host -> new Account(new AccountName("clerk", host), credential, false, false, List.of()))
+                        .map(host -> new Account(new AccountName("clerk", host), credential, false))
                         .toList());
 
         assertThat(accounts.findAccount("clerk", InetAddresses.forString(address))

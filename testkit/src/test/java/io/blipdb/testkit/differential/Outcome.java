@@ -143,7 +143,7 @@ record Outcome(int errorCode, long updateCount, List<String> columns, List<Strin
 
     /** MySQL picks between VARCHAR and the TEXT sizes by a length estimate that BlipDB does not reproduce exactly. */
     private static String normalizeType(String type, Detail detail) {
-        String name = type
+        String name = type.replaceAll("(DECIMAL|DOUBLE) UNSIGNED", "$1")
                 .replaceAll(".*(CHAR|TEXT)", "CHAR")
                 .replaceAll(".*(BINARY|BLOB)", "BINARY");
         return detail == Detail.TYPE_FAMILIES ? name.replace(" UNSIGNED", "").replaceAll(".*INT", "INT") : name;

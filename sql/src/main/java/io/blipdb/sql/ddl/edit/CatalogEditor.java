@@ -1,5 +1,8 @@
 package io.blipdb.sql.ddl.edit;
 
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.Cursor;
+import io.blipdb.sql.account.Accounts;
 import com.google.common.primitives.Ints;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.LockMode;
@@ -88,7 +91,10 @@ public final class CatalogEditor {
         return tables.get(name);
     }
 
-    /** Stores {@code table} unchecked; {@link TableEdits} has the operations that keep related tables consistent. */
+    public boolean hasRows(Table table) { int keyspaceId = table.getPrimaryIndex().keyspaceId();
+try (Cursor rows = transaction.scan(Keys.getKeyspaceStart(keyspaceId), Keys.getKeyspaceEnd(keyspaceId), false, ColumnMask.EXISTENCE, LockMode.PLAIN)) { return rows.next(); } }
+
+/** Stores {@code table} unchecked; {@link TableEdits} has the operations that keep related tables consistent. */
     public void putTable(Table table) {
         tables.put(table.getQualifiedName(), table);
     }
@@ -120,7 +126,9 @@ public final class CatalogEditor {
         return accounts.get(name);
     }
 
-    public void putAccount(Account account) {
+    public Accounts getAccounts() { return new Accounts(accounts.values()); }
+
+public void putAccount(Account account) {
         storeInitialRoot();
         accounts.put(account.name(), account);
         storeAccount(account);
@@ -133,6 +141,7 @@ public final class CatalogEditor {
             throw new SqlException(ErrorCode.CANNOT_USER, "DROP USER", name + ", which is the last account");
         }
         transaction.delete(CatalogKeys.encodeAccountKey(name));
+for (Account holder : getAccounts().getAll()) { if (holder.findRole(name) != null) { putAccount(holder.withoutRole(name)); } }
     }
 
     void writeChanges() {

@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a row of a table to a row of its pending definition. Columns correspond by slot. Immutable. */
-final class RowConverter {
+public final class RowConverter {
     private final Table source;
     private final Table target;
     private final EvaluationContext context;
@@ -44,7 +44,7 @@ final class RowConverter {
             @Nullable Expression expression,
             @Nullable Object missingValue) {}
 
-    RowConverter(Table source, Table target, EvaluationContext context) {
+    public RowConverter(Table source, Table target, EvaluationContext context) {
         this.source = source;
         this.target = target;
         this.context = context;
@@ -64,13 +64,15 @@ final class RowConverter {
         return source.getPrimaryIndex().keyspaceId() != target.getPrimaryIndex().keyspaceId();
     }
 
-    /**
+    /** Returns whether the target has a new AUTO_INCREMENT column, whose values come from the pending change. */
+public boolean numbersRows() { return newAutoIncrementPosition >= 0; }
+
+/**
      * Returns the target row.
      *
      * @param previousRow the target row of the previous version of {@code sourceRow}, whose added columns are kept
      */
-    @Nullable
-    Object[] convertRow(
+    public @Nullable Object[] convertRow(
             Transaction transaction, @Nullable Object[] sourceRow, @Nullable Object @Nullable [] previousRow) {
         @Nullable Object[] row = new Object[mappings.size()];
         for (ColumnMapping mapping : mappings) {

@@ -65,7 +65,7 @@ final class ExpressionRules {
     }
 
     private static void checkCondition(Table table, CheckConstraint check) {
-        Identifiers.checkName(check.name(), ErrorCode.WRONG_NAME_FOR_INDEX);
+        Identifiers.checkConstraintName(check.name());
         for (String name : TableExpressions.findColumnNames(check.expression())) {
             int position = table.findColumnPosition(name);
             if (position < 0) {

@@ -62,7 +62,7 @@ public final class ForeignKeyRules {
 
     static void checkChild(Table child) {
         for (ForeignKey foreignKey : child.getForeignKeys()) {
-            Identifiers.checkName(foreignKey.name(), ErrorCode.WRONG_NAME_FOR_INDEX);
+            Identifiers.checkConstraintName(foreignKey.name());
 
             boolean setsNull = foreignKey.onDelete() == Action.SET_NULL || foreignKey.onUpdate() == Action.SET_NULL;
             for (String name : foreignKey.columnNames()) {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl.table;
 
+import io.blipdb.sql.parser.tree.SchemaStatement;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
@@ -65,7 +66,12 @@ public final class TableDraft {
         return draft;
     }
 
-    /** Returns the draft of {@code CREATE TABLE name LIKE table}. */
+    /** Adds the options and elements of {@code statement}, and then the columns that its query selects. */
+public void addDefinition(SchemaStatement.CreateTable statement, List<Column> selectedColumns, EvaluationContext context) {
+if (statement.partitioned()) { context.addWarning(ErrorCode.NOT_SUPPORTED_YET, "PARTITION BY is ignored: the table has no partitions and accepts rows that match none"); }
+applyOptions(statement.options()); statement.elements().forEach(element -> addElement(element, context)); selectedColumns.forEach(this::addSelectedColumn); }
+
+/** Returns the draft of {@code CREATE TABLE name LIKE table}. */
     public static TableDraft copyOf(Table table, QualifiedName name) {
         TableDraft draft = of(table);
         draft.name = name;
@@ -85,7 +91,7 @@ public final class TableDraft {
     /** Applies table options. Call it before adding columns, whose default collation it sets. */
     public void applyOptions(TableOptions options) {
         String engine = options.engine();
-        if (engine != null && !Identifiers.containsName(List.of("InnoDB", "MyISAM", "MEMORY", "Aria"), engine)) {
+        if (engine != null && !Identifiers.containsName(List.of("InnoDB", "MyISAM", "MEMORY", "HEAP", "ARCHIVE", "Aria"), engine)) {
             throw new SqlException(ErrorCode.UNKNOWN_STORAGE_ENGINE, engine);
         }
         collation = DataTypes.resolveCollation(options.characterSet(), options.collation(), collation);
@@ -103,7 +109,7 @@ public final class TableDraft {
     }
 
     /** Appends a result column of CREATE TABLE AS SELECT; a declared column of the same name takes its position. */
-    public void addSelectedColumn(Column column) {
+    private void addSelectedColumn(Column column) {
         int position = Identifiers.findByName(columns, Column::name, column.name());
         if (position < 0) {
             addColumn(column);

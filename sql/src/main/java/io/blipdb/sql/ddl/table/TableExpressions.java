@@ -43,7 +43,7 @@ public final class TableExpressions {
         return nodes;
     }
 
-    static Expression bindNode(ExpressionNode root, List<Column> columns) {
+    public static Expression bindNode(ExpressionNode root, List<Column> columns) {
         Scope scope = node -> node instanceof ColumnReference column ? bindColumn(column.name(), columns) : null;
         return new ExpressionBinder(new SessionlessBindingContext(), scope).bind(root);
     }

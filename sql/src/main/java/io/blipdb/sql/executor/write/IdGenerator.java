@@ -27,7 +27,7 @@ final class IdGenerator {
     IdGenerator(AutoIncrementColumn column, StatementContext context) {
         this.column = column;
         this.context = context;
-        this.sequence = context.getAutoIncrementAllocator().getSequence(column.table());
+        this.sequence = context.getAutoIncrementSequence(column.table());
     }
 
     /**

@@ -55,7 +55,7 @@ final class InsertPlanner {
         this.target = planner.addRowImage(table, table.getName());
         this.frameOffset = target.getOffset();
         if (view != null) {
-            planner.presentAsView(view, name.name());
+            planner.presentAsView(view, name.name()); writer.getRules().addCheckOption(view);
         }
         planner.requirePrivilege(Privilege.INSERT, target);
         

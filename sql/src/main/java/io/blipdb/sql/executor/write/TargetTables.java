@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.write;
 
+import io.blipdb.sql.planner.UpdatableView;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.account.Privilege;
@@ -39,7 +40,10 @@ final class TargetTables {
         }
         planner.requirePrivilege(privilege, source);
         planner.markTarget(source);
-        return TableWriters.createWriter(table, context);
+        TableWriter writer = TableWriters.createWriter(table, context);
+UpdatableView view = source.getView();
+if (view != null && privilege == Privilege.UPDATE) { writer.getRules().addCheckOption(view); }
+return writer;
     }
 
     static SqlException createViewError() {

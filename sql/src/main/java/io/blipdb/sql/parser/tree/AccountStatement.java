@@ -16,7 +16,8 @@ public sealed interface AccountStatement extends Statement {
     record AccountOptions(
             @Nullable Boolean requireTls, @Nullable Boolean locked) {}
 
-    record CreateUser(List<UserSpecification> users, boolean ifNotExists, AccountOptions options)
+    /** CREATE USER or CREATE ROLE. */
+record CreateUser(List<UserSpecification> users, List<UserName> defaultRoles, boolean ifNotExists, AccountOptions options)
             implements AccountStatement {}
 
     /** ALTER USER or SET PASSWORD. */
@@ -42,4 +43,10 @@ public sealed interface AccountStatement extends Statement {
     /** A null {@code level} is {@code REVOKE ALL, GRANT OPTION}, which applies to every level. */
     record Revoke(List<String> privileges, @Nullable PrivilegeLevel level, List<UserName> users)
             implements AccountStatement {}
+
+record GrantRoles(List<UserName> roles, List<UserName> users, boolean adminOption) implements AccountStatement {}
+
+record RevokeRoles(List<UserName> roles, List<UserName> users) implements AccountStatement {}
+
+record SetDefaultRoles(RoleSelection roles, List<UserName> users) implements AccountStatement {}
 }

@@ -13,14 +13,13 @@ public sealed interface SchemaStatement extends Statement {
 
     /** {@code query} is that of CREATE TABLE ... AS SELECT. */
     record CreateTable(
-            TableName name,
+            TableName name, boolean temporary,
             boolean ifNotExists,
             List<TableElement> elements,
-            TableOptions options,
-            @Nullable Query query)
+            TableOptions options, boolean partitioned, @Nullable Query query)
             implements SchemaStatement {}
 
-    record CreateTableLike(TableName name, boolean ifNotExists, TableName source) implements SchemaStatement {}
+    record CreateTableLike(TableName name, boolean temporary, boolean ifNotExists, TableName source) implements SchemaStatement {}
 
     /**
      * ALTER TABLE, CREATE INDEX or DROP INDEX. ALGORITHM, LOCK, FORCE and ENABLE or DISABLE KEYS choose a method rather
@@ -28,7 +27,7 @@ public sealed interface SchemaStatement extends Statement {
      */
     record AlterTable(TableName name, List<AlterAction> actions) implements SchemaStatement {}
 
-    record DropTable(List<TableName> names, boolean ifExists) implements SchemaStatement {}
+    record DropTable(List<TableName> names, boolean temporary, boolean ifExists) implements SchemaStatement {}
 
     record TruncateTable(TableName name) implements SchemaStatement {}
 
@@ -51,14 +50,13 @@ public sealed interface SchemaStatement extends Statement {
             String queryText,
             String algorithm,
             @Nullable UserName definer,
-            boolean invokerSecurity)
+            boolean invokerSecurity, @Nullable String checkOption)
             implements SchemaStatement {}
 
     record DropView(List<TableName> names, boolean ifExists) implements SchemaStatement {}
 
     enum MaintenanceOperation {
-        ANALYZE,
-        OPTIMIZE
+        ANALYZE, CHECK, OPTIMIZE, REPAIR
     }
 
     record MaintainTable(MaintenanceOperation operation, List<TableName> names) implements SchemaStatement {}

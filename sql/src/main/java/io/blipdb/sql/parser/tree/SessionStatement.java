@@ -17,7 +17,10 @@ public sealed interface SessionStatement extends Statement {
             @Nullable String isolationLevel,
             @Nullable Boolean readOnly) implements SessionStatement {}
 
-    record Use(String database) implements SessionStatement {}
+    /** A null {@code roles} is DEFAULT. */
+record SetRole(@Nullable RoleSelection roles) implements SessionStatement {}
+
+record Use(String database) implements SessionStatement {}
 
     record Begin(@Nullable Boolean readOnly, boolean consistentSnapshot) implements SessionStatement {}
 

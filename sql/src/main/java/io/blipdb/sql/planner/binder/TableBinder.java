@@ -1,5 +1,7 @@
 package io.blipdb.sql.planner.binder;
 
+import io.blipdb.sql.catalog.TemporarySchema;
+import io.blipdb.sql.catalog.Catalog;
 import com.google.common.collect.Lists;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
@@ -133,21 +135,22 @@ return new NamedRelation(new TableName(null, table.alias()), renameColumns(new J
         if (!environment.views().isEmpty()) {
             state.getExplanation().requireViewPrivilege(Privilege.SELECT, name);
         }
-        View view = context.getCatalog().findView(name);
+        Catalog catalog = environment.views().isEmpty() ? context.getCatalog() : context.getCatalog().withTemporarySchema(TemporarySchema.EMPTY);
+View view = catalog.findView(name);
         if (view != null) {
             state.getExplanation().requireViewPrivilege(Privilege.SHOW_VIEW, name);
             environment.requireSelectPrivilege(name, context);
             context.recordDescriptorRead(CatalogKeys.encodeViewKey(name));
             return bindView(view, locking);
         }
-        if (context.getCatalog().findTable(name) == null) {
+        if (catalog.findTable(name) == null) {
             environment.requireSelectPrivilege(name, context);
         }
-        Table table = context.getCatalog().getTable(name);
+        Table table = catalog.getTable(name);
         context.recordTableUse(name);
         context.recordDescriptorRead(table.getDescriptorKey());
         StoredRelation relation = new StoredRelation(state, table, IndexHints.findUsableIndexes(table, hints));
-        if (locking != null) {
+        if (locking != null && !table.isTemporary()) {
             relation.setLocking(
                     locking.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED,
                     LockWaitPolicy.valueOf(locking.waitOption().name()),

@@ -1,5 +1,9 @@
 package io.blipdb.sql.session.command;
 
+import java.util.function.Predicate;
+import io.blipdb.sql.account.RoleGrant;
+import io.blipdb.sql.parser.tree.WriteStatement;
+import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.executor.StatementContext;
@@ -31,4 +35,12 @@ public interface CommandContext extends StatementContext {
     void prepareNamedStatement(String name, String sql);
 
     void closeNamedStatement(String name);
+
+/** Plans {@code statement} and executes it in the current transaction. */
+void executeWrite(WriteStatement statement, ResultSink sink);
+
+/** Returns the session's account as stored, with its inactive roles too. */
+Account getStoredAccount();
+
+void setActiveRoles(Predicate<RoleGrant> isActive);
 }

@@ -16,7 +16,7 @@ public record SessionCommand(ExecutableStatement.Kind kind, boolean commitsFirst
         return new SessionCommand(ExecutableStatement.Kind.LOCAL, false, action);
     }
 
-    static SessionCommand afterCommit(Consumer<CommandContext> action) {
+    public static SessionCommand afterCommit(Consumer<CommandContext> action) {
         return new SessionCommand(ExecutableStatement.Kind.LOCAL, true, action);
     }
 

@@ -1,5 +1,8 @@
 package io.blipdb.sql.session.command;
 
+import io.blipdb.sql.ddl.RoleStatements;
+import io.blipdb.sql.parser.tree.RoleSelection;
+import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
@@ -48,7 +51,8 @@ public final class SessionCommandPlanner {
             case RollbackToSavepoint(String name) ->
                 ofTransaction(transaction -> transaction.rollbackToSavepoint(name));
             case ReleaseSavepoint(String name) -> ofTransaction(transaction -> transaction.releaseSavepoint(name));
-            case Use(String database) -> planUse(database, planning);
+            case SessionStatement.SetRole(RoleSelection roles) -> SessionCommand.ofLocal(context -> context.setActiveRoles(roles == null ? RoleGrant::activeByDefault : RoleStatements.resolveSelection(roles, context.getStoredAccount())));
+case Use(String database) -> planUse(database, planning);
             case Kill kill -> planKill(kill, planning);
             case LockTables lock -> TableLockCommands.planLock(lock.locks(), planning);
             case UnlockTables _ -> SessionCommand.ofLocal(TableLockCommands::unlockTables);

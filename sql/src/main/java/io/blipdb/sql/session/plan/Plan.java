@@ -71,7 +71,7 @@ public record Plan(
     }
 
     public boolean commitsFirst() {
-        return executable instanceof SessionCommand command ? command.commitsFirst() : isDefinition();
+        return executable.commitsFirst();
     }
 
     public boolean hasResultSet() {

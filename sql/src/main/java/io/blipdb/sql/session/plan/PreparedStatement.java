@@ -1,5 +1,6 @@
 package io.blipdb.sql.session.plan;
 
+import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.parser.ParsedStatement;
 import io.blipdb.sql.parser.SqlParser;
@@ -17,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 public final class PreparedStatement implements AutoCloseable {
     private final String sql;
     private final Statement syntax;
-    private final PlanningSettings settings;
+    
     private final Runnable closeListener;
     private List<SqlType> parameterTypes;
-    private Plan latestPlan;
+    private PlanningSettings settings; private Plan latestPlan;
 
     /** Parses and plans {@code sql}, so that its errors are reported now. */
     public PreparedStatement(String sql, PlanCache cache, PlanRequest request, Runnable closeListener) {
@@ -61,10 +62,12 @@ public final class PreparedStatement implements AutoCloseable {
 
             @Override
             public Plan getPlan(PlanCache cache, PlanRequest request) {
-                if (!latestPlan.isReusable(request.catalog(), request.nowNanos())
+                TemporarySchema temporarySchema = request.state().getTemporaryTables().getSchema();
+if (!temporarySchema.equals(settings.temporarySchema()) || !latestPlan.isReusable(request.catalog(), request.nowNanos())
                         || !ParameterTypes.canHold(parameterTypes, parameters)) {
                     List<SqlType> types = ParameterTypes.inferTypes(parameters, parameterTypes, settings.collation());
-                    latestPlan = cache.getPlan(new PlanCache.Key(sql, settings, types), syntax, request);
+                    PlanningSettings newSettings = settings.withTemporarySchema(temporarySchema);
+latestPlan = cache.getPlan(new PlanCache.Key(sql, newSettings, types), syntax, request); settings = newSettings;
                     parameterTypes = types;
                 }
                 return latestPlan;

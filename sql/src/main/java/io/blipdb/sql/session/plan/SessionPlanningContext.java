@@ -71,7 +71,7 @@ final class SessionPlanningContext implements PlanningContext {
 
     @Override
     public Catalog getCatalog() {
-        return request.catalog();
+        return request.catalog().withTemporarySchema(settings.temporarySchema());
     }
 
     @Override

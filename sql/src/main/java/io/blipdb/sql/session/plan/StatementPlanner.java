@@ -1,5 +1,6 @@
 package io.blipdb.sql.session.plan;
 
+import io.blipdb.sql.session.temporary.TemporaryTablePlanner;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.ddl.CatalogService;
@@ -64,7 +65,7 @@ public final class StatementPlanner {
                 context.getDescriptorKeys(),
                 context.getTableLockNames(),
                 settings.sqlMode().isStrict()
-                        && (isDefinition || executable.getKind() == ExecutableStatement.Kind.WRITE),
+                        && (isDefinition || syntax instanceof SchemaStatement || executable.getKind() == ExecutableStatement.Kind.WRITE),
                 syntax instanceof Query query && query.getFirstBlock() instanceof QueryBody.Select select
                         ? select.timeoutMillis()
                         : 0,
@@ -87,7 +88,7 @@ public final class StatementPlanner {
             case Statement.SelectInto selectInto -> QueryPlanner.planSelectInto(selectInto, context);
             case Statement.Explain explain -> QueryPlanner.planExplain(explain, context);
             case WriteStatement write -> WritePlanner.plan(write, context);
-            case SchemaStatement schema -> catalogService.plan(schema, context);
+            case SchemaStatement schema -> new TemporaryTablePlanner(context, catalogService).planStatement(schema);
             case AccountStatement account -> catalogService.plan(account, context);
             case ShowStatement show -> ShowPlanner.plan(show, context);
             case SessionStatement command -> SessionCommandPlanner.planCommand(command, context);

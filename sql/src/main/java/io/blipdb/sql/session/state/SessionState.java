@@ -1,5 +1,6 @@
 package io.blipdb.sql.session.state;
 
+import io.blipdb.sql.session.temporary.TemporaryTables;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.Database;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class SessionState {
     private final SystemVariables variables;
     private final UserVariables userVariables = new UserVariables();
-    private final SessionTransaction transaction;
+    private final TemporaryTables temporaryTables = new TemporaryTables(this::invalidatePlanningSettings);
+private final SessionTransaction transaction;
     private volatile @Nullable String database;
     private @Nullable PlanningSettings planningSettings;
     private Diagnostics diagnostics = new Diagnostics();
@@ -25,7 +27,7 @@ public final class SessionState {
 
     public SessionState(SystemVariables globalVariables, TransactionManager transactionManager, Executor eventLoop) {
         variables = globalVariables.createSessionScope();
-        transaction = new SessionTransaction(transactionManager, eventLoop, variables);
+        transaction = new SessionTransaction(transactionManager, eventLoop, variables, temporaryTables);
     }
 
     public SystemVariables getVariables() {
@@ -36,7 +38,9 @@ public final class SessionState {
         return userVariables;
     }
 
-    public SessionTransaction getTransaction() {
+    public TemporaryTables getTemporaryTables() { return temporaryTables; }
+
+public SessionTransaction getTransaction() {
         return transaction;
     }
 
@@ -54,7 +58,7 @@ public final class SessionState {
 
     public PlanningSettings getPlanningSettings() {
         if (planningSettings == null) {
-            planningSettings = PlanningSettings.of(database, variables);
+            planningSettings = PlanningSettings.of(database, variables, temporaryTables.getSchema());
         }
         return planningSettings;
     }

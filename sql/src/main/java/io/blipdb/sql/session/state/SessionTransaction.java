@@ -1,5 +1,6 @@
 package io.blipdb.sql.session.state;
 
+import io.blipdb.sql.session.temporary.TemporaryTables;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -31,7 +32,7 @@ public final class SessionTransaction {
 
     private final TransactionManager transactionManager;
     private final Executor eventLoop;
-    private final SystemVariables variables;
+    private final SystemVariables variables; private final TemporaryTables temporaryTables;
     private final SequencedMap<String, Savepoint> savepoints = new LinkedHashMap<>();
 
     private @Nullable Transaction transaction;
@@ -42,7 +43,7 @@ public final class SessionTransaction {
 
     private @Nullable Characteristics endedCharacteristics;
 
-    SessionTransaction(TransactionManager transactionManager, Executor eventLoop, SystemVariables variables) {
+    SessionTransaction(TransactionManager transactionManager, Executor eventLoop, SystemVariables variables, TemporaryTables temporaryTables) { this.temporaryTables = temporaryTables;
         this.transactionManager = transactionManager;
         this.eventLoop = eventLoop;
         this.variables = variables;
@@ -127,12 +128,12 @@ public final class SessionTransaction {
     }
 
     public Transaction getTransaction() {
-        return requireNonNull(transaction, "the statement was not declared to read or write data");
+        return temporaryTables.attachTo(requireNonNull(transaction, "the statement was not declared to read or write data"));
     }
 
     /** Ends the transaction, whatever the outcome of the future. */
     public CompletableFuture<?> commit() {
-        try (Transaction committing = transaction) {
+        try (Transaction committing = transaction == null ? null : getTransaction()) {
             clearState();
             return committing == null ? CompletableFuture.completedFuture(true) : committing.commit();
         }
@@ -146,7 +147,7 @@ public final class SessionTransaction {
     /** Drops the replicated transaction but stays in the SQL transaction, whose next statement starts another. */
     public void discardSnapshot() {
         if (transaction != null) {
-            transaction.close();
+            getTransaction().close();
             transaction = null;
             hasSnapshot = false;
         }
@@ -162,13 +163,13 @@ public final class SessionTransaction {
                     "a transaction can have at most " + MAX_SAVEPOINT_COUNT + " savepoints");
         }
         savepoints.putLast(
-                name.toLowerCase(Locale.ROOT), transaction == null ? new Savepoint(0) : transaction.createSavepoint());
+                name.toLowerCase(Locale.ROOT), transaction == null ? new Savepoint(0) : getTransaction().createSavepoint());
     }
 
     public void rollbackToSavepoint(String name) {
         removeSavepointsAfter(name);
         if (transaction != null) {
-            transaction.rollbackTo(savepoints.sequencedValues().getLast());
+            getTransaction().rollbackTo(savepoints.sequencedValues().getLast());
         }
     }
 

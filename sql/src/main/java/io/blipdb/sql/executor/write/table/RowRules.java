@@ -1,5 +1,8 @@
 package io.blipdb.sql.executor.write.table;
 
+import io.blipdb.sql.planner.UpdatableView;
+import java.util.stream.Collectors;
+import java.util.ArrayList;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.table.TableExpressions;
@@ -14,13 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The rules that one row must satisfy by itself: generated columns, ON UPDATE and CHECK. */
 public final class RowRules {
-    private record BoundCheck(String name, Expression condition) {}
+    /** Unlike a CHECK constraint, the condition of a view also rejects NULL. */
+private record BoundCheck(String name, Expression condition, boolean isViewCondition) {}
 
     private final List<ColumnWriter> columns;
     private final List<ColumnWriter> generatedColumns;
     private final List<BoundCheck> checks;
 
-    RowRules(Table table) {
+    public RowRules(Table table) {
         columns = IntStream.range(0, table.getColumns().size())
                 .mapToObj(position -> new ColumnWriter(table, position))
                 .toList();
@@ -30,9 +34,12 @@ public final class RowRules {
         checks = table.getChecks().stream()
                 .filter(CheckConstraint::enforced)
                 .map(check ->
-                        new BoundCheck(check.name(), TableExpressions.bindText(check.expression(), table.getColumns())))
-                .toList();
-    }
+                        new BoundCheck(check.name(), TableExpressions.bindText(check.expression(), table.getColumns()), false)).collect(Collectors.toCollection(ArrayList::new)); }
+
+/** Makes rows satisfy the condition of {@code view} if it has WITH CHECK OPTION. Call it only while planning. */
+public void addCheckOption(UpdatableView view) {
+if (view.view().checkOption() != null && view.condition() != null) {
+checks.addFirst(new BoundCheck(view.view().name().toString(), TableExpressions.bindNode(view.condition(), view.table().getColumns()), true)); } }
 
     public List<ColumnWriter> getColumns() {
         return columns;
@@ -63,8 +70,8 @@ public final class RowRules {
         }
         for (BoundCheck check : checks) {
             Object result = check.condition().evaluate(row, context.getStatement());
-            if (result != null && !Conversions.isTrue(result, check.condition().type(), context.getStatement())) {
-                throw new SqlException(ErrorCode.CHECK_CONSTRAINT_VIOLATED, check.name());
+            if (result == null ? check.isViewCondition() : !Conversions.isTrue(result, check.condition().type(), context.getStatement())) {
+                throw new SqlException(check.isViewCondition() ? ErrorCode.VIEW_CHECK_FAILED : ErrorCode.CHECK_CONSTRAINT_VIOLATED, check.name());
             }
         }
     }
