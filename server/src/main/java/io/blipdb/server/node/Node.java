@@ -122,7 +122,7 @@ public final class Node {
                 config.local().name(),
                 config.getCredentials().readRootPassword(),
                 resources.getWorkerThreadCount(),
-                config.sql().slowQueryThreshold());
+                config.sql().slowQueryThreshold(), config.dataDirectory());
     }
 
     private static MySqlServerOptions createServerOptions(NodeConfig config, NodeResources resources)

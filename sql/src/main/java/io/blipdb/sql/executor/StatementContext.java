@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor;
 
+import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
 import io.blipdb.replication.Transaction;
@@ -30,6 +31,9 @@ public interface StatementContext extends EvaluationContext {
 
     /** Returns the account of the rows that this execution buffers. The session resets it after each execution. */
     MemoryAccount getMemoryAccount();
+
+/** Creates a file for rows that do not fit in memory. The session closes it at the end of the execution. */
+SpillFile createSpillFile();
 
     /** Returns {@code sql_select_limit}, at most {@link Long#MAX_VALUE}: the row limit of a SELECT without LIMIT. */
     long getSelectLimit();

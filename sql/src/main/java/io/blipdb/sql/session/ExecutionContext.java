@@ -1,5 +1,7 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.executor.spill.SpillFile;
+import java.util.ArrayList;
 import io.blipdb.sql.account.Accounts;
 import io.blipdb.sql.account.RoleGrant;
 import java.util.function.Predicate;
@@ -63,7 +65,7 @@ final class ExecutionContext implements CommandContext {
     private @Nullable Instant statementTime;
     private @Nullable List<byte[]> localFileChunks;
     private @Nullable IdentityHashMap<Object, Object> executionCache;
-    private @Nullable Stopwatch tableLockWait;
+    private @Nullable Stopwatch tableLockWait; private @Nullable List<SpillFile> spillFiles;
     private long assignedInsertId;
     private long generatedId;
     private boolean isStrict;
@@ -103,7 +105,7 @@ final class ExecutionContext implements CommandContext {
                 state.getVariables().setValue(SystemVariable.LAST_INSERT_ID, generatedId);
             }
         } finally {
-            memoryAccount.reset();
+            memoryAccount.reset(); if (spillFiles != null) { spillFiles.forEach(SpillFile::close); }
         }
     }
 
@@ -186,7 +188,14 @@ final class ExecutionContext implements CommandContext {
         return memoryAccount;
     }
 
-    @Override
+    @Override public SpillFile createSpillFile() {
+control.requireWorkerThread();
+if (spillFiles == null) { spillFiles = new ArrayList<>(); }
+spillFiles.removeIf(file -> !file.isOpen());
+spillFiles.add(session.getEngine().createSpillFile());
+return spillFiles.getLast(); }
+
+@Override
     public void reserveValueMemory(Object producer, long sizeBytes) {
         memoryAccount.reserveForComputedValue(producer, sizeBytes);
     }

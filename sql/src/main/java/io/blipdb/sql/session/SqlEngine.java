@@ -1,5 +1,7 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.executor.spill.SpillDirectory;
+import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Credential;
@@ -32,7 +34,7 @@ public final class SqlEngine implements AutoCloseable {
     private final AutoIncrementAllocator autoIncrementAllocator;
     private final NamedLockService namedLocks;
     private final NamedLockService tableLocks;
-    private final WorkerPool workers;
+    private final WorkerPool workers; private final SpillDirectory spillDirectory;
     private final DigestCache digests = new DigestCache();
     private final SessionRegistry sessions = new SessionRegistry();
     private final SystemVariables globalVariables = SystemVariables.createGlobalScope();
@@ -54,7 +56,7 @@ public final class SqlEngine implements AutoCloseable {
         namedLocks =
                 new NamedLockService(transactionManager, Keys.getKeyspaceStart(CatalogKeys.NAMED_LOCK_KEYSPACE_ID));
         tableLocks = new NamedLockService(transactionManager, CatalogKeys.encodeTableLockPrefix());
-        workers = new WorkerPool(options.workerThreadCount());
+        spillDirectory = new SpillDirectory(options.spillDirectory()); workers = new WorkerPool(options.workerThreadCount());
         globalVariables.setValue(SystemVariable.HOSTNAME, options.nodeName());
         globalVariables.setValue(SystemVariable.WSREP_NODE_NAME, options.nodeName());
         globalVariables.setValue(
@@ -115,7 +117,9 @@ public final class SqlEngine implements AutoCloseable {
         workers.execute(task);
     }
 
-    LongAdder getCounter(StatusCounter counter) {
+    SpillFile createSpillFile() { getCounter(StatusCounter.SPILL_FILES).increment(); return spillDirectory.createFile(); }
+
+LongAdder getCounter(StatusCounter counter) {
         return counters[counter.ordinal()];
     }
 

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import java.nio.file.Path;
 import java.time.Duration;
 
 /**
@@ -8,9 +9,10 @@ import java.time.Duration;
  * @param rootPassword the password of {@code root@%} until an account statement changes that account
  * @param workerThreadCount how many long or disk-bound statements run at once; waiting ones do not count
  * @param slowQueryThreshold the initial {@code long_query_time}
+ * @param spillDirectory an existing directory for the rows of statements that do not fit in memory
  */
 public record SqlEngineOptions(
-        String nodeName, String rootPassword, int workerThreadCount, Duration slowQueryThreshold) {
+        String nodeName, String rootPassword, int workerThreadCount, Duration slowQueryThreshold, Path spillDirectory) {
     @Override
     public String toString() {
         return "SqlEngineOptions[nodeName=%s, workerThreadCount=%d, slowQueryThreshold=%s]"

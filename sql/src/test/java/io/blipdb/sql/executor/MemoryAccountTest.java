@@ -1,5 +1,13 @@
 package io.blipdb.sql.executor;
 
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.spill.SpillDirectory;
+import io.blipdb.sql.executor.FrameSlots;
+import org.junit.jupiter.api.io.TempDir;
+import io.blipdb.sql.executor.MemoryAccount;
+import io.blipdb.sql.executor.spill.SpillFile;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,7 +40,10 @@ class MemoryAccountTest {
                 return consumer.acceptRow();
             });
 
-    private final AtomicLong availableBytes = new AtomicLong(10 * MEBIBYTE);
+    @TempDir private Path spillPath;
+
+private final List<SpillFile> spillFiles = new ArrayList<>();
+private final AtomicLong availableBytes = new AtomicLong(10 * MEBIBYTE);
     private final MemoryAccount first = new MemoryAccount(availableBytes);
     private final MemoryAccount second = new MemoryAccount(availableBytes);
 
@@ -62,27 +73,33 @@ class MemoryAccountTest {
     }
 
     @Test
-    void sortFailsAtTheLimitUnlessALimitClauseBoundsIt() {
+    void sortSpillsUnlessALimitClauseBoundsIt() {
         List<SortKey> keys = List.of(new SortKey(NUMBER, true));
         RowLimit topThree = new RowLimit(new Constant(3L, SqlType.BIGINT), new Constant(0L, SqlType.BIGINT));
         assertThat(readNumbers(new Slice(new Sort(MILLION_NUMBERS, keys, SLOTS, topThree), topThree)))
                 .containsExactly(999_999L, 999_998L, 999_997L);
-        assertThatThrownBy(() -> readNumbers(new Sort(MILLION_NUMBERS, keys, SLOTS, null)))
-                .hasMessageContaining("Out of query memory");
+        assertThat(spillFiles).isEmpty();
+assertThat(readNumbers(new Sort(MILLION_NUMBERS, keys, SLOTS, null))).isEqualTo(readNumbers(MILLION_NUMBERS).reversed());
+assertThat(spillFiles).isNotEmpty().noneMatch(SpillFile::isOpen);
     }
 
     @Test
-    void hashJoinFailsAtTheLimitUnlessItCanFallBackToAnIndex() {
+    void hashJoinSpillsUnlessItCanFallBackToAnIndex() {
         Expression seven = new Constant(7L, SqlType.BIGINT);
         HashLookup lookup = HashLookup.of(MILLION_NUMBERS, List.of(NUMBER), List.of(seven), SLOTS, 1);
         RowSource index = Projection.of(new SingleRow(), List.of(new Projection.Computation(0, seven)));
         assertThat(readNumbers(lookup.withFallback(index))).containsExactly(7L);
-        assertThatThrownBy(() -> readNumbers(lookup)).hasMessageContaining("Out of query memory");
+        assertThat(spillFiles).isEmpty();
+assertThat(readNumbers(lookup)).containsExactly(7L);
+assertThat(spillFiles).isNotEmpty();
     }
 
     private List<Object> readNumbers(RowSource source) {
-        // These operators use the context only for memory and for counting rows.
-        StatementContext context = Reflection.newProxy(StatementContext.class, (_, _, _) -> first);
+        // These operators use the context only for memory, spill files and for counting rows.
+        StatementContext context = Reflection.newProxy(StatementContext.class, (_, method, _) -> {
+if (!method.getName().equals("createSpillFile")) { return first; }
+spillFiles.add(new SpillDirectory(spillPath).createFile());
+return spillFiles.getLast(); });
         Object[] frame = new Object[2];
         List<Object> numbers = new ArrayList<>();
         source.produceRows(frame, context, () -> numbers.add(frame[0]));

@@ -1,5 +1,6 @@
 package io.blipdb.sql.testing;
 
+import java.nio.file.Path;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.replication.TransactionManager;
@@ -19,7 +20,7 @@ public final class TestDatabase implements AutoCloseable {
     private final StandaloneReplica replica = StandaloneReplica.open(new RowDeltaEvaluator());
     private final SqlEngine engine = new SqlEngine(
             replica.getTransactionManager(),
-            new SqlEngineOptions("test-node", "", WORKER_THREAD_COUNT, Duration.ofMinutes(1)),
+            new SqlEngineOptions("test-node", "", WORKER_THREAD_COUNT, Duration.ofMinutes(1), Path.of(System.getProperty("java.io.tmpdir"))),
             Map::of);
     private final List<TestConnection> connections = new CopyOnWriteArrayList<>();
 

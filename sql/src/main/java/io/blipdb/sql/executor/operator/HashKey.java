@@ -1,5 +1,8 @@
 package io.blipdb.sql.executor.operator;
 
+import io.blipdb.sql.type.codec.TaggedValues;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Bytes;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.expression.EvaluationContext;
@@ -30,7 +33,11 @@ public final class HashKey {
         return computeKey(frame, context, false);
     }
 
-    private @Nullable Object computeKey(@Nullable Object[] frame, EvaluationContext context, boolean allowsNull) {
+    /** Returns bytes that are equal exactly if the keys are. They start with a hash, by which they sort quickly. */
+public static byte[] encodeKey(Object key) {
+return Bytes.concat(Ints.toByteArray(key.hashCode()), TaggedValues.encodeValues(key instanceof CompositeKey composite ? composite.parts : new Object[] {key})); }
+
+private @Nullable Object computeKey(@Nullable Object[] frame, EvaluationContext context, boolean allowsNull) {
         if (parts.length == 1) {
             return computePart(0, frame, context, allowsNull);
         }

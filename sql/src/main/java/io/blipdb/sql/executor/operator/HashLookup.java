@@ -1,5 +1,7 @@
 package io.blipdb.sql.executor.operator;
 
+import io.blipdb.sql.executor.spill.SpilledHashTable;
+import io.blipdb.sql.executor.spill.KeyedRows;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.executor.FrameSlots;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param input must not depend on any other table of the statement
  * @param stateSlot holds the hash table
- * @param fallback produces the same rows without a hash table, and takes over if memory is scarce; or null
+ * @param fallback produces the same rows without a hash table, and takes over if memory is scarce. Without it, the table moves to disk.
  */
 public record HashLookup(
         RowSource input,
@@ -67,7 +69,7 @@ public record HashLookup(
             frame[stateSlot] = buildTable(frame, context);
         }
         if (!(frame[stateSlot] instanceof JoinHashTable table)) {
-            return requireNonNull(fallback).produceRows(frame, context, consumer);
+            return frame[stateSlot] instanceof SpilledHashTable spilled ? slots.replayRows(() -> spilled.findRows(key), frame, context, consumer) : requireNonNull(fallback).produceRows(frame, context, consumer);
         }
         int hash = JoinHashTable.computeHash(key);
         for (int index = table.getFirstIndex(hash);
@@ -88,20 +90,17 @@ public record HashLookup(
     private @Nullable Object buildTable(@Nullable Object[] frame, StatementContext context) {
         JoinHashTable.Builder builder = new JoinHashTable.Builder();
         MemoryReservation memory = new MemoryReservation(context);
-        boolean isComplete = input.produceRows(frame, context, () -> {
+        KeyedRows overflow = new KeyedRows(slots.size(), context); boolean isComplete = input.produceRows(frame, context, () -> {
             Object key = buildKey.computeJoinKey(frame, context);
-            if (key != null) {
-                @Nullable Object[] row = slots.saveValues(frame);
-                memory.reserveRow(row);
-                memory.reserveHashEntry(key);
-                builder.addRow(key, row);
-            }
+            if (key != null && overflow.isEmpty()) { @Nullable Object[] row = slots.saveValues(frame); memory.reserveRow(row); memory.reserveHashEntry(key); builder.addRow(key, row);
+if (fallback == null && memory.shouldSpill()) { builder.moveRows(overflow); memory.releaseAll(); }
+} else if (key != null) { overflow.addRow(key, slots.saveValues(frame)); }
             return fallback == null || context.getMemoryAccount().hasSpareCapacity();
         });
         if (!isComplete) {
             memory.releaseAll();
             return fallback;
         }
-        return builder.buildTable();
+        try (overflow) { return overflow.isEmpty() ? builder.buildTable() : new SpilledHashTable(overflow, context); }
     }
 }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.operator;
 
+import io.blipdb.sql.executor.spill.KeyedRows;
 import com.google.common.math.IntMath;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
@@ -35,7 +36,10 @@ final class JoinHashTable {
             rows.add(row);
         }
 
-        JoinHashTable buildTable() {
+        /** Moves the rows that were added so far to {@code target}. */
+void moveRows(KeyedRows target) { for (int index = 0; index < rows.size(); index++) { target.addRow(keys.get(index), rows.get(index)); } keys.clear(); rows.clear(); }
+
+JoinHashTable buildTable() {
             return new JoinHashTable(this);
         }
     }

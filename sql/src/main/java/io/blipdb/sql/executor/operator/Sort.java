@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.operator;
 
+import io.blipdb.sql.executor.spill.ExternalSorter;
 import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
@@ -27,26 +28,23 @@ public final class Sort implements RowSource {
 
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
-        try (MemoryReservation memory = new MemoryReservation(context)) {
-            Buffer buffer = new Buffer(frame, context, memory);
-            input.produceRows(frame, context, buffer);
-            order.sortRows(buffer.rows, context);
-            return slots.replayRows(buffer.rows, frame, context, consumer);
-        }
+        try (ExternalSorter sorter = new ExternalSorter(order, context)) {
+input.produceRows(frame, context, new Buffer(frame, context, sorter));
+return sorter.replayRows(slots, frame, consumer); }
     }
 
     private final class Buffer implements RowConsumer {
-        private final List<@Nullable Object[]> rows = new ArrayList<>();
+        
         private final @Nullable Object[] frame;
         private final StatementContext context;
-        private final MemoryReservation memory;
+        private final ExternalSorter sorter;
         private final long neededRowCount;
         private @Nullable Object @Nullable [] lastNeededRow;
 
-        Buffer(@Nullable Object[] frame, StatementContext context, MemoryReservation memory) {
+        Buffer(@Nullable Object[] frame, StatementContext context, ExternalSorter sorter) {
             this.frame = frame;
             this.context = context;
-            this.memory = memory;
+            this.sorter = sorter;
             this.neededRowCount = limit == null ? Long.MAX_VALUE : Math.max(1, limit.evaluateEnd(frame, context));
         }
 
@@ -56,21 +54,12 @@ public final class Sort implements RowSource {
             order.computeKeys(frame, context, row);
             if (lastNeededRow == null || order.compare(row, lastNeededRow) < 0) {
                 slots.copyValues(frame, row);
-                memory.reserveRow(row);
-                rows.add(row);
-                if (rows.size() - neededRowCount >= Math.max(neededRowCount, MINIMUM_SURPLUS_ROW_COUNT)) {
-                    discardSurplus();
-                }
+                sorter.addRow(row); if (sorter.getBufferedRowCount() - neededRowCount >= Math.max(neededRowCount, MINIMUM_SURPLUS_ROW_COUNT)) {
+                    lastNeededRow = sorter.retainFirstRows((int) neededRowCount); }
             }
             return true;
         }
 
-        private void discardSurplus() {
-            order.sortRows(rows, context);
-            rows.subList((int) neededRowCount, rows.size()).clear();
-            lastNeededRow = rows.getLast();
-            memory.releaseAll();
-            rows.forEach(memory::reserveRow);
-        }
+        
     }
 }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.window;
 
+import io.blipdb.sql.executor.spill.ExternalSorter;
 import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
@@ -26,38 +27,22 @@ public record WindowEvaluation(
         implements RowSource {
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
-        try (MemoryReservation memory = new MemoryReservation(context)) {
-            List<@Nullable Object[]> rows = readSortedRows(frame, context, memory);
-            int start = 0;
-            for (int end = 1; end <= rows.size(); end++) {
-                if (end == rows.size() || order.compareKeys(rows.get(start), rows.get(end), partitionKeyCount) != 0) {
-                    try (Partition partition = new Partition(rows.subList(start, end), order, slots, frame, context)) {
-                        if (!producePartition(partition, frame, consumer)) {
-                            return false;
-                        }
-                    }
-                    start = end;
-                }
-            }
-            return true;
-        }
-    }
+        try (ExternalSorter sorter = new ExternalSorter(order, context); MemoryReservation memory = new MemoryReservation(context)) {
+input.produceRows(frame, context, () -> { @Nullable Object[] row = new @Nullable Object[order.getEndOffset()]; slots.copyValues(frame, row); order.computeKeys(frame, context, row); sorter.addRow(row); return true; });
+List<@Nullable Object[]> partitionRows = new ArrayList<>();
+return sorter.visitSortedRows(row -> {
+if (!partitionRows.isEmpty() && order.compareKeys(partitionRows.getFirst(), row, partitionKeyCount) != 0) {
+if (!producePartition(partitionRows, frame, context, consumer)) { return false; }
+partitionRows.clear(); memory.releaseAll(); }
+memory.reserveRow(row);
+return partitionRows.add(row);
+}) && (partitionRows.isEmpty() || producePartition(partitionRows, frame, context, consumer));
+} }
 
-    private List<@Nullable Object[]> readSortedRows(
-            @Nullable Object[] frame, StatementContext context, MemoryReservation memory) {
-        List<@Nullable Object[]> rows = new ArrayList<>();
-        input.produceRows(frame, context, () -> {
-            @Nullable Object[] row = new @Nullable Object[order.getEndOffset()];
-            slots.copyValues(frame, row);
-            order.computeKeys(frame, context, row);
-            memory.reserveRow(row);
-            return rows.add(row);
-        });
-        order.sortRows(rows, context);
-        return rows;
-    }
+private boolean producePartition(List<@Nullable Object[]> rows, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+try (Partition partition = new Partition(rows, order, slots, frame, context)) { return produceResults(partition, frame, consumer); } }
 
-    private boolean producePartition(Partition partition, @Nullable Object[] frame, RowConsumer consumer) {
+    private boolean produceResults(Partition partition, @Nullable Object[] frame, RowConsumer consumer) {
         List<@Nullable Object[]> results = new ArrayList<>(functions.size());
         for (WindowFunction function : functions) {
             results.add(new @Nullable Object[partition.size()]);

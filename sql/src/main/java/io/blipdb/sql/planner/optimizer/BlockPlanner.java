@@ -156,7 +156,7 @@ final class BlockPlanner {
         source = addProjection(source, OutputColumn.Stage.BEFORE_SORT, liveSlots);
         if (block.distinct()) {
             addNote("Using temporary");
-            source = new Distinct(source, new HashKey(block.getValues()));
+            source = new Distinct(source, new HashKey(block.getValues()), FrameSlots.of(liveSlots));
         }
         RowLimit limit = block.limit();
         if (sorts) {

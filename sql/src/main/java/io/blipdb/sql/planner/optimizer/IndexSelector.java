@@ -1,5 +1,7 @@
 package io.blipdb.sql.planner.optimizer;
 
+import io.blipdb.sql.executor.FrameSlots;
+import java.util.BitSet;
 import io.blipdb.sql.catalog.IndexLayout;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.operator.Concatenation;
@@ -122,10 +124,10 @@ final class IndexSelector {
         int keySlot =
                 access.keySlot() == RowAccess.NO_SLOT ? relation.getState().allocateSlot() : access.keySlot();
         RowAccess keyedAccess = new RowAccess(access.lockMode(), access.waitPolicy(), keySlot, access.valueSlot());
-        return new Distinct(
+        BitSet slots = new BitSet(); relation.collectSlots(slots); return new Distinct(
                 new Concatenation(paths.stream()
                         .map(path -> path.buildScan(false, keyedAccess))
                         .toList()),
-                new HashKey(List.of(new RowValue(keySlot, SqlType.LONGBLOB, false))));
+                new HashKey(List.of(new RowValue(keySlot, SqlType.LONGBLOB, false))), FrameSlots.of(slots));
     }
 }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.optimizer;
 
+import io.blipdb.sql.executor.FrameSlots;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.error.ErrorCode;
@@ -110,7 +111,7 @@ public final class SetRelation implements Relation {
         HashKey key = new HashKey(getValues());
         List<RowSource> sources = new ArrayList<>(operandSources.subList(distinctOperandCount, operands.size()));
         if (distinctOperandCount > 0) {
-            sources.addFirst(new Distinct(new Concatenation(operandSources.subList(0, distinctOperandCount)), key));
+            sources.addFirst(new Distinct(new Concatenation(operandSources.subList(0, distinctOperandCount)), key, FrameSlots.ofColumns(getValues())));
         }
         return operator == QueryBody.SetOperator.UNION
                 ? new Concatenation(sources)

@@ -41,7 +41,7 @@ final class NumericAssignment {
                                             assigned.value(), assigned.source(), assigned.context()))
                                     .getYear()));
         }
-        RoundingMode rounding = assigned.value() instanceof Double ? RoundingMode.DOWN : RoundingMode.HALF_UP;
+        RoundingMode rounding = assigned.value() instanceof Double ? RoundingMode.FLOOR : RoundingMode.HALF_UP;
         long year = NumericRange.BIGINT
                 .clamp(readNumber(assigned, "integer"))
                 .setScale(0, rounding)

@@ -26,7 +26,7 @@ final class StringAssignment {
 
     static String toCharacters(AssignedValue assigned) {
         SqlType target = assigned.target();
-        String text = assigned.value() instanceof BigDecimal || assigned.value() instanceof Double ? formatNumber(assigned) : readSupportedText(assigned);
+        String text = isFractional(assigned) ? formatNumber(assigned) : readSupportedText(assigned);
         int end = target.kind() == TypeKind.TEXT
                 ? target.collation().getCharacterSet().findPrefixEnd(text, target.length())
                 : findCharacterLimit(text, target);
@@ -42,7 +42,7 @@ final class StringAssignment {
     }
 
     static byte[] toBytes(AssignedValue assigned) {
-        byte[] bytes = Conversions.toBytes(assigned.value(), assigned.source(), assigned.context());
+        byte[] bytes = isFractional(assigned) ? CharacterSet.ASCII.encode(formatNumber(assigned)) : Conversions.toBytes(assigned.value(), assigned.source(), assigned.context());
         long length = assigned.target().length();
         if (bytes.length > length) {
             reportTooLong(assigned);
@@ -112,7 +112,9 @@ final class StringAssignment {
                         -1L);
     }
 
-    /** A quotient is stored with all its digits, and a floating-point number with as many as fit. */
+    private static boolean isFractional(AssignedValue assigned) { return assigned.value() instanceof BigDecimal || assigned.value() instanceof Double; }
+
+/** A quotient is stored with all its digits, and a floating-point number with as many as fit. */
 private static String formatNumber(AssignedValue assigned) {
 String text = assigned.getText();
 if (assigned.value() instanceof BigDecimal exact) { return exact.scale() > assigned.source().scale() ? exact.toPlainString() : text; }

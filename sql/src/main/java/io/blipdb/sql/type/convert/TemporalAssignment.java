@@ -16,7 +16,9 @@ import java.util.regex.Pattern;
 
 /** Assignment to temporal columns. Outside strict mode, an invalid value becomes the zero value. */
 final class TemporalAssignment {
-    private static final Pattern PARTIAL_DATE = Pattern.compile("\\d{4}-(00-\\d\\d|\\d\\d-00)");
+    private static final double MAX_NUMERIC_DATETIME = 99_999_999_999_999.0;
+private static final Pattern DATE_WITH_VALID_FIELDS = Pattern.compile("\\d{2,4}\\p{Punct}(0?\\d|1[0-2])\\p{Punct}([0-2]?\\d|3[01])(?!\\d)");
+private static final Pattern PARTIAL_DATE = Pattern.compile("\\d{4}-(00-\\d\\d|\\d\\d-00)");
 
     private TemporalAssignment() {}
 
@@ -32,10 +34,7 @@ final class TemporalAssignment {
             // MySQL stores this value, so the zero date in its place would lose data of a restored dump.
             throw SqlException.unsupported("a date with a zero month or day in column " + assigned.columnName());
         }
-        if (parsed == null || parsed.isTruncated()) {
-            reportInvalid(assigned, ErrorCode.WARN_DATA_TRUNCATED);
-        }
-        if (parsed == null) {
+        if (parsed == null || parsed.isTruncated()) { reportInvalid(assigned, parsed == null && isOutOfRange(assigned) ? ErrorCode.WARN_DATA_OUT_OF_RANGE : ErrorCode.WARN_DATA_TRUNCATED); } if (parsed == null) {
             return Values.getImplicitDefault(target);
         }
         LocalDateTime rounded = Temporals.roundDateTime(parsed.value(), target.scale());
@@ -71,7 +70,11 @@ final class TemporalAssignment {
                 Temporals.toMicros(clamped), assigned.target().scale()));
     }
 
-    private static Instant toTimestamp(AssignedValue assigned, LocalDateTime localTime) {
+    /** Returns whether MySQL calls an invalid date out of range instead of malformed. */
+private static boolean isOutOfRange(AssignedValue assigned) {
+return assigned.value() instanceof Number number ? number.doubleValue() < 0 || number.doubleValue() > MAX_NUMERIC_DATETIME : DATE_WITH_VALID_FIELDS.matcher(assigned.getText()).lookingAt(); }
+
+private static Instant toTimestamp(AssignedValue assigned, LocalDateTime localTime) {
         if (assigned.value() instanceof Instant given) {
             // The local time is ambiguous in the hour that repeats when daylight saving ends.
             return checkRange(

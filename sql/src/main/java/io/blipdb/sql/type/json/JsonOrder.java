@@ -34,18 +34,20 @@ case JsonValue.Text text ->
         };
     }
 
-    /** Returns an object that equals that of another value exactly if {@link #compare} returns zero. */
-    public static Object toHashKey(JsonValue value) {
-        List<Object> childKeys =
-                value.getChildren().stream().map(JsonOrder::toHashKey).toList();
-        return switch (value) {
-            case JsonValue.Literal literal -> literal;
-            case JsonValue.Numeric number -> number.value().stripTrailingZeros();
-            case JsonValue.Text text -> text;
-            case JsonValue.Array _ -> childKeys;
-            case JsonValue.Mapping object -> Map.entry(object.members().keySet(), childKeys);
-        };
-    }
+    /** Returns a string that equals that of another value exactly if {@link #compare} returns zero. */
+public static String toHashKey(JsonValue value) { StringBuilder key = new StringBuilder(); appendHashKey(value, key); return key.toString(); }
+
+private static void appendHashKey(JsonValue value, StringBuilder key) {
+key.append(getRank(value));
+switch (value) {
+case JsonValue.Literal literal -> key.append(literal.name());
+case JsonValue.Numeric number -> key.append(number.value().stripTrailingZeros());
+case JsonValue.Text text -> key.append(text.value().length()).append(':').append(text.value());
+case JsonValue.Array array -> array.elements().forEach(element -> appendHashKey(element, key));
+case JsonValue.Mapping object -> object.members().forEach((name, member) -> { appendHashKey(new JsonValue.Text(name), key); appendHashKey(member, key); });
+}
+key.append(';');
+}
 
     private static int getRank(JsonValue value) {
         return switch (value) {

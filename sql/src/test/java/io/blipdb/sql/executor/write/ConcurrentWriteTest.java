@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.write;
 
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.sql.session.SqlEngine;
@@ -27,7 +28,7 @@ class ConcurrentWriteTest {
     private final TestDatabase database = new TestDatabase();
     private final SqlEngine secondEngine = new SqlEngine(
             database.getTransactionManager(),
-            new SqlEngineOptions("second-node", "", 2, Duration.ofMinutes(1)),
+            new SqlEngineOptions("second-node", "", 2, Duration.ofMinutes(1), Path.of(System.getProperty("java.io.tmpdir"))),
             Map::of);
     private final TestConnection first = database.connect();
     private final TestConnection second = new TestConnection(secondEngine);
