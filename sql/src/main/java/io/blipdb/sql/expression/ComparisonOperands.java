@@ -53,9 +53,11 @@ return Derivation.of(operand.type().isInteger() ? operand.type() : SqlType.BIGIN
 /** An invalid time sorts as its text would: a blank one before all times, and any other after them. */
 private static Expression convertToTime(Expression operand, SqlType columnType) {
 Expression time = Casts.createCast(operand, columnType, false);
-Expression substitute = Derivation.of(columnType).apply(Operand.asString(operand, Collation.DEFAULT), (text, _) -> Temporals.MAX_TIME.plusSeconds(1).multipliedBy(text.isBlank() ? -1 : 1));
-return CachedValue.cacheIfFixed(Conditionals.createCoalesce(List.of(time, substitute)));
-}
+Duration afterAll = Temporals.MAX_TIME.plusSeconds(1);
+Operand<String> text = Operand.asString(operand, Collation.DEFAULT);
+Expression ifBlank = Derivation.of(columnType).apply(text, (value, _) -> value.isBlank() ? afterAll.negated() : null);
+Expression ifInvalid = Derivation.of(columnType).apply(text, (_, _) -> afterAll);
+return CachedValue.cacheIfFixed(Conditionals.createCoalesce(List.of(ifBlank, time, ifInvalid))); }
 
     /** An invalid value is an error if {@code rejectsInvalid}, and otherwise compares as the zero date. */
 private static Expression convertToDate(Expression operand, SqlType otherType, SqlType comparisonType, boolean rejectsInvalid) { SqlType source = operand.type();

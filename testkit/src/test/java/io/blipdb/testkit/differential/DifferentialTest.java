@@ -22,12 +22,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Compares BlipDB with MySQL 8.4 on generated schemas, data and statements. The system properties {@code
- * differential.firstSeed} and {@code differential.seedCount} select the seeds.
+ * differential.firstSeed} and {@code differential.seedCount} select the seeds, and {@code differential.lengthPercent} shortens each of them.
  */
 class DifferentialTest {
     private static final List<String> TABLES = List.of("t1", "t2", "t3");
 
-    private static ReferenceServer mysql;
+    private static final int LENGTH_PERCENT = Integer.getInteger("differential.lengthPercent", 100);
+
+private static ReferenceServer mysql;
     private static LocalCluster cluster;
 
     private ServerPair servers;
@@ -82,7 +84,7 @@ class DifferentialTest {
     void assignmentsStoreTheSameValuesWithTheSameWarnings(long seed) throws IOException {
         Grammar grammar = new Grammar(seed, "schema.grammar", "assignments.grammar");
         createDatabase("assignments_" + seed);
-        for (int tableIndex = 0; tableIndex < 25; tableIndex++) {
+        for (int tableIndex = 0; tableIndex < scaleCount(25); tableIndex++) {
             String table = "t" + tableIndex;
             String type = grammar.expandTemplate("<any_type>");
             servers.compareStatement("CREATE TABLE " + table + " (id INT PRIMARY KEY, c " + type + ")", Detail.TYPES);
@@ -148,7 +150,7 @@ class DifferentialTest {
         Grammar grammar = new Grammar(seed, "files.grammar");
         createDatabase("files_" + seed);
         servers.compareStatement("CREATE TABLE t (a VARCHAR(200), b VARCHAR(200) DEFAULT 'd')", Detail.TYPES);
-        for (int i = 0; i < 300; i++) {
+        for (int i = 0; i < scaleCount(300); i++) {
             String content = grammar.expandTemplate("<file>");
             Path file = Files.write(directory.resolve(content), HexFormat.of().parseHex(content));
             String load = "LOAD DATA LOCAL INFILE '" + file + "' INTO TABLE t " + grammar.expandTemplate("<format>");
@@ -158,8 +160,10 @@ class DifferentialTest {
         assertNoDifference();
     }
 
-    private void compareReads(Grammar grammar, String template, int statementCount, Detail detail) throws IOException {
-        for (int i = 0; i < statementCount; i++) {
+    private static int scaleCount(int count) { return Math.ceilDiv(count * LENGTH_PERCENT, 100); }
+
+private void compareReads(Grammar grammar, String template, int statementCount, Detail detail) throws IOException {
+        for (int i = 0; i < scaleCount(statementCount); i++) {
             servers.compareStatement(grammar.expandTemplate(template), detail);
         }
         assertNoDifference();
@@ -168,7 +172,7 @@ class DifferentialTest {
 
     private void compareWrites(Grammar grammar, Detail detail) throws IOException {
         boolean haveSameRows = true;
-        for (int i = 0; i < 300 && haveSameRows; i++) {
+        for (int i = 0; i < scaleCount(300) && haveSameRows; i++) {
             servers.compareStatement(grammar.expandTemplate("<write>"), detail);
             haveSameRows =
                     TABLES.stream().allMatch(table -> servers.compareStatement("SELECT * FROM " + table, Detail.TYPES))

@@ -50,7 +50,9 @@ record Outcome(int errorCode, long updateCount, List<String> columns, List<Strin
             throw new AssertionError("The driver or the connection failed: " + sql, error);
         }
         
-        boolean hasEquivalents = detail == Detail.ANY_KEY_VIOLATION && KEY_VIOLATION_CODES.contains(code);
+        // MySQL's code for NULL in an altered NOT NULL column tells whether it copied the table.
+if (code == 1138 && detail == Detail.ANY_KEY_VIOLATION) { code = 1265; }
+boolean hasEquivalents = detail == Detail.ANY_KEY_VIOLATION && KEY_VIOLATION_CODES.contains(code);
         return new Outcome(hasEquivalents ? KEY_VIOLATION_CODES.getFirst() : code, -1, List.of(), List.of(), Set.of());
     }
 

@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl.online;
 
+import io.blipdb.sql.type.convert.Conversions;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.TypeKind;
 import static java.util.Objects.requireNonNull;
@@ -108,7 +109,7 @@ public boolean numbersRows() { return newAutoIncrementPosition >= 0; }
 /** Assigns a value to its column's new type, with the few rules and errors that differ from those of INSERT. */
 private @Nullable Object convertValue(Column column, @Nullable Object value, SqlType sourceType) {
 SqlType type = column.type();
-if (type.kind() == TypeKind.ENUM && value instanceof Number number && number.doubleValue() == 0) { return ""; }
+if (type.kind() == TypeKind.ENUM && value instanceof Number number) { return number.doubleValue() == 0 ? "" : assignValue(column, Conversions.toUnquotedText(value, sourceType, context), SqlType.TEXT); }
 boolean isShortened = type.kind() == TypeKind.VARCHAR && sourceType.withLength(type.length()).equals(type);
 if (value == null ? !column.nullable() && !column.isAutoIncrement() : isShortened && Values.countCharacters((String) value) > type.length()) {
 throw new SqlException(ErrorCode.WARN_DATA_TRUNCATED, column.name(), 1); }

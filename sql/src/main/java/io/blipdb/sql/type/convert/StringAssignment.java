@@ -26,12 +26,15 @@ final class StringAssignment {
 
     static String toCharacters(AssignedValue assigned) {
         SqlType target = assigned.target();
-        String text = isFractional(assigned) ? formatNumber(assigned) : readSupportedText(assigned);
+        String original = isFractional(assigned) ? formatNumber(assigned) : (String) requireNonNull(Conversions.convert(assigned.value(), assigned.source(), target, assigned.context()));
+String text = target.collation().getCharacterSet().replaceUnsupported(original);
+boolean isMalformed = !text.equals(original) || (assigned.value() instanceof byte[] bytes && !Arrays.equals(bytes, target.collation().getCharacterSet().encode(text)));
+if (isMalformed) { assigned.reportIncorrectValue(ErrorCode.TRUNCATED_WRONG_VALUE_FOR_FIELD, "string"); }
         int end = target.kind() == TypeKind.TEXT
                 ? target.collation().getCharacterSet().findPrefixEnd(text, target.length())
                 : findCharacterLimit(text, target);
         if (end < text.length()) {
-            if (Values.trimTrailingSpaces(text).length() > end) {
+            if (Values.trimTrailingSpaces(text).length() > end && !isMalformed) {
                 reportTooLong(assigned);
             } else if (target.kind() != TypeKind.CHAR) {
                 assigned.addTruncationNote();
@@ -117,23 +120,12 @@ final class StringAssignment {
 /** A quotient is stored with all its digits, and a floating-point number with as many as fit. */
 private static String formatNumber(AssignedValue assigned) {
 String text = assigned.getText();
-if (assigned.value() instanceof BigDecimal exact) { return exact.scale() > assigned.source().scale() ? exact.toPlainString() : text; }
+if (assigned.value() instanceof BigDecimal exact) { return assigned.source().zerofillWidth() == null ? exact.toPlainString() : text; }
 long maxLength = assigned.target().length();
 return text.length() <= maxLength ? text : DoubleFormat.formatRounded((Double) assigned.value(), (int) maxLength);
 }
 
-private static String readSupportedText(AssignedValue assigned) {
-        CharacterSet characterSet = assigned.target().collation().getCharacterSet();
-        String text = (String) requireNonNull(
-                Conversions.convert(assigned.value(), assigned.source(), assigned.target(), assigned.context()));
-        String supported = characterSet.replaceUnsupported(text);
-        boolean isMalformed =
-                assigned.value() instanceof byte[] bytes && !Arrays.equals(bytes, characterSet.encode(text));
-        if (isMalformed || !supported.equals(text)) {
-            assigned.reportIncorrectValue(ErrorCode.TRUNCATED_WRONG_VALUE_FOR_FIELD, "string");
-        }
-        return supported;
-    }
+
 
     private static int findCharacterLimit(String text, SqlType target) {
         boolean fits = text.length() <= target.length() || Values.countCharacters(text) <= target.length();

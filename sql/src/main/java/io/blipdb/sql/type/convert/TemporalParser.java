@@ -26,7 +26,8 @@ public final class TemporalParser {
     private static final int DATE_FIELD_COUNT = 3;
     private static final int DATETIME_FIELD_COUNT = 6;
     private static final int MIN_DATETIME_LENGTH = "YYMMDDhhmmss".length();
-    private static final Pattern OFFSET = Pattern.compile("[+-]\\d\\d:\\d\\d");
+    private static final Pattern DATE_AND_HOUR = Pattern.compile("\\d{4}-\\d\\d-\\d\\d \\d");
+private static final Pattern OFFSET = Pattern.compile("[+-]\\d\\d:\\d\\d");
     private static final CharMatcher PUNCTUATION =
             CharMatcher.anyOf("!\"#$%&'()*+,-./:;<=>?@[\\]^_`{|}~").precomputed();
 
@@ -73,7 +74,7 @@ public final class TemporalParser {
             return new Result<>(
                     Temporals.getTimeOfDay(dateTime.value()), true, dateTime.scale(), dateTime.isTruncated());
         }
-        return parser.readTime();
+        return dateTime == null && DATE_AND_HOUR.matcher(text).lookingAt() ? null : parser.readTime();
     }
 
     /** Returns whether {@code text}, given where a time is expected, is a date with a time of day. */
