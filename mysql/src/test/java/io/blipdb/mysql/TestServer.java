@@ -1,5 +1,8 @@
 package io.blipdb.mysql;
 
+import io.blipdb.mysql.MySqlServer;
+import io.blipdb.mysql.MySqlServerOptions;
+import java.nio.file.Path;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.node.StandaloneReplica;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
@@ -27,7 +30,7 @@ final class TestServer implements AutoCloseable {
     TestServer(int maxConnections, boolean requireTls, UnaryOperator<TransactionManager> decorator) throws Exception {
         engine = new SqlEngine(
                 decorator.apply(replica.getTransactionManager()),
-                new SqlEngineOptions("test-node", ROOT_PASSWORD, 2, Duration.ofMinutes(1)),
+                new SqlEngineOptions("test-node", ROOT_PASSWORD, 2, Duration.ofMinutes(1), Path.of(System.getProperty("java.io.tmpdir"))),
                 Map::of);
         X509Bundle certificate = new CertificateBuilder()
                 .subject("CN=localhost")

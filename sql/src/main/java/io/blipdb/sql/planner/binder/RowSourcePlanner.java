@@ -61,7 +61,7 @@ public final class RowSourcePlanner {
 @Override @Nullable Expression bindLocalName(ExpressionNode.ColumnReference reference, boolean isInSubquery) {
 Expression special = isInSubquery ? extension.bindSpecial(reference) : null;
 if (special == null) { return super.bindLocalName(reference, isInSubquery); }
-queries.markDependencies(this, Dependencies.NONE);
+queries.markDependencies(this, Dependencies.COMPUTED);
 return special; }
         };
         queries.enterScope(scope);
