@@ -1,8 +1,5 @@
 package io.blipdb.mysql;
 
-import io.blipdb.mysql.MySqlServer;
-import io.blipdb.mysql.MySqlServerOptions;
-import java.nio.file.Path;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.node.StandaloneReplica;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
@@ -14,6 +11,7 @@ import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
@@ -30,7 +28,12 @@ final class TestServer implements AutoCloseable {
     TestServer(int maxConnections, boolean requireTls, UnaryOperator<TransactionManager> decorator) throws Exception {
         engine = new SqlEngine(
                 decorator.apply(replica.getTransactionManager()),
-                new SqlEngineOptions("test-node", ROOT_PASSWORD, 2, Duration.ofMinutes(1), Path.of(System.getProperty("java.io.tmpdir"))),
+                new SqlEngineOptions(
+                        "test-node",
+                        ROOT_PASSWORD,
+                        2,
+                        Duration.ofMinutes(1),
+                        Path.of(System.getProperty("java.io.tmpdir"))),
                 Map::of);
         X509Bundle certificate = new CertificateBuilder()
                 .subject("CN=localhost")

@@ -122,7 +122,8 @@ public final class Node {
                 config.local().name(),
                 config.getCredentials().readRootPassword(),
                 resources.getWorkerThreadCount(),
-                config.sql().slowQueryThreshold(), config.dataDirectory());
+                config.sql().slowQueryThreshold(),
+                config.dataDirectory());
     }
 
     private static MySqlServerOptions createServerOptions(NodeConfig config, NodeResources resources)

@@ -47,7 +47,12 @@ final class ScratchDatabase implements Closeable {
                 STORE_HEAP_BYTES);
         StandaloneReplica replica = StandaloneReplica.open(store, new RowDeltaEvaluator());
         closer.register(replica::close);
-        var options = new SqlEngineOptions("warm-up", password, WORKER_THREAD_COUNT, Duration.ofDays(1), Path.of(System.getProperty("java.io.tmpdir")));
+        var options = new SqlEngineOptions(
+                "warm-up",
+                password,
+                WORKER_THREAD_COUNT,
+                Duration.ofDays(1),
+                Path.of(System.getProperty("java.io.tmpdir")));
         SqlEngine engine = new SqlEngine(replica.getTransactionManager(), options, Map::of);
         closer.register(engine::close);
         MySqlServer server = MySqlServer.start(

@@ -1,15 +1,14 @@
 package io.blipdb.sql.account;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A login and its privileges. As in MySQL, a role is a locked account that is granted to others.
@@ -19,14 +18,23 @@ import com.fasterxml.jackson.annotation.Nulls;
  * @param grants at most one non-empty grant per scope
  */
 public record Account(
-        AccountName name, Credential credential, boolean locked, boolean tlsRequired, List<Grant> grants, @JsonSetter(nulls = Nulls.AS_EMPTY) List<RoleGrant> roles) { public Account { roles = List.copyOf(roles);
+        AccountName name,
+        Credential credential,
+        boolean locked,
+        boolean tlsRequired,
+        List<Grant> grants,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<RoleGrant> roles) {
+    public Account {
+        roles = List.copyOf(roles);
         grants = List.copyOf(grants);
     }
 
     /** Creates an account without privileges. */
-public Account(AccountName name, Credential credential, boolean locked) { this(name, credential, locked, false, List.of(), List.of()); }
+    public Account(AccountName name, Credential credential, boolean locked) {
+        this(name, credential, locked, false, List.of(), List.of());
+    }
 
-/** Creates {@code root@%} with every privilege. */
+    /** Creates {@code root@%} with every privilege. */
     public static Account createRoot(Credential credential) {
         Grant grant = new Grant(PrivilegeScope.GLOBAL, EnumSet.allOf(Privilege.class));
         return new Account(AccountName.ROOT, credential, false, false, List.of(grant), List.of());
@@ -77,16 +85,33 @@ public Account(AccountName name, Credential credential, boolean locked) { this(n
             newGrants.add(new Grant(scope, privileges));
         }
         newGrants.sort(Comparator.comparing(grant -> grant.scope().getLevel()));
-        return withGrants(newGrants, roles); }
+        return withGrants(newGrants, roles);
+    }
 
-public Account withGrants(List<Grant> newGrants, List<RoleGrant> newRoles) { return new Account(name, credential, locked, tlsRequired, newGrants, newRoles); }
+    public Account withGrants(List<Grant> newGrants, List<RoleGrant> newRoles) {
+        return new Account(name, credential, locked, tlsRequired, newGrants, newRoles);
+    }
 
-public @Nullable RoleGrant findRole(AccountName role) { return roles.stream().filter(grant -> grant.role().equals(role)).findFirst().orElse(null); }
+    public @Nullable RoleGrant findRole(AccountName role) {
+        return roles.stream()
+                .filter(grant -> grant.role().equals(role))
+                .findFirst()
+                .orElse(null);
+    }
 
-public Account withRole(RoleGrant grant) {
-return withGrants(grants, Stream.concat(withoutRole(grant.role()).roles.stream(), Stream.of(grant)).sorted(Comparator.comparing(held -> held.role().toString())).toList()); }
+    public Account withRole(RoleGrant grant) {
+        return withGrants(
+                grants,
+                Stream.concat(withoutRole(grant.role()).roles.stream(), Stream.of(grant))
+                        .sorted(Comparator.comparing(held -> held.role().toString()))
+                        .toList());
+    }
 
-public Account withoutRole(AccountName role) { return withGrants(grants, roles.stream().filter(grant -> !grant.role().equals(role)).toList()); }
+    public Account withoutRole(AccountName role) {
+        return withGrants(
+                grants,
+                roles.stream().filter(grant -> !grant.role().equals(role)).toList());
+    }
 
     private static boolean hasPrivilegeOfLevel(Grant grant, Privilege.Level level) {
         return grant.privileges().stream().anyMatch(privilege -> privilege.isGrantableAt(level));

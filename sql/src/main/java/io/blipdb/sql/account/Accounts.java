@@ -1,16 +1,16 @@
 package io.blipdb.sql.account;
 
-import java.util.LinkedHashMap;
-import com.google.common.collect.Sets;
-import java.util.ArrayDeque;
-import java.util.function.Predicate;
-import java.util.Deque;
-import java.util.Map;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.net.InetAddress;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable set of accounts of one catalog version. */
@@ -39,21 +39,29 @@ public final class Accounts {
                 .orElse(null);
     }
 
-/** Returns {@code account} with only its active roles, and with their privileges and those of their own roles. */
-public Account activateRoles(Account account, Predicate<RoleGrant> isActive) {
-Account effective = account.withGrants(account.grants(), account.roles().stream().filter(isActive).toList());
-for (Account role : findReachableRoles(effective).values()) { for (Grant grant : role.grants()) {
-effective = effective.withPrivileges(grant.scope(), Sets.union(effective.getGrantedPrivileges(grant.scope()), grant.privileges())); } }
-return effective;
-}
+    /** Returns {@code account} with only its active roles, and with their privileges and those of their own roles. */
+    public Account activateRoles(Account account, Predicate<RoleGrant> isActive) {
+        Account effective = account.withGrants(
+                account.grants(), account.roles().stream().filter(isActive).toList());
+        for (Account role : findReachableRoles(effective).values()) {
+            for (Grant grant : role.grants()) {
+                effective = effective.withPrivileges(
+                        grant.scope(), Sets.union(effective.getGrantedPrivileges(grant.scope()), grant.privileges()));
+            }
+        }
+        return effective;
+    }
 
-/** Returns the roles that {@code account} holds directly or through other roles. */
-public Map<AccountName, Account> findReachableRoles(Account account) {
-Map<AccountName, Account> reached = new LinkedHashMap<>();
-Deque<RoleGrant> pending = new ArrayDeque<>(account.roles());
-while (!pending.isEmpty()) {
-Account role = findAccount(pending.remove().role());
-if (role != null && reached.put(role.name(), role) == null) { pending.addAll(role.roles()); } }
-return reached;
-}
+    /** Returns the roles that {@code account} holds directly or through other roles. */
+    public Map<AccountName, Account> findReachableRoles(Account account) {
+        Map<AccountName, Account> reached = new LinkedHashMap<>();
+        Deque<RoleGrant> pending = new ArrayDeque<>(account.roles());
+        while (!pending.isEmpty()) {
+            Account role = findAccount(pending.remove().role());
+            if (role != null && reached.put(role.name(), role) == null) {
+                pending.addAll(role.roles());
+            }
+        }
+        return reached;
+    }
 }

@@ -1,7 +1,5 @@
 package io.blipdb.sql.binder;
 
-import io.blipdb.sql.function.string.SoundexFunction;
-import io.blipdb.sql.function.string.CompressionFunctions;
 import io.blipdb.sql.function.ControlFlowFunctions;
 import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.function.SessionFunctions;
@@ -12,10 +10,12 @@ import io.blipdb.sql.function.json.JsonSearch;
 import io.blipdb.sql.function.numeric.MathFunctions;
 import io.blipdb.sql.function.numeric.RoundingFunctions;
 import io.blipdb.sql.function.string.AddressFunctions;
+import io.blipdb.sql.function.string.CompressionFunctions;
 import io.blipdb.sql.function.string.DigestFunctions;
 import io.blipdb.sql.function.string.EncodingFunctions;
 import io.blipdb.sql.function.string.EncryptionFunctions;
 import io.blipdb.sql.function.string.RegularExpressionFunctions;
+import io.blipdb.sql.function.string.SoundexFunction;
 import io.blipdb.sql.function.string.StringAssembly;
 import io.blipdb.sql.function.string.StringInspection;
 import io.blipdb.sql.function.string.StringSlicing;
@@ -50,7 +50,9 @@ final class BuiltInFunctions {
         StringInspection.registerAll(registry);
         EncodingFunctions.registerAll(registry);
         RegularExpressionFunctions.registerAll(registry);
-        SoundexFunction.registerAll(registry); CompressionFunctions.registerAll(registry); DigestFunctions.registerAll(registry);
+        SoundexFunction.registerAll(registry);
+        CompressionFunctions.registerAll(registry);
+        DigestFunctions.registerAll(registry);
         EncryptionFunctions.registerAll(registry);
         UuidFunctions.registerAll(registry);
         AddressFunctions.registerAll(registry);

@@ -1,7 +1,5 @@
 package io.blipdb.sql.binder;
 
-import io.blipdb.sql.expression.operator.BitwiseOperators;
-import io.blipdb.sql.parser.tree.ArithmeticOperator;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -12,6 +10,7 @@ import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.ParameterValue;
 import io.blipdb.sql.expression.operator.Arithmetic;
+import io.blipdb.sql.expression.operator.BitwiseOperators;
 import io.blipdb.sql.expression.operator.Casts;
 import io.blipdb.sql.expression.operator.Comparisons;
 import io.blipdb.sql.expression.operator.Conditionals;
@@ -24,6 +23,7 @@ import io.blipdb.sql.function.aggregate.AggregateFunctions;
 import io.blipdb.sql.function.aggregate.SortKey;
 import io.blipdb.sql.function.temporal.IntervalArithmetic;
 import io.blipdb.sql.function.temporal.TemporalFields;
+import io.blipdb.sql.parser.tree.ArithmeticOperator;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.parser.tree.DataType;
 import io.blipdb.sql.parser.tree.ExpressionNode;
@@ -81,8 +81,11 @@ public final class ExpressionBinder {
                 Variables.bindAssignment(assignment.name(), bind(assignment.value()));
             case ExpressionNode.SystemVariable variable -> Variables.bindSystemVariable(variable, context);
             case ExpressionNode.Unary unary -> bindUnary(unary.operator(), bind(unary.operand()));
-            case ExpressionNode.Arithmetic difference when difference.operator() == ArithmeticOperator.SUBTRACT && context.hasSqlMode("NO_UNSIGNED_SUBTRACTION") -> Arithmetic.createSignedSubtraction(bind(difference.left()), bind(difference.right()));
-case ExpressionNode.Arithmetic arithmetic ->
+            case ExpressionNode.Arithmetic difference
+            when difference.operator() == ArithmeticOperator.SUBTRACT
+                    && context.hasSqlMode("NO_UNSIGNED_SUBTRACTION") ->
+                Arithmetic.createSignedSubtraction(bind(difference.left()), bind(difference.right()));
+            case ExpressionNode.Arithmetic arithmetic ->
                 Arithmetic.create(arithmetic.operator(), bind(arithmetic.left()), bind(arithmetic.right()));
             case ExpressionNode.Comparison comparison ->
                 Comparisons.createRowComparison(
@@ -175,7 +178,8 @@ case ExpressionNode.Arithmetic arithmetic ->
                 bind(selection.operand()),
                 operand -> Conditionals.createCase(
                         conditions.stream()
-                                .map(candidate -> Comparisons.createLenient(ComparisonOperator.EQUAL, operand, candidate))
+                                .map(candidate ->
+                                        Comparisons.createLenient(ComparisonOperator.EQUAL, operand, candidate))
                                 .toList(),
                         results));
     }

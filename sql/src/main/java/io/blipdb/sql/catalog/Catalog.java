@@ -21,11 +21,12 @@ public final class Catalog {
     private final SortedMap<String, Database> databases;
     private final ImmutableMap<QualifiedName, Table> tables;
     private final ImmutableMap<QualifiedName, View> views;
-    private final Accounts accounts; private final TemporarySchema temporarySchema;
+    private final Accounts accounts;
+    private final TemporarySchema temporarySchema;
     private final ImmutableMap<String, byte[]> tableLocks;
     private final List<Table> changingTables;
-    private final ListMultimap<QualifiedName, ResolvedForeignKey> foreignKeysByChild ;
-    private final ListMultimap<QualifiedName, ResolvedForeignKey> foreignKeysByParent ;
+    private final ListMultimap<QualifiedName, ResolvedForeignKey> foreignKeysByChild;
+    private final ListMultimap<QualifiedName, ResolvedForeignKey> foreignKeysByParent;
 
     public Catalog(
             long version,
@@ -34,7 +35,11 @@ public final class Catalog {
             List<View> views,
             Accounts accounts,
             Map<String, byte[]> tableLocks) {
-        this.version = version; this.temporarySchema = TemporarySchema.EMPTY; this.databases = new TreeMap<>(); this.foreignKeysByChild = ArrayListMultimap.create(); this.foreignKeysByParent = ArrayListMultimap.create();
+        this.version = version;
+        this.temporarySchema = TemporarySchema.EMPTY;
+        this.databases = new TreeMap<>();
+        this.foreignKeysByChild = ArrayListMultimap.create();
+        this.foreignKeysByParent = ArrayListMultimap.create();
         this.tables = Maps.uniqueIndex(tables, Table::getQualifiedName);
         this.views = Maps.uniqueIndex(views, View::name);
         this.accounts = accounts;
@@ -59,14 +64,28 @@ public final class Catalog {
     }
 
     private Catalog(Catalog source, TemporarySchema temporarySchema) {
-this.temporarySchema = temporarySchema; version = source.version; databases = source.databases; tables = source.tables; views = source.views; accounts = source.accounts; tableLocks = source.tableLocks; changingTables = source.changingTables; foreignKeysByChild = source.foreignKeysByChild; foreignKeysByParent = source.foreignKeysByParent; }
+        this.temporarySchema = temporarySchema;
+        version = source.version;
+        databases = source.databases;
+        tables = source.tables;
+        views = source.views;
+        accounts = source.accounts;
+        tableLocks = source.tableLocks;
+        changingTables = source.changingTables;
+        foreignKeysByChild = source.foreignKeysByChild;
+        foreignKeysByParent = source.foreignKeysByParent;
+    }
 
-/** Returns the catalog of a session, whose temporary tables hide other objects in lookups but are not listed. */
-public Catalog withTemporarySchema(TemporarySchema schema) { return schema.equals(temporarySchema) ? this : new Catalog(this, schema); }
+    /** Returns the catalog of a session, whose temporary tables hide other objects in lookups but are not listed. */
+    public Catalog withTemporarySchema(TemporarySchema schema) {
+        return schema.equals(temporarySchema) ? this : new Catalog(this, schema);
+    }
 
-public @Nullable Table findTemporaryTable(QualifiedName name) { return temporarySchema.findTable(name); }
+    public @Nullable Table findTemporaryTable(QualifiedName name) {
+        return temporarySchema.findTable(name);
+    }
 
-public long getVersion() {
+    public long getVersion() {
         return version;
     }
 
@@ -97,7 +116,9 @@ public long getVersion() {
         return changingTables;
     }
 
-    public @Nullable Table findTable(QualifiedName name) { Table temporary = findTemporaryTable(name); return temporary != null ? temporary : tables.get(name);
+    public @Nullable Table findTable(QualifiedName name) {
+        Table temporary = findTemporaryTable(name);
+        return temporary != null ? temporary : tables.get(name);
     }
 
     /** Returns the base table, or throws error 1049, 1146 or, for a view, 1347. */

@@ -13,9 +13,9 @@ public final class CatalogKeys {
     public static final int FIRST_USER_KEYSPACE_ID = 64;
 
     /** The keyspaces from this id on belong to temporary tables. They exist only within a session. */
-public static final int FIRST_TEMPORARY_KEYSPACE_ID = 1 << 30;
+    public static final int FIRST_TEMPORARY_KEYSPACE_ID = 1 << 30;
 
-/** The keyspace of the locks of GET_LOCK. */
+    /** The keyspace of the locks of GET_LOCK. */
     public static final int NAMED_LOCK_KEYSPACE_ID = 3;
 
     static final byte ACCOUNT_KIND = 'a';

@@ -47,7 +47,7 @@ public record Column(
                     type.length() * type.collation().getCharacterSet().getMaxBytesPerCharacter(), type.collation());
         } else if (type.isInteger() && !type.equals(SqlType.BOOLEAN)) {
             boolean fitsInt = type.kind() == TypeKind.BIGINT && type.getDisplayLength() < SqlType.INT.length();
-type = SqlType.ofInteger(fitsInt ? TypeKind.INT : type.kind(), type.unsigned());
+            type = SqlType.ofInteger(fitsInt ? TypeKind.INT : type.kind(), type.unsigned());
         }
         boolean hasDefault = !nullable && !type.isLargeObject() && (type.isNumeric() || type.isString());
         ValueSource source =

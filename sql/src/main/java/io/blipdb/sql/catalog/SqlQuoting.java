@@ -1,9 +1,9 @@
 package io.blipdb.sql.catalog;
 
-import io.blipdb.sql.account.RoleGrant;
 import static java.util.stream.Collectors.joining;
 
 import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.account.RoleGrant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +30,11 @@ public final class SqlQuoting {
         return quoteIdentifier(name.user()) + "@" + quoteIdentifier(name.host());
     }
 
-    public static String quoteRoles(List<RoleGrant> roles) { return roles.stream().map(grant -> quoteAccount(grant.role())).collect(joining(",")); }
+    public static String quoteRoles(List<RoleGrant> roles) {
+        return roles.stream().map(grant -> quoteAccount(grant.role())).collect(joining(","));
+    }
 
-public static String quoteString(String text) {
+    public static String quoteString(String text) {
         String escaped = text.replace("\\", "\\\\")
                 .replace("'", "''")
                 .replace("\0", "\\0")

@@ -69,9 +69,11 @@ public final class Table {
         return getIndexes().getFirst();
     }
 
-    public boolean isTemporary() { return getPrimaryIndex().keyspaceId() >= CatalogKeys.FIRST_TEMPORARY_KEYSPACE_ID; }
+    public boolean isTemporary() {
+        return getPrimaryIndex().keyspaceId() >= CatalogKeys.FIRST_TEMPORARY_KEYSPACE_ID;
+    }
 
-public boolean hasHiddenPrimaryKey() {
+    public boolean hasHiddenPrimaryKey() {
         return getColumns().getLast().isRowId();
     }
 

@@ -1,8 +1,8 @@
 package io.blipdb.sql.catalog;
 
-import org.jspecify.annotations.Nullable;
 import io.blipdb.sql.account.AccountName;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stored query.
@@ -21,7 +21,8 @@ public record View(
         List<String> queryColumnNames,
         String algorithm,
         AccountName definer,
-        boolean invokerSecurity, @Nullable String checkOption) {
+        boolean invokerSecurity,
+        @Nullable String checkOption) {
 
     public View withName(QualifiedName newName) {
         return new View(
@@ -31,6 +32,8 @@ public record View(
                 columnNames,
                 queryColumnNames,
                 algorithm,
-                definer, invokerSecurity, checkOption);
+                definer,
+                invokerSecurity,
+                checkOption);
     }
 }

@@ -1,26 +1,26 @@
 package io.blipdb.sql.ddl;
 
-import io.blipdb.sql.type.TypeKind;
-import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.catalog.ValueSource;
-import io.blipdb.sql.type.SqlType;
-import io.blipdb.sql.catalog.Column;
-import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.PrivilegeScope;
+import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.online.SchemaChanges;
 import io.blipdb.sql.ddl.table.TableAlteration;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.TableElement;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableOptions;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -46,8 +46,10 @@ final class AlterTableStatement {
         StatementContext session = context.session();
         Table target = TableAlteration.applyActions(table, statement.actions(), session)
                 .build(table, editor::allocateId);
-        if (session.isStrict() && session.hasSqlMode("NO_ZERO_DATE")) { rejectImplicitZeroDates(table, target, editor); }
-QualifiedName newName = table.getQualifiedName();
+        if (session.isStrict() && session.hasSqlMode("NO_ZERO_DATE")) {
+            rejectImplicitZeroDates(table, target, editor);
+        }
+        QualifiedName newName = table.getQualifiedName();
         for (AlterAction action : statement.actions()) {
             if (action instanceof AlterAction.SetOptions(TableOptions options)) {
                 TableStatements.initializeCounter(editor, target, options);
@@ -74,13 +76,21 @@ QualifiedName newName = table.getQualifiedName();
     }
 
     /** Existing rows would hold the zero date in a new NOT NULL column that has no default. */
-private static void rejectImplicitZeroDates(Table table, Table target, CatalogEditor editor) {
-for (Column column : target.getColumns()) {
-SqlType type = column.type();
-if (column.slot() >= table.getDefinition().nextSlot() && (type.kind() == TypeKind.DATE || type.kind() == TypeKind.DATETIME) && !column.nullable() && column.source().kind() == ValueSource.Kind.NONE && editor.hasRows(table)) {
-throw new SqlException(ErrorCode.INCORRECT_TEMPORAL_VALUE_FOR_FIELD, type.getName(), "0000-00-00", column.name(), 1); } } }
+    private static void rejectImplicitZeroDates(Table table, Table target, CatalogEditor editor) {
+        for (Column column : target.getColumns()) {
+            SqlType type = column.type();
+            if (column.slot() >= table.getDefinition().nextSlot()
+                    && (type.kind() == TypeKind.DATE || type.kind() == TypeKind.DATETIME)
+                    && !column.nullable()
+                    && column.source().kind() == ValueSource.Kind.NONE
+                    && editor.hasRows(table)) {
+                throw new SqlException(
+                        ErrorCode.INCORRECT_TEMPORAL_VALUE_FOR_FIELD, type.getName(), "0000-00-00", column.name(), 1);
+            }
+        }
+    }
 
-/** New foreign keys follow the ones that the table keeps. */
+    /** New foreign keys follow the ones that the table keeps. */
     private static List<ForeignKey> getAddedForeignKeys(SchemaStatement.AlterTable statement, Table target) {
         long addedCount = statement.actions().stream()
                 .filter(action -> action instanceof AlterAction.AddConstraint(TableElement.ForeignKeyDefinition _))

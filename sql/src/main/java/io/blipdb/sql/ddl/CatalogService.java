@@ -1,6 +1,5 @@
 package io.blipdb.sql.ddl;
 
-import io.blipdb.sql.executor.ExecutableStatement.Kind;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
@@ -11,6 +10,7 @@ import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.ddl.online.SchemaChangeRecovery;
 import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.ExecutableStatement.Kind;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.parser.tree.AccountStatement;
@@ -43,7 +43,10 @@ public final class CatalogService implements AutoCloseable {
                         ? createPlan(planning, create, TableStatements::createTable)
                         : createPlan(planning, new CreateTableAsSelect(create, planning), CreateTableAsSelect::execute);
             case SchemaStatement.CreateTableLike create ->
-                createPlan(planning, create, (_, context) -> TableStatements.createTableLike(create, planning.getCatalog(), context));
+                createPlan(
+                        planning,
+                        create,
+                        (_, context) -> TableStatements.createTableLike(create, planning.getCatalog(), context));
             case SchemaStatement.AlterTable alter -> createPlan(planning, alter, AlterTableStatement::alterTable);
             case SchemaStatement.DropTable drop -> createPlan(planning, drop, TableStatements::dropTables);
             case SchemaStatement.TruncateTable truncate ->
@@ -64,9 +67,9 @@ public final class CatalogService implements AutoCloseable {
             case AccountStatement.DropUser drop -> createPlan(planning, drop, UserStatements::dropUsers);
             case AccountStatement.RenameUser rename -> createPlan(planning, rename, UserStatements::renameUsers);
             case AccountStatement.GrantRoles grant -> createPlan(planning, grant, RoleStatements::grantRoles);
-case AccountStatement.RevokeRoles revoke -> createPlan(planning, revoke, RoleStatements::revokeRoles);
-case AccountStatement.SetDefaultRoles set -> createPlan(planning, set, RoleStatements::setDefaultRoles);
-case AccountStatement.Grant grant -> createPlan(planning, grant, GrantStatements::grantPrivileges);
+            case AccountStatement.RevokeRoles revoke -> createPlan(planning, revoke, RoleStatements::revokeRoles);
+            case AccountStatement.SetDefaultRoles set -> createPlan(planning, set, RoleStatements::setDefaultRoles);
+            case AccountStatement.Grant grant -> createPlan(planning, grant, GrantStatements::grantPrivileges);
             case AccountStatement.Revoke revoke -> createPlan(planning, revoke, GrantStatements::revokePrivileges);
         };
     }

@@ -1,30 +1,16 @@
 package io.blipdb.sql.ddl;
 
-import io.blipdb.sql.catalog.NameResolver;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
-import io.blipdb.replication.ColumnMask;
-import io.blipdb.replication.Cursor;
-import io.blipdb.replication.Keys;
-import io.blipdb.replication.LockMode;
-import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.account.Privilege;
-import io.blipdb.sql.catalog.Catalog;
-import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.edit.TableEdits;
-import io.blipdb.sql.ddl.table.Identifiers;
-import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.executor.ResultColumn;
-import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.SchemaStatement;
-import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.planner.PlanningContext;
-import io.blipdb.sql.planner.QueryPlanner;
 import java.util.List;
 
 /** CREATE TABLE ... AS SELECT: creates the table, inserts in a second transaction, and drops the table if that fails. */
@@ -36,16 +22,21 @@ final class CreateTableAsSelect {
     CreateTableAsSelect(SchemaStatement.CreateTable statement, PlanningContext planning) {
         this.statement = statement;
         this.selection = SelectedColumns.describe(requireNonNull(statement.query()), planning);
-if (planning.getCatalog().findTemporaryTable(new NameResolver(planning.getDefaultDatabase()).resolveTable(statement.name())) != null) {
-throw SqlException.unsupported("CREATE TABLE ... SELECT under the name of a temporary table"); } }
+        if (planning.getCatalog()
+                        .findTemporaryTable(
+                                new NameResolver(planning.getDefaultDatabase()).resolveTable(statement.name()))
+                != null) {
+            throw SqlException.unsupported("CREATE TABLE ... SELECT under the name of a temporary table");
+        }
+    }
 
     void execute(DefinitionContext context) {
         QualifiedName name = context.authorizeTable(statement.name(), Privilege.CREATE, Privilege.INSERT);
-        
+
         if (!TableStatements.createTableWithColumns(statement, selection.columns(), context)) {
             return;
         }
-        
+
         try {
             context.setAffectedRowCount(context.session().executeNested(selection.createInsert(statement.name())));
         } catch (SqlException | TransactionException failure) {
@@ -70,8 +61,4 @@ throw SqlException.unsupported("CREATE TABLE ... SELECT under the name of a temp
                     "Table " + name + " may remain: " + failure.getMessage());
         }
     }
-
-    
-
-    
 }

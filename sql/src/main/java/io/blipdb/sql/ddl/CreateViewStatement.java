@@ -53,7 +53,8 @@ final class CreateViewStatement {
                 queryColumnNames,
                 statement.algorithm(),
                 authorizeDefiner(context),
-                statement.invokerSecurity(), statement.checkOption());
+                statement.invokerSecurity(),
+                statement.checkOption());
         context.executeEdit(editor -> {
             if (replaces && editor.findTable(name) != null) {
                 throw new SqlException(ErrorCode.WRONG_OBJECT, name.database(), name.name(), "VIEW");

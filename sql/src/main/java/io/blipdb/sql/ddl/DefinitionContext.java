@@ -69,10 +69,13 @@ record DefinitionContext(
     }
 
     /** Checks that the session may change {@code account}, counting the privileges of all its roles. */
-void checkManageable(CatalogEditor editor, Account account) {
-if (!account.name().equals(getAccount().name())) { AccessControl.checkManageable(getAccount(), editor.getAccounts().activateRoles(account, _ -> true)); } }
+    void checkManageable(CatalogEditor editor, Account account) {
+        if (!account.name().equals(getAccount().name())) {
+            AccessControl.checkManageable(getAccount(), editor.getAccounts().activateRoles(account, _ -> true));
+        }
+    }
 
-void setAffectedRowCount(long rowCount) {
+    void setAffectedRowCount(long rowCount) {
         sink.setUpdateResult(rowCount, rowCount, 0, "");
     }
 

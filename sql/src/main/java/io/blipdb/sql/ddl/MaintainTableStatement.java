@@ -1,15 +1,15 @@
 package io.blipdb.sql.ddl;
 
-import io.blipdb.sql.executor.ExecutableStatement.Kind;
-import io.blipdb.sql.catalog.Table;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.ExecutableStatement.Kind;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
@@ -56,15 +56,22 @@ final class MaintainTableStatement implements ExecutableStatement {
     public void execute(StatementContext context, ResultSink sink) {
         for (QualifiedName name : names) {
             Table table = catalog.findTable(name);
-if (table == null && !(operation.equals("check") && catalog.findView(name) != null)) {
-addMessage(name, "Error", ErrorCode.NO_SUCH_TABLE.formatMessage(name.database(), name.name()), sink);
-addMessage(name, "status", "Operation failed", sink);
-} else if (operation.equals("repair")) { addMessage(name, "note", "The storage engine for the table doesn't support repair", sink);
-} else {
-List<String> problems = table != null && operation.equals("check") ? new TableCheck(table, context).findProblems() : List.of();
-problems.forEach(problem -> addMessage(name, "Warning", problem, sink));
-addMessage(name, problems.isEmpty() ? "status" : "error", problems.isEmpty() ? "OK" : "Corrupt", sink);
-} } }
+            if (table == null && !(operation.equals("check") && catalog.findView(name) != null)) {
+                addMessage(name, "Error", ErrorCode.NO_SUCH_TABLE.formatMessage(name.database(), name.name()), sink);
+                addMessage(name, "status", "Operation failed", sink);
+            } else if (operation.equals("repair")) {
+                addMessage(name, "note", "The storage engine for the table doesn't support repair", sink);
+            } else {
+                List<String> problems = table != null && operation.equals("check")
+                        ? new TableCheck(table, context).findProblems()
+                        : List.of();
+                problems.forEach(problem -> addMessage(name, "Warning", problem, sink));
+                addMessage(name, problems.isEmpty() ? "status" : "error", problems.isEmpty() ? "OK" : "Corrupt", sink);
+            }
+        }
+    }
 
-private void addMessage(QualifiedName name, String type, String text, ResultSink sink) { sink.addRow(new Object[] {name.toString(), operation, type, text}); }
+    private void addMessage(QualifiedName name, String type, String text, ResultSink sink) {
+        sink.addRow(new Object[] {name.toString(), operation, type, text});
+    }
 }

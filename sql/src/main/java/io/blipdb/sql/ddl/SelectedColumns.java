@@ -1,33 +1,58 @@
 package io.blipdb.sql.ddl;
 
-import io.blipdb.sql.ddl.table.Identifiers;
-import io.blipdb.sql.planner.QueryPlanner;
-import io.blipdb.sql.parser.tree.WriteStatement;
-import io.blipdb.sql.parser.tree.TableName;
-import io.blipdb.sql.executor.ResultColumn;
-import io.blipdb.sql.planner.PlanningContext;
-import io.blipdb.sql.parser.tree.ExpressionNode;
-import java.util.List;
-import io.blipdb.sql.catalog.Column;
-import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.catalog.Catalog;
 import com.google.common.collect.Lists;
-import io.blipdb.sql.parser.tree.Query;
-import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.ddl.table.Identifiers;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.executor.ResultColumn;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.parser.tree.WriteStatement;
+import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.QueryPlanner;
+import java.util.List;
+
 /** The query of CREATE TABLE ... AS SELECT, and the columns that it contributes to the table. */
 public record SelectedColumns(Query query, List<Column> columns) {
-public static SelectedColumns describe(Query query, PlanningContext planning) {
-List<Column> columns = QueryPlanner.planQuery(query, planning).getResultColumns().stream().map(column -> deriveColumn(column, planning.getCatalog())).toList();
-Identifiers.checkDistinct(Lists.transform(columns, Column::name), ErrorCode.DUP_FIELDNAME);
-return new SelectedColumns(query, columns);
-}
+    public static SelectedColumns describe(Query query, PlanningContext planning) {
+        List<Column> columns = QueryPlanner.planQuery(query, planning).getResultColumns().stream()
+                .map(column -> deriveColumn(column, planning.getCatalog()))
+                .toList();
+        Identifiers.checkDistinct(Lists.transform(columns, Column::name), ErrorCode.DUP_FIELDNAME);
+        return new SelectedColumns(query, columns);
+    }
 
-/** Returns the statement that fills the new table. */
-public WriteStatement createInsert(TableName table) {
-return new WriteStatement.Insert(table, WriteStatement.DuplicateHandling.ERROR, columns.stream().map(column -> new ExpressionNode.ColumnReference(null, null, column.name())).toList(), List.of(), query, null, List.of());
-}
+    /** Returns the statement that fills the new table. */
+    public WriteStatement createInsert(TableName table) {
+        return new WriteStatement.Insert(
+                table,
+                WriteStatement.DuplicateHandling.ERROR,
+                columns.stream()
+                        .map(column -> new ExpressionNode.ColumnReference(null, null, column.name()))
+                        .toList(),
+                List.of(),
+                query,
+                null,
+                List.of());
+    }
 
-/** A selected table column keeps its default and comment; any other column defaults to its type's zero value. */
-private static Column deriveColumn(ResultColumn result, Catalog catalog) { ResultColumn.Origin origin = result.origin(); Table table = origin == null ? null : catalog.findTable(new QualifiedName(origin.databaseName(), origin.tableName())); if (origin != null && table != null && table.findColumnPosition(origin.columnName()) >= 0) { Column column = table.getColumns().get(table.findColumnPosition(origin.columnName())); if (!column.isGenerated() && !column.isAutoIncrement()) { return column.withName(result.name()).withType(column.type(), result.nullable()).withVisibility(true); } } return Column.ofComputedValue(result.name(), result.type(), result.nullable()); }
+    /** A selected table column keeps its default and comment; any other column defaults to its type's zero value. */
+    private static Column deriveColumn(ResultColumn result, Catalog catalog) {
+        ResultColumn.Origin origin = result.origin();
+        Table table =
+                origin == null ? null : catalog.findTable(new QualifiedName(origin.databaseName(), origin.tableName()));
+        if (origin != null && table != null && table.findColumnPosition(origin.columnName()) >= 0) {
+            Column column = table.getColumns().get(table.findColumnPosition(origin.columnName()));
+            if (!column.isGenerated() && !column.isAutoIncrement()) {
+                return column.withName(result.name())
+                        .withType(column.type(), result.nullable())
+                        .withVisibility(true);
+            }
+        }
+        return Column.ofComputedValue(result.name(), result.type(), result.nullable());
+    }
 }

@@ -1,41 +1,54 @@
 package io.blipdb.sql.ddl;
 
-import io.blipdb.replication.LockMode;
 import io.blipdb.replication.ColumnMask;
-import java.util.Arrays;
-import io.blipdb.sql.catalog.Index;
-import java.util.function.Predicate;
-import java.util.List;
-import io.blipdb.sql.catalog.Table;
-import java.util.ArrayList;
-import io.blipdb.sql.catalog.IndexEntry;
-import io.blipdb.replication.Keys;
-import io.blipdb.sql.catalog.IndexLayout;
 import io.blipdb.replication.Cursor;
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.LockMode;
+import io.blipdb.sql.catalog.Index;
+import io.blipdb.sql.catalog.IndexEntry;
+import io.blipdb.sql.catalog.IndexLayout;
+import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.executor.StatementContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+
 /** CHECK TABLE: verifies, on the statement's snapshot, that each secondary index has exactly the entries of the rows. */
 record TableCheck(Table table, StatementContext context) {
-List<String> findProblems() {
-List<String> problems = new ArrayList<>();
-long rowCount = countEntries(table.getPrimaryIndex(), _ -> true);
-for (IndexLayout index : table.getLayout().getSecondaryLayouts()) {
-long entryCount = countEntries(index.getIndex(), _ -> true);
-long indexedCount = countEntries(table.getPrimaryIndex(), row -> hasEntry(index, row));
-if (entryCount != rowCount || indexedCount != rowCount) {
-problems.add("Index '%s' has %d entries, which match %d of %d rows".formatted(index.getIndex().name(), entryCount, indexedCount, rowCount)); }
-}
-return problems;
-}
+    List<String> findProblems() {
+        List<String> problems = new ArrayList<>();
+        long rowCount = countEntries(table.getPrimaryIndex(), _ -> true);
+        for (IndexLayout index : table.getLayout().getSecondaryLayouts()) {
+            long entryCount = countEntries(index.getIndex(), _ -> true);
+            long indexedCount = countEntries(table.getPrimaryIndex(), row -> hasEntry(index, row));
+            if (entryCount != rowCount || indexedCount != rowCount) {
+                problems.add("Index '%s' has %d entries, which match %d of %d rows"
+                        .formatted(index.getIndex().name(), entryCount, indexedCount, rowCount));
+            }
+        }
+        return problems;
+    }
 
-private boolean hasEntry(IndexLayout index, Cursor row) {
-IndexEntry entry = index.encodeEntry(table.getLayout().decodeRow(row.getValue()), row.getKey());
-return Arrays.equals(entry.value(), context.getTransaction().getUncertified(entry.key()));
-}
+    private boolean hasEntry(IndexLayout index, Cursor row) {
+        IndexEntry entry = index.encodeEntry(table.getLayout().decodeRow(row.getValue()), row.getKey());
+        return Arrays.equals(entry.value(), context.getTransaction().getUncertified(entry.key()));
+    }
 
-private long countEntries(Index index, Predicate<Cursor> filter) {
-long count = 0;
-try (Cursor cursor = context.getTransaction().scan(Keys.getKeyspaceStart(index.keyspaceId()), Keys.getKeyspaceEnd(index.keyspaceId()), false, ColumnMask.EXISTENCE, LockMode.PLAIN)) {
-while (cursor.next()) { context.countExaminedRow(); count += filter.test(cursor) ? 1 : 0; } }
-return count;
-}
+    private long countEntries(Index index, Predicate<Cursor> filter) {
+        long count = 0;
+        try (Cursor cursor = context.getTransaction()
+                .scan(
+                        Keys.getKeyspaceStart(index.keyspaceId()),
+                        Keys.getKeyspaceEnd(index.keyspaceId()),
+                        false,
+                        ColumnMask.EXISTENCE,
+                        LockMode.PLAIN)) {
+            while (cursor.next()) {
+                context.countExaminedRow();
+                count += filter.test(cursor) ? 1 : 0;
+            }
+        }
+        return count;
+    }
 }

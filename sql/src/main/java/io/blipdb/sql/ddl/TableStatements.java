@@ -1,8 +1,8 @@
 package io.blipdb.sql.ddl;
 
-import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.catalog.AutoIncrementCounter;
+import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.ResolvedForeignKey;
@@ -43,12 +43,19 @@ final class TableStatements {
         });
     }
 
-    static void createTableLike(SchemaStatement.CreateTableLike statement, Catalog sessionCatalog, DefinitionContext context) {
-QualifiedName name = context.authorizeTable(statement.name(), Privilege.CREATE);
-Table temporarySource = sessionCatalog.findTemporaryTable(context.names().resolveTable(statement.source()));
-storeNewTable(name, statement.ifNotExists(), context, editor -> {
-Table source = temporarySource != null ? temporarySource : editor.getOriginalCatalog().getTable(context.authorizeTable(statement.source(), Privilege.SELECT));
-return TableDraft.copyOf(source, name).build(null, editor::allocateId); }); }
+    static void createTableLike(
+            SchemaStatement.CreateTableLike statement, Catalog sessionCatalog, DefinitionContext context) {
+        QualifiedName name = context.authorizeTable(statement.name(), Privilege.CREATE);
+        Table temporarySource =
+                sessionCatalog.findTemporaryTable(context.names().resolveTable(statement.source()));
+        storeNewTable(name, statement.ifNotExists(), context, editor -> {
+            Table source = temporarySource != null
+                    ? temporarySource
+                    : editor.getOriginalCatalog()
+                            .getTable(context.authorizeTable(statement.source(), Privilege.SELECT));
+            return TableDraft.copyOf(source, name).build(null, editor::allocateId);
+        });
+    }
 
     static void initializeCounter(CatalogEditor editor, Table table, TableOptions options) {
         if (options.autoIncrement() != null && options.autoIncrement() != 0) {

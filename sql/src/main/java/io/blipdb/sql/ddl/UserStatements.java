@@ -1,6 +1,5 @@
 package io.blipdb.sql.ddl;
 
-import io.blipdb.sql.account.RoleGrant;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
@@ -12,6 +11,7 @@ import io.blipdb.sql.account.AuthenticationPlugin;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -50,7 +50,13 @@ final class UserStatements {
 
                             editor.putAccount(applySpecification(
                                     new Account(name, Credential.NO_PASSWORD, false), user, statement.options()));
-statement.defaultRoles().forEach(role -> RoleStatements.addRole(editor, context, user.user(), new RoleGrant(context.resolveAccount(role), false, true)));
+                            statement
+                                    .defaultRoles()
+                                    .forEach(role -> RoleStatements.addRole(
+                                            editor,
+                                            context,
+                                            user.user(),
+                                            new RoleGrant(context.resolveAccount(role), false, true)));
                         }
                     }
                 });
@@ -107,7 +113,8 @@ statement.defaultRoles().forEach(role -> RoleStatements.addRole(editor, context,
                                     account.credential(),
                                     account.locked(),
                                     account.tlsRequired(),
-                                    account.grants(), account.roles()));
+                                    account.grants(),
+                                    account.roles()));
                             editor.removeAccount(account.name());
                         });
             }
@@ -138,8 +145,7 @@ statement.defaultRoles().forEach(role -> RoleStatements.addRole(editor, context,
             CatalogEditor editor, DefinitionContext context, @Nullable UserName user, List<AccountName> skippedNames) {
         AccountName name = context.resolveAccount(user);
         Optional<Account> account = Optional.ofNullable(editor.findAccount(name));
-        account.ifPresentOrElse(
-                target -> context.checkManageable(editor, target), () -> skippedNames.add(name));
+        account.ifPresentOrElse(target -> context.checkManageable(editor, target), () -> skippedNames.add(name));
         return account;
     }
 
@@ -166,7 +172,8 @@ statement.defaultRoles().forEach(role -> RoleStatements.addRole(editor, context,
                 createCredential(user, account),
                 requireNonNullElse(options.locked(), account.locked()),
                 requireNonNullElse(options.requireTls(), account.tlsRequired()),
-                account.grants(), account.roles());
+                account.grants(),
+                account.roles());
     }
 
     private static Credential createCredential(UserSpecification user, Account account) {

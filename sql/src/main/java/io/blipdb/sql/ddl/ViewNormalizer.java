@@ -1,11 +1,11 @@
 package io.blipdb.sql.ddl;
 
-import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.error.SqlException;
 import static java.util.stream.Collectors.joining;
 
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SqlQuoting;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.metadata.ViewDescriber;
 import io.blipdb.sql.parser.QueryRewriter;
 import io.blipdb.sql.parser.tree.SchemaStatement;
@@ -43,8 +43,10 @@ final class ViewNormalizer extends ViewDescriber {
     /** Tables of the view's own database stay unqualified, so that a dump can be restored under another name. */
     @Override
     public void recordTableName(TableName name, QualifiedName resolvedName) {
-        if (getCatalog().findTemporaryTable(resolvedName) != null) { throw new SqlException(ErrorCode.VIEW_SELECT_TMPTABLE, name.name()); }
-if (name.database() == null && viewDatabase != null) {
+        if (getCatalog().findTemporaryTable(resolvedName) != null) {
+            throw new SqlException(ErrorCode.VIEW_SELECT_TMPTABLE, name.name());
+        }
+        if (name.database() == null && viewDatabase != null) {
             rewriter.replaceTableName(name, SqlQuoting.quoteName(resolvedName, viewDatabase));
         }
     }

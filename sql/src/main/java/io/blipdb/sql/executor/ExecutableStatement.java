@@ -27,7 +27,9 @@ public interface ExecutableStatement {
     }
 
     /** Returns whether the session's open transaction commits before the statement starts. */
-default boolean commitsFirst() { return getKind() == Kind.DEFINITION; }
+    default boolean commitsFirst() {
+        return getKind() == Kind.DEFINITION;
+    }
 
-void execute(StatementContext context, ResultSink sink);
+    void execute(StatementContext context, ResultSink sink);
 }

@@ -47,7 +47,11 @@ public record FrameSlots(int[] indexes) {
     }
 
     /** Restores each of {@code rows} and passes it to {@code consumer}. Returns false if the consumer stopped. */
-    public boolean replayRows(Iterable<@Nullable Object[]> rows, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+    public boolean replayRows(
+            Iterable<@Nullable Object[]> rows,
+            @Nullable Object[] frame,
+            StatementContext context,
+            RowConsumer consumer) {
         for (@Nullable Object[] row : rows) {
             context.countWork(RowWork.BUFFERED);
             restoreValues(row, frame);

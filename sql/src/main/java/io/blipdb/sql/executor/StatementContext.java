@@ -1,11 +1,10 @@
 package io.blipdb.sql.executor;
 
-import io.blipdb.sql.executor.spill.SpillFile;
-import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.WouldBlockException;
-import io.blipdb.sql.executor.write.AutoIncrementAllocator;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.executor.spill.SpillFile;
+import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import java.io.InputStream;
@@ -32,8 +31,8 @@ public interface StatementContext extends EvaluationContext {
     /** Returns the account of the rows that this execution buffers. The session resets it after each execution. */
     MemoryAccount getMemoryAccount();
 
-/** Creates a file for rows that do not fit in memory. The session closes it at the end of the execution. */
-SpillFile createSpillFile();
+    /** Creates a file for rows that do not fit in memory. The session closes it at the end of the execution. */
+    SpillFile createSpillFile();
 
     /** Returns {@code sql_select_limit}, at most {@link Long#MAX_VALUE}: the row limit of a SELECT without LIMIT. */
     long getSelectLimit();

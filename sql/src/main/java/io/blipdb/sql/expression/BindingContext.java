@@ -17,6 +17,6 @@ public interface BindingContext {
     /** Throws error 1193 if there is no such variable. */
     SqlType getSystemVariableType(VariableScope scope, String name);
 
-/** Returns whether {@code sql_mode} contains the flag {@code name}. The plan is valid only while that holds. */
-boolean hasSqlMode(String name);
+    /** Returns whether {@code sql_mode} contains the flag {@code name}. The plan is valid only while that holds. */
+    boolean hasSqlMode(String name);
 }

@@ -1,41 +1,64 @@
 package io.blipdb.sql.expression;
 
 import com.google.common.collect.Comparators;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.Arrays;
 import io.blipdb.sql.type.SqlType;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** CASE: the result of the first true condition. {@code results} has one more element, the ELSE result. */
 public final class CaseSelection implements Expression {
-private final SqlType type;
-private final List<Expression> conditions;
-private final List<Expression> results;
-private final Expression[] convertedResults;
-private final boolean nullable;
-private final Variability variability;
-private final Coercibility coercibility;
+    private final SqlType type;
+    private final List<Expression> conditions;
+    private final List<Expression> results;
+    private final Expression[] convertedResults;
+    private final boolean nullable;
+    private final Variability variability;
+    private final Coercibility coercibility;
 
-public CaseSelection(SqlType type, List<Expression> conditions, List<Expression> results) {
-this.type = type; this.conditions = conditions; this.results = results;
-convertedResults = results.stream().map(result -> Coercions.coerceFamily(result, type)).toArray(Expression[]::new);
-nullable = Arrays.stream(convertedResults).anyMatch(Expression::nullable);
-variability = Variability.CONSTANT.combineWith(conditions).combineWith(results);
-coercibility = Comparators.min(Coercions.findStrongestCoercibility(results), Coercibility.LITERAL).adjustTo(type);
-}
+    public CaseSelection(SqlType type, List<Expression> conditions, List<Expression> results) {
+        this.type = type;
+        this.conditions = conditions;
+        this.results = results;
+        convertedResults = results.stream()
+                .map(result -> Coercions.coerceFamily(result, type))
+                .toArray(Expression[]::new);
+        nullable = Arrays.stream(convertedResults).anyMatch(Expression::nullable);
+        variability = Variability.CONSTANT.combineWith(conditions).combineWith(results);
+        coercibility = Comparators.min(Coercions.findStrongestCoercibility(results), Coercibility.LITERAL)
+                .adjustTo(type);
+    }
 
-CaseSelection convertResults(SqlType target) { return new CaseSelection(target, conditions, results); }
+    CaseSelection convertResults(SqlType target) {
+        return new CaseSelection(target, conditions, results);
+    }
 
-@Override public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
-int index = 0;
-while (index < conditions.size() && !conditions.get(index).isTrue(row, context)) { index++; }
-return convertedResults[index].evaluate(row, context);
-}
+    @Override
+    public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
+        int index = 0;
+        while (index < conditions.size() && !conditions.get(index).isTrue(row, context)) {
+            index++;
+        }
+        return convertedResults[index].evaluate(row, context);
+    }
 
-@Override public SqlType type() { return type; }
+    @Override
+    public SqlType type() {
+        return type;
+    }
 
-@Override public boolean nullable() { return nullable; }
+    @Override
+    public boolean nullable() {
+        return nullable;
+    }
 
-@Override public Variability variability() { return variability; }
+    @Override
+    public Variability variability() {
+        return variability;
+    }
 
-@Override public Coercibility coercibility() { return coercibility; }
+    @Override
+    public Coercibility coercibility() {
+        return coercibility;
+    }
 }

@@ -29,9 +29,10 @@ public final class Coercions {
             return new UserVariableValue(variable.name(), target);
         }
         if (operand instanceof CaseSelection selection && source.isNumeric() && target.isString()) {
-// The text of a number keeps the scale of its branch.
-return selection.convertResults(target); }
-boolean canFail = target.isTemporal() && !source.isTemporal();
+            // The text of a number keeps the scale of its branch.
+            return selection.convertResults(target);
+        }
+        boolean canFail = target.isTemporal() && !source.isTemporal();
         Expression converted = Derivation.of(target)
                 .withNullable(operand.nullable() || canFail)
                 .apply(
@@ -81,9 +82,11 @@ boolean canFail = target.isTemporal() && !source.isTemporal();
     }
 
     /** Like {@link #getNumericType} for negation, ABS and rounding, which take a date or time as a DOUBLE. */
-public static SqlType getUnaryNumericType(SqlType type) { return type.isTemporal() ? SqlType.DOUBLE : getNumericType(type); }
+    public static SqlType getUnaryNumericType(SqlType type) {
+        return type.isTemporal() ? SqlType.DOUBLE : getNumericType(type);
+    }
 
-/** Returns the type that holds the value of any of {@code alternatives}. */
+    /** Returns the type that holds the value of any of {@code alternatives}. */
     public static SqlType unifyTypes(List<Expression> alternatives) {
         SqlType type = alternatives.stream().map(Expression::type).reduce(SqlType.NULL, CommonTypes::unify);
         return type.isString() ? type.withCollation(resolveResultCollation(alternatives, type.collation())) : type;

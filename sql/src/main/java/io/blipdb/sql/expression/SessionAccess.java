@@ -24,9 +24,9 @@ public interface SessionAccess {
     String getCurrentUser();
 
     /** Returns the quoted names of the active roles, or NONE. */
-String getCurrentRoles();
+    String getCurrentRoles();
 
-long getConnectionId();
+    long getConnectionId();
 
     long getLastInsertId();
 

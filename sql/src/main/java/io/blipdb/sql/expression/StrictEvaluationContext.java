@@ -1,8 +1,8 @@
 package io.blipdb.sql.expression;
 
-import io.blipdb.sql.type.ConversionContext;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.ConversionContext;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.HashMap;
@@ -23,9 +23,11 @@ public class StrictEvaluationContext implements EvaluationContext {
     }
 
     /** Takes the time zone, time and SQL mode of {@code session}. */
-public StrictEvaluationContext(ConversionContext session) { this(session.getTimeZone(), session.getStatementTime(), session::hasSqlMode); }
+    public StrictEvaluationContext(ConversionContext session) {
+        this(session.getTimeZone(), session.getStatementTime(), session::hasSqlMode);
+    }
 
-@Override
+    @Override
     public ZoneId getTimeZone() {
         return timeZone;
     }

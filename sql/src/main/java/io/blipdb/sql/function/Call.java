@@ -1,11 +1,11 @@
 package io.blipdb.sql.function;
 
-import io.blipdb.sql.expression.ConstantFolding;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Constant;
+import io.blipdb.sql.expression.ConstantFolding;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;

@@ -1,8 +1,5 @@
 package io.blipdb.sql.function;
 
-import java.util.Objects;
-import io.blipdb.sql.type.TypeKind;
-import io.blipdb.sql.type.convert.Conversions;
 import io.blipdb.sql.expression.CachedValue;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Constant;
@@ -15,10 +12,13 @@ import io.blipdb.sql.expression.operator.Logic;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
+import io.blipdb.sql.type.convert.Conversions;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Functions that select one of their arguments. */
@@ -43,21 +43,27 @@ public final class ControlFlowFunctions {
     }
 
     private static Expression bindNullIf(Call call) {
-        Expression result = CachedValue.shareOperand(call.get(0), value -> Conditionals.createCase(List.of(Comparisons.create(ComparisonOperator.EQUAL, value, call.get(1))), List.of(Constant.NULL, value)));
-return result.type().isTemporal() || result.type().kind() == TypeKind.YEAR ? Coercions.coerceTo(result, SqlType.ofVarchar(call.getDisplayLength(0))) : result;
+        Expression result = CachedValue.shareOperand(
+                call.get(0),
+                value -> Conditionals.createCase(
+                        List.of(Comparisons.create(ComparisonOperator.EQUAL, value, call.get(1))),
+                        List.of(Constant.NULL, value)));
+        return result.type().isTemporal() || result.type().kind() == TypeKind.YEAR
+                ? Coercions.coerceTo(result, SqlType.ofVarchar(call.getDisplayLength(0)))
+                : result;
     }
 
     private static Expression bindExtreme(Call call, int direction) {
         SqlType commonType = Coercions.unifyTypes(call.arguments());
-SqlType resultType = commonType.kind() == TypeKind.JSON ? SqlType.JSON_TEXT : commonType;
+        SqlType resultType = commonType.kind() == TypeKind.JSON ? SqlType.JSON_TEXT : commonType;
         // Strings are compared as dates if any argument is one, although the result is a string.
         SqlType type = call.arguments().stream()
                 .map(Expression::type)
                 .filter(candidate -> resultType.isString() && candidate.hasDate())
                 .reduce(CommonTypes::unify)
                 .orElse(resultType);
-        Operand<List<Object>> candidates = Operand.ofAll(
-                call.convertFrom(0, index -> asCandidate(call.get(index), type)));
+        Operand<List<Object>> candidates =
+                Operand.ofAll(call.convertFrom(0, index -> asCandidate(call.get(index), type)));
         Comparator<Object> order = (left, right) -> direction * Integer.signum(Values.compare(type, left, right));
         // Among equal strings, GREATEST returns the last and LEAST the first.
         return Coercions.coerceTo(
@@ -70,12 +76,16 @@ SqlType resultType = commonType.kind() == TypeKind.JSON ? SqlType.JSON_TEXT : co
     }
 
     /** An invalid date, such as the 0 of {@code IFNULL(date, 0)}, competes as the zero date. */
-private static Operand<Object> asCandidate(Expression argument, SqlType type) {
-if (!type.hasDate()) { return Operand.asValue(Coercions.coerceFamily(argument, type)); }
-return Operand.asValue(argument).map((value, context) -> Objects.requireNonNullElse(Conversions.convert(value, argument.type(), type, context), Values.getImplicitDefault(type)));
-}
+    private static Operand<Object> asCandidate(Expression argument, SqlType type) {
+        if (!type.hasDate()) {
+            return Operand.asValue(Coercions.coerceFamily(argument, type));
+        }
+        return Operand.asValue(argument)
+                .map((value, context) -> Objects.requireNonNullElse(
+                        Conversions.convert(value, argument.type(), type, context), Values.getImplicitDefault(type)));
+    }
 
-/** INTERVAL(value, limits...) is the index of the first limit above the value, or -1 for NULL. */
+    /** INTERVAL(value, limits...) is the index of the first limit above the value, or -1 for NULL. */
     private static Expression bindInterval(Call call) {
         List<Expression> results = IntStream.range(-1, call.size())
                 .<Expression>mapToObj(index -> new Constant((long) index, SqlType.BIGINT))

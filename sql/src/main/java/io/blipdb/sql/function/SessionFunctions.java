@@ -41,7 +41,11 @@ public final class SessionFunctions {
                 "current_user",
                 NAME_TYPE,
                 (_, context) -> context.getSession().getCurrentUser());
-        defineProperty(registry, "current_role", NAME_TYPE, (_, context) -> context.getSession().getCurrentRoles());
+        defineProperty(
+                registry,
+                "current_role",
+                NAME_TYPE,
+                (_, context) -> context.getSession().getCurrentRoles());
         defineProperty(
                 registry,
                 "version",

@@ -41,7 +41,8 @@ final class CreateStatementText {
         table.getChecks().stream()
                 .sorted(Comparator.comparing(CheckConstraint::name, String.CASE_INSENSITIVE_ORDER))
                 .forEach(check -> elements.add(formatCheck(check)));
-        return (table.isTemporary() ? "CREATE TEMPORARY TABLE " : "CREATE TABLE ") + SqlQuoting.quoteIdentifier(table.getName()) + elements
+        return (table.isTemporary() ? "CREATE TEMPORARY TABLE " : "CREATE TABLE ")
+                + SqlQuoting.quoteIdentifier(table.getName()) + elements
                 + " ENGINE=" + FeatureRows.ENGINE_NAME
                 + (nextAutoIncrement == null || nextAutoIncrement == 1
                         ? ""
@@ -57,7 +58,8 @@ final class CreateStatementText {
                 + (view.columnNames().equals(view.queryColumnNames())
                         ? ""
                         : " " + SqlQuoting.quoteIdentifiers(view.columnNames()))
-                + " AS " + view.queryText() + (view.checkOption() == null ? "" : " WITH " + view.checkOption() + " CHECK OPTION");
+                + " AS " + view.queryText()
+                + (view.checkOption() == null ? "" : " WITH " + view.checkOption() + " CHECK OPTION");
     }
 
     private static String formatCharacterSet(Collation collation, String collatePrefix) {

@@ -129,8 +129,6 @@ final class ListingPlanner {
         }
     }
 
-    
-
     private static boolean matchesPattern(@Nullable String pattern, String name, SqlType type) {
         if (pattern == null) {
             return true;

@@ -18,12 +18,10 @@ import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.executor.SessionMetadata;
 import io.blipdb.sql.executor.StatementContext;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the rows of a system table are computed from. It lists only accessible objects that pass {@code nameFilter}. */
-record MetadataSource(
-        Catalog catalog, TransactionManager manager, StatementContext context, NameFilter nameFilter) {
+record MetadataSource(Catalog catalog, TransactionManager manager, StatementContext context, NameFilter nameFilter) {
     /** The only catalog name, in the sense of the SQL standard. */
     static final String CATALOG_NAME = "def";
 
@@ -35,14 +33,20 @@ record MetadataSource(
         return getSession().getAccount();
     }
 
-    List<Table> getTables() { Table temporary = nameFilter.findTemporaryTable(catalog); if (temporary != null) { return List.of(temporary); }
+    List<Table> getTables() {
+        Table temporary = nameFilter.findTemporaryTable(catalog);
+        if (temporary != null) {
+            return List.of(temporary);
+        }
         return catalog.getTables().stream()
                 .filter(table -> isListed(table.getQualifiedName()))
                 .toList();
     }
 
     List<View> getViews() {
-        return catalog.getViews().stream().filter(view -> isListed(view.name()) && nameFilter.findTemporaryTable(catalog) == null).toList();
+        return catalog.getViews().stream()
+                .filter(view -> isListed(view.name()) && nameFilter.findTemporaryTable(catalog) == null)
+                .toList();
     }
 
     List<QualifiedName> getSystemTableNames() {

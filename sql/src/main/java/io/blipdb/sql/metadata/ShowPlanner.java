@@ -1,17 +1,17 @@
 package io.blipdb.sql.metadata;
 
-import io.blipdb.sql.catalog.SqlQuoting;
-import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.error.ErrorCode;
@@ -135,9 +135,15 @@ public final class ShowPlanner {
                 throw new SqlException(ErrorCode.NONEXISTING_GRANT, name.user(), name.host());
             }
             AccountRows.addGrantStatements(user == null ? reader : account, rows);
-for (boolean adminOption : List.of(false, true)) {
-List<RoleGrant> roles = account.roles().stream().filter(grant -> grant.adminOption() == adminOption).toList();
-if (!roles.isEmpty()) { rows.addRow("GRANT " + SqlQuoting.quoteRoles(roles) + " TO " + SqlQuoting.quoteAccount(name) + (adminOption ? " WITH ADMIN OPTION" : "")); } }
+            for (boolean adminOption : List.of(false, true)) {
+                List<RoleGrant> roles = account.roles().stream()
+                        .filter(grant -> grant.adminOption() == adminOption)
+                        .toList();
+                if (!roles.isEmpty()) {
+                    rows.addRow("GRANT " + SqlQuoting.quoteRoles(roles) + " TO " + SqlQuoting.quoteAccount(name)
+                            + (adminOption ? " WITH ADMIN OPTION" : ""));
+                }
+            }
         });
     }
 

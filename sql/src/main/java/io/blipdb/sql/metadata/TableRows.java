@@ -1,6 +1,5 @@
 package io.blipdb.sql.metadata;
 
-import java.util.Objects;
 import static io.blipdb.sql.metadata.MetadataSource.CATALOG_NAME;
 
 import io.blipdb.replication.RangeEstimate;
@@ -16,6 +15,7 @@ import io.blipdb.sql.type.Collation;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** The rows of SCHEMATA, TABLES and VIEWS. */

@@ -73,8 +73,6 @@ public class ViewDescriber extends SessionlessBindingContext implements Planning
         return manager;
     }
 
-    
-
     @Override
     public @Nullable VirtualTable findVirtualTable(String databaseName, String tableName) {
         return SystemTables.findTable(new QualifiedName(databaseName, tableName), this);

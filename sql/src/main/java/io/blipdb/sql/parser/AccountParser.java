@@ -1,8 +1,8 @@
 package io.blipdb.sql.parser;
 
-import io.blipdb.sql.parser.tree.AccountStatement;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.AccountStatement;
 import io.blipdb.sql.parser.tree.AccountStatement.AccountOptions;
 import io.blipdb.sql.parser.tree.AccountStatement.AlterUser;
 import io.blipdb.sql.parser.tree.AccountStatement.CreateUser;
@@ -24,16 +24,23 @@ final class AccountParser {
 
     static CreateUser parseCreateUser(TokenCursor tokens) {
         boolean ifNotExists = SchemaParser.acceptIfNotExists(tokens);
-        return new CreateUser(tokens.parseList(AccountParser::parseSpecification), tokens.acceptSequence("DEFAULT", "ROLE") ? RoleParser.parseNames(tokens) : List.of(), ifNotExists, parseOptions(tokens));
+        return new CreateUser(
+                tokens.parseList(AccountParser::parseSpecification),
+                tokens.acceptSequence("DEFAULT", "ROLE") ? RoleParser.parseNames(tokens) : List.of(),
+                ifNotExists,
+                parseOptions(tokens));
     }
 
     static AccountStatement parseAlterUser(TokenCursor tokens) {
         boolean ifExists = tokens.acceptSequence("IF", "EXISTS");
         List<UserSpecification> users = tokens.parseList(AccountParser::parseSpecification);
-UserName first = users.getFirst().user();
-if (first != null && users.equals(List.of(new UserSpecification(first, null, null, null))) && tokens.acceptSequence("DEFAULT", "ROLE")) {
-return new AccountStatement.SetDefaultRoles(RoleParser.parseSelection(tokens), List.of(first)); }
-return new AlterUser(users, ifExists, parseOptions(tokens));
+        UserName first = users.getFirst().user();
+        if (first != null
+                && users.equals(List.of(new UserSpecification(first, null, null, null)))
+                && tokens.acceptSequence("DEFAULT", "ROLE")) {
+            return new AccountStatement.SetDefaultRoles(RoleParser.parseSelection(tokens), List.of(first));
+        }
+        return new AlterUser(users, ifExists, parseOptions(tokens));
     }
 
     static AlterUser parseSetPassword(TokenCursor tokens) {
@@ -44,7 +51,10 @@ return new AlterUser(users, ifExists, parseOptions(tokens));
         return new AlterUser(List.of(specification), false, new AccountOptions(null, null));
     }
 
-    static AccountStatement parseGrant(TokenCursor tokens) { if (RoleParser.isAtRoleList(tokens)) { return RoleParser.parseGrant(tokens); }
+    static AccountStatement parseGrant(TokenCursor tokens) {
+        if (RoleParser.isAtRoleList(tokens)) {
+            return RoleParser.parseGrant(tokens);
+        }
         List<String> privileges = tokens.parseList(AccountParser::parsePrivilege);
         PrivilegeLevel level = parseLevel(tokens);
         tokens.expect("TO");
@@ -57,7 +67,10 @@ return new AlterUser(users, ifExists, parseOptions(tokens));
         return grant;
     }
 
-    static AccountStatement parseRevoke(TokenCursor tokens) { if (RoleParser.isAtRoleList(tokens)) { return RoleParser.parseRevoke(tokens); }
+    static AccountStatement parseRevoke(TokenCursor tokens) {
+        if (RoleParser.isAtRoleList(tokens)) {
+            return RoleParser.parseRevoke(tokens);
+        }
         if (tokens.acceptSequence("IF", "EXISTS")) {
             throw SqlException.unsupported("REVOKE IF EXISTS");
         }
@@ -154,7 +167,7 @@ return new AlterUser(users, ifExists, parseOptions(tokens));
         while (tokens.isAt(TokenType.WORD) && !tokens.isAt("ON") && !isAtGrantee(tokens)) {
             words.add(tokens.advance().keyword());
         }
-        
+
         if (words.isEmpty()) {
             throw tokens.createError("expected a privilege");
         }
@@ -169,7 +182,7 @@ return new AlterUser(users, ifExists, parseOptions(tokens));
     }
 
     private static PrivilegeLevel parseLevel(TokenCursor tokens) {
-        
+
         tokens.expect("ON");
         tokens.rejectUnsupported("privileges on a ", "FUNCTION", "PROCEDURE");
         tokens.accept("TABLE");

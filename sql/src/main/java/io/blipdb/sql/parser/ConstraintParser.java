@@ -1,11 +1,10 @@
 package io.blipdb.sql.parser;
 
-import io.blipdb.sql.parser.tree.ExpressionNode;
-import io.blipdb.sql.parser.tree.ExpressionNodes;
-import java.util.ArrayList;
 import com.google.common.collect.ImmutableSet;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.parser.tree.StoredExpression;
 import io.blipdb.sql.parser.tree.TableElement;
 import io.blipdb.sql.parser.tree.TableElement.CheckDefinition;
@@ -15,6 +14,7 @@ import io.blipdb.sql.parser.tree.TableElement.IndexKind;
 import io.blipdb.sql.parser.tree.TableElement.IndexedColumn;
 import io.blipdb.sql.parser.tree.TableElement.ReferenceOption;
 import io.blipdb.sql.parser.tree.TableName;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -65,24 +65,30 @@ final class ConstraintParser {
     }
 
     /**
- * Parses a parenthesized expression. Its text excludes these parentheses, but as in MySQL an operator has its own,
- * which ORMs strip when they read the definition.
- */
-static StoredExpression parseStoredCondition(TokenCursor tokens) {
-List<Token> consumedTokens = new ArrayList<>();
-ExpressionNode node = tokens.parseParenthesized(_ -> tokens.parseRecorded(ExpressionParser::parseExpression, consumedTokens));
-String text = StoredText.formatTokens(consumedTokens, tokens);
-boolean isOperator = !(node instanceof ExpressionNode.FunctionCall || node instanceof ExpressionNode.Cast || ExpressionNodes.getChildren(node).isEmpty());
-return new StoredExpression(node, isOperator && !isParenthesized(consumedTokens) ? "(" + text + ")" : text);
-}
+     * Parses a parenthesized expression. Its text excludes these parentheses, but as in MySQL an operator has its own,
+     * which ORMs strip when they read the definition.
+     */
+    static StoredExpression parseStoredCondition(TokenCursor tokens) {
+        List<Token> consumedTokens = new ArrayList<>();
+        ExpressionNode node =
+                tokens.parseParenthesized(_ -> tokens.parseRecorded(ExpressionParser::parseExpression, consumedTokens));
+        String text = StoredText.formatTokens(consumedTokens, tokens);
+        boolean isOperator = !(node instanceof ExpressionNode.FunctionCall
+                || node instanceof ExpressionNode.Cast
+                || ExpressionNodes.getChildren(node).isEmpty());
+        return new StoredExpression(node, isOperator && !isParenthesized(consumedTokens) ? "(" + text + ")" : text);
+    }
 
-private static boolean isParenthesized(List<Token> expression) {
-int depth = 0;
-for (Token token : expression.subList(0, expression.size() - 1)) {
-depth += token.getNestingChange();
-if (depth == 0) { return false; } }
-return true;
-}
+    private static boolean isParenthesized(List<Token> expression) {
+        int depth = 0;
+        for (Token token : expression.subList(0, expression.size() - 1)) {
+            depth += token.getNestingChange();
+            if (depth == 0) {
+                return false;
+            }
+        }
+        return true;
+    }
 
     static ForeignKeyDefinition parseReferences(
             TokenCursor tokens, @Nullable String name, @Nullable String indexName, List<String> columns) {

@@ -2,7 +2,6 @@ package io.blipdb.sql.parser;
 
 import static java.util.Objects.requireNonNull;
 
-import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.Between;
@@ -151,7 +150,10 @@ final class ExpressionParser {
             throw tokens.createError("expected IN, BETWEEN, LIKE or REGEXP");
         }
         if (tokens.acceptSequence("SOUNDS", "LIKE")) {
-            return new Comparison(ComparisonOperator.EQUAL, new FunctionCall("SOUNDEX", List.of(operand)), new FunctionCall("SOUNDEX", List.of(ArithmeticParser.parseArithmetic(tokens))));
+            return new Comparison(
+                    ComparisonOperator.EQUAL,
+                    new FunctionCall("SOUNDEX", List.of(operand)),
+                    new FunctionCall("SOUNDEX", List.of(ArithmeticParser.parseArithmetic(tokens))));
         }
         if (tokens.accept("MEMBER")) {
             tokens.accept("OF");

@@ -1,7 +1,5 @@
 package io.blipdb.sql.parser;
 
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
 import io.blipdb.sql.error.SqlException;
@@ -14,7 +12,9 @@ import io.blipdb.sql.parser.tree.ExpressionNode.FunctionCall;
 import io.blipdb.sql.parser.tree.ExpressionNode.InsertedValue;
 import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
 import io.blipdb.sql.parser.tree.ExpressionNode.RowConstructor;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Parses calls of scalar functions, and normalizes those with their own syntax. */
 final class FunctionParser {
@@ -93,7 +93,7 @@ final class FunctionParser {
             case "DEFAULT" -> new DefaultValue(NameParser.parseColumnReference(tokens));
             case "VALUES" -> new InsertedValue(NameParser.parseColumnReference(tokens));
             case "JSON_VALUE" -> parseJsonValue(tokens);
-case "ROW" -> parseRow(tokens);
+            case "ROW" -> parseRow(tokens);
             default -> parsePlainArguments(tokens, name);
         };
     }
@@ -101,26 +101,39 @@ case "ROW" -> parseRow(tokens);
     private static FunctionCall parsePlainArguments(TokenCursor tokens, String name) {
         List<ExpressionNode> arguments =
                 tokens.isAt(")") ? List.of() : tokens.parseList(ExpressionParser::parseExpression);
-        if (name.equals("WEIGHT_STRING")) { tokens.rejectUnsupported(name + " with ", "AS"); }
+        if (name.equals("WEIGHT_STRING")) {
+            tokens.rejectUnsupported(name + " with ", "AS");
+        }
         return new FunctionCall(name, arguments);
     }
 
     private static FunctionCall parseJsonValue(TokenCursor tokens) {
-ExpressionNode document = ExpressionParser.parseExpression(tokens);
-ExpressionNode path = ExpressionParser.parseAfter(tokens, ",");
-DataType type = tokens.accept("RETURNING") ? DataTypeParser.parseCastType(tokens) : DataType.of(DataType.Name.CHAR, 512L);
-Cast typedNull = new Cast(Literal.NULL, type.characterSet() == null ? type.withCollation("utf8mb4_0900_bin") : type);
-Map<String, ExpressionNode> defaultsByEvent = new HashMap<>();
-while (!tokens.isAt(")")) {
-tokens.rejectUnsupported("JSON_VALUE with ", "ERROR");
-ExpressionNode value = tokens.accept("NULL") ? Literal.NULL : ExpressionParser.parseAfter(tokens, "DEFAULT");
-tokens.expect("ON");
-defaultsByEvent.put(tokens.expectAny("EMPTY", "ERROR"), value);
-}
-return new FunctionCall("JSON_VALUE", List.of(document, path, typedNull, defaultsByEvent.getOrDefault("EMPTY", Literal.NULL), defaultsByEvent.getOrDefault("ERROR", Literal.NULL)));
-}
+        ExpressionNode document = ExpressionParser.parseExpression(tokens);
+        ExpressionNode path = ExpressionParser.parseAfter(tokens, ",");
+        DataType type = tokens.accept("RETURNING")
+                ? DataTypeParser.parseCastType(tokens)
+                : DataType.of(DataType.Name.CHAR, 512L);
+        Cast typedNull =
+                new Cast(Literal.NULL, type.characterSet() == null ? type.withCollation("utf8mb4_0900_bin") : type);
+        Map<String, ExpressionNode> defaultsByEvent = new HashMap<>();
+        while (!tokens.isAt(")")) {
+            tokens.rejectUnsupported("JSON_VALUE with ", "ERROR");
+            ExpressionNode value =
+                    tokens.accept("NULL") ? Literal.NULL : ExpressionParser.parseAfter(tokens, "DEFAULT");
+            tokens.expect("ON");
+            defaultsByEvent.put(tokens.expectAny("EMPTY", "ERROR"), value);
+        }
+        return new FunctionCall(
+                "JSON_VALUE",
+                List.of(
+                        document,
+                        path,
+                        typedNull,
+                        defaultsByEvent.getOrDefault("EMPTY", Literal.NULL),
+                        defaultsByEvent.getOrDefault("ERROR", Literal.NULL)));
+    }
 
-private static RowConstructor parseRow(TokenCursor tokens) {
+    private static RowConstructor parseRow(TokenCursor tokens) {
         List<ExpressionNode> values = tokens.parseList(ExpressionParser::parseExpression);
         if (values.size() < 2) {
             throw tokens.createError("ROW requires at least two values");

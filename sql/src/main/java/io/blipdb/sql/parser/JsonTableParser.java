@@ -1,6 +1,5 @@
 package io.blipdb.sql.parser;
 
-import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.DataType;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.TableReference.JsonColumn;
@@ -26,11 +25,22 @@ final class JsonTableParser {
         return new JsonTable(document, rowPath, columns, NameParser.parseIdentifier(tokens));
     }
 
-    private static List<JsonColumn> parseColumns(TokenCursor tokens) { tokens.expect("COLUMNS"); return tokens.parseParenthesizedList(JsonTableParser::parseColumn); }
+    private static List<JsonColumn> parseColumns(TokenCursor tokens) {
+        tokens.expect("COLUMNS");
+        return tokens.parseParenthesizedList(JsonTableParser::parseColumn);
+    }
 
-private static JsonColumn parseColumn(TokenCursor tokens) {
-        if (tokens.acceptSequence("NESTED", "PATH") ) {
-return new JsonColumn("", JsonColumnKind.VALUE, DataType.of(DataType.Name.JSON, null), LiteralParser.parseString(tokens), JSON_NULL, JSON_NULL, tokens.parseNested(JsonTableParser::parseColumns)); }
+    private static JsonColumn parseColumn(TokenCursor tokens) {
+        if (tokens.acceptSequence("NESTED", "PATH")) {
+            return new JsonColumn(
+                    "",
+                    JsonColumnKind.VALUE,
+                    DataType.of(DataType.Name.JSON, null),
+                    LiteralParser.parseString(tokens),
+                    JSON_NULL,
+                    JSON_NULL,
+                    tokens.parseNested(JsonTableParser::parseColumns));
+        }
         String name = NameParser.parseIdentifier(tokens);
         if (tokens.acceptSequence("FOR", "ORDINALITY")) {
             return new JsonColumn(
@@ -39,7 +49,8 @@ return new JsonColumn("", JsonColumnKind.VALUE, DataType.of(DataType.Name.JSON, 
                     DataType.of(DataType.Name.BIGINT, null),
                     "$",
                     JSON_NULL,
-                    JSON_NULL, List.of());
+                    JSON_NULL,
+                    List.of());
         }
         DataType type = DataTypeParser.parseColumnType(tokens);
         String collation = NameParser.parseOptionalCollation(tokens);
@@ -60,6 +71,7 @@ return new JsonColumn("", JsonColumnKind.VALUE, DataType.of(DataType.Name.JSON, 
                 collation == null ? type : type.withCollation(collation),
                 path,
                 defaultsByEvent.getOrDefault("EMPTY", JSON_NULL),
-                defaultsByEvent.getOrDefault("ERROR", JSON_NULL), List.of());
+                defaultsByEvent.getOrDefault("ERROR", JSON_NULL),
+                List.of());
     }
 }

@@ -1,9 +1,9 @@
 package io.blipdb.sql.parser;
 
-import java.util.regex.Pattern;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.SqlException;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 
 /**
  * Finds the boundaries of tokens. It runs over every text statement, cached or not, so it allocates nothing;
@@ -14,9 +14,10 @@ final class Lexer {
     private static final int SERVER_VERSION = 80499;
 
     /** SET_VAR of anything but a tuning variable. */
-private static final Pattern SEMANTIC_HINT = Pattern.compile("SET_VAR(?!\\s*\\(\\s*(optimizer_\\w+|\\w+_size)\\s*=)", Pattern.CASE_INSENSITIVE);
+    private static final Pattern SEMANTIC_HINT =
+            Pattern.compile("SET_VAR(?!\\s*\\(\\s*(optimizer_\\w+|\\w+_size)\\s*=)", Pattern.CASE_INSENSITIVE);
 
-private static final int VERSION_DIGIT_COUNT = 5;
+    private static final int VERSION_DIGIT_COUNT = 5;
     private static final char BYTE_ORDER_MARK = 0xFEFF;
 
     private final String sql;

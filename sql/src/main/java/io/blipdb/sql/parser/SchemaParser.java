@@ -44,7 +44,6 @@ final class SchemaParser {
         "AGGREGATE",
         "TRIGGER",
         "EVENT",
-        
         "SERVER",
         "TABLESPACE",
         "UNDO",
@@ -58,7 +57,8 @@ final class SchemaParser {
 
     static Statement parseCreate(TokenCursor tokens) {
         ConstraintParser.rejectUnsupportedIndexKind(tokens);
-        if (tokens.isAt("TABLE") || tokens.isAt("TEMPORARY")) { return parseCreateTable(tokens);
+        if (tokens.isAt("TABLE") || tokens.isAt("TEMPORARY")) {
+            return parseCreateTable(tokens);
         }
         if (tokens.acceptAny("DATABASE", "SCHEMA")) {
             boolean ifNotExists = acceptIfNotExists(tokens);
@@ -73,8 +73,10 @@ final class SchemaParser {
         if (tokens.accept("USER")) {
             return AccountParser.parseCreateUser(tokens);
         }
-        if (tokens.accept("ROLE")) { return RoleParser.parseCreateRole(tokens); }
-return parseView(tokens, tokens.acceptSequence("OR", "REPLACE") ? ViewMode.CREATE_OR_REPLACE : ViewMode.CREATE);
+        if (tokens.accept("ROLE")) {
+            return RoleParser.parseCreateRole(tokens);
+        }
+        return parseView(tokens, tokens.acceptSequence("OR", "REPLACE") ? ViewMode.CREATE_OR_REPLACE : ViewMode.CREATE);
     }
 
     static Statement parseAlter(TokenCursor tokens) {
@@ -100,11 +102,14 @@ return parseView(tokens, tokens.acceptSequence("OR", "REPLACE") ? ViewMode.CREAT
             return completeIndexStatement(tokens, NameParser.parseTableName(tokens), action);
         }
         boolean temporary = tokens.accept("TEMPORARY");
-String object = temporary ? tokens.expectAny("TABLE", "TABLES") : tokens.expectAny("TABLE", "TABLES", "VIEW", "DATABASE", "SCHEMA", "USER", "ROLE");
+        String object = temporary
+                ? tokens.expectAny("TABLE", "TABLES")
+                : tokens.expectAny("TABLE", "TABLES", "VIEW", "DATABASE", "SCHEMA", "USER", "ROLE");
         boolean ifExists = tokens.acceptSequence("IF", "EXISTS");
         return switch (object) {
             case "DATABASE", "SCHEMA" -> new DropDatabase(NameParser.parseIdentifier(tokens), ifExists);
-            case "USER", "ROLE" -> new AccountStatement.DropUser(tokens.parseList(AccountParser::parseUserName), ifExists);
+            case "USER", "ROLE" ->
+                new AccountStatement.DropUser(tokens.parseList(AccountParser::parseUserName), ifExists);
             case "VIEW" -> new DropView(parseDroppedNames(tokens), ifExists);
             default -> new DropTable(parseDroppedNames(tokens), temporary, ifExists);
         };
@@ -128,10 +133,11 @@ String object = temporary ? tokens.expectAny("TABLE", "TABLES") : tokens.expectA
         tokens.acceptAny("NO_WRITE_TO_BINLOG", "LOCAL");
         tokens.expectAny("TABLE", "TABLES");
         List<TableName> names = tokens.parseList(NameParser::parseTableName);
-        while (tokens.acceptAny("QUICK", "FAST", "MEDIUM", "EXTENDED", "CHANGED") || tokens.acceptSequence("FOR", "UPGRADE")) {
-// InnoDB ignores these options too.
-}
-if (tokens.isAt(1, "HISTOGRAM")) {
+        while (tokens.acceptAny("QUICK", "FAST", "MEDIUM", "EXTENDED", "CHANGED")
+                || tokens.acceptSequence("FOR", "UPGRADE")) {
+            // InnoDB ignores these options too.
+        }
+        if (tokens.isAt(1, "HISTOGRAM")) {
             throw SqlException.unsupported("histograms");
         }
         return new MaintainTable(operation, names);
@@ -157,7 +163,9 @@ if (tokens.isAt(1, "HISTOGRAM")) {
         return List.copyOf(elements);
     }
 
-    private static SchemaStatement parseCreateTable(TokenCursor tokens) { boolean temporary = tokens.accept("TEMPORARY"); tokens.expect("TABLE");
+    private static SchemaStatement parseCreateTable(TokenCursor tokens) {
+        boolean temporary = tokens.accept("TEMPORARY");
+        tokens.expect("TABLE");
         boolean ifNotExists = acceptIfNotExists(tokens);
         TableName name = NameParser.parseTableName(tokens);
         if (tokens.accept("LIKE")) {
@@ -172,7 +180,7 @@ if (tokens.isAt(1, "HISTOGRAM")) {
                 tokens.isAt("(") && !QueryParser.isAtQuery(tokens) ? parseTableElements(tokens) : List.of();
         TableOptions options = requireNonNullElse(TableOptionParser.parseTableOptions(tokens, true), TableOptions.NONE);
         boolean partitioned = PartitionParser.acceptPartitioning(tokens);
-tokens.rejectUnsupported("CREATE TABLE ... ", "IGNORE", "REPLACE");
+        tokens.rejectUnsupported("CREATE TABLE ... ", "IGNORE", "REPLACE");
         Query query = tokens.accept("AS") || QueryParser.isAtQuery(tokens) ? QueryParser.parseQuery(tokens) : null;
         return new CreateTable(name, temporary, ifNotExists, elements, options, partitioned, query);
     }
@@ -214,7 +222,10 @@ tokens.rejectUnsupported("CREATE TABLE ... ", "IGNORE", "REPLACE");
         List<Token> queryTokens = new ArrayList<>();
         Query query = tokens.parseRecorded(QueryParser::parseQuery, queryTokens);
         String checkOption = null;
-if (tokens.accept("WITH")) { checkOption = !tokens.accept("CASCADED") && tokens.accept("LOCAL") ? "LOCAL" : "CASCADED"; tokens.expect("CHECK", "OPTION"); }
+        if (tokens.accept("WITH")) {
+            checkOption = !tokens.accept("CASCADED") && tokens.accept("LOCAL") ? "LOCAL" : "CASCADED";
+            tokens.expect("CHECK", "OPTION");
+        }
         return new CreateView(
                 name,
                 mode,
@@ -222,7 +233,9 @@ if (tokens.accept("WITH")) { checkOption = !tokens.accept("CASCADED") && tokens.
                 query,
                 StoredText.formatTokens(queryTokens, tokens),
                 algorithm,
-                definer, invokerSecurity, checkOption);
+                definer,
+                invokerSecurity,
+                checkOption);
     }
 
     /** RESTRICT and CASCADE have no effect in MySQL. */

@@ -55,9 +55,13 @@ final class SelectParser {
                 : List.of();
         ExpressionNode where = ExpressionParser.parseClause(tokens, "WHERE");
         boolean withRollup = tokens.isAt(3, "(") && tokens.acceptSequence("GROUP", "BY", "ROLLUP");
-List<ExpressionNode> groupBy = List.of();
-if (withRollup) { groupBy = tokens.parseParenthesizedList(ExpressionParser::parseExpression); }
-else if (tokens.acceptSequence("GROUP", "BY")) { groupBy = tokens.parseList(ExpressionParser::parseExpression); withRollup = tokens.acceptSequence("WITH", "ROLLUP"); }
+        List<ExpressionNode> groupBy = List.of();
+        if (withRollup) {
+            groupBy = tokens.parseParenthesizedList(ExpressionParser::parseExpression);
+        } else if (tokens.acceptSequence("GROUP", "BY")) {
+            groupBy = tokens.parseList(ExpressionParser::parseExpression);
+            withRollup = tokens.acceptSequence("WITH", "ROLLUP");
+        }
         ExpressionNode having = ExpressionParser.parseClause(tokens, "HAVING");
         List<NamedWindow> windows =
                 tokens.accept("WINDOW") ? tokens.parseList(SelectParser::parseNamedWindow) : List.of();

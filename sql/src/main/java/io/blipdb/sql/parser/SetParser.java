@@ -1,12 +1,11 @@
 package io.blipdb.sql.parser;
 
-import io.blipdb.sql.parser.tree.SessionStatement;
 import com.google.common.base.Ascii;
-import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
 import io.blipdb.sql.parser.tree.ExpressionNode.SystemVariable;
+import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.SessionStatement.SetVariables;
 import io.blipdb.sql.parser.tree.SetItem;
 import io.blipdb.sql.parser.tree.SetItem.SetCharacterSet;
@@ -24,8 +23,12 @@ final class SetParser {
     private SetParser() {}
 
     static Statement parseSet(TokenCursor tokens) {
-        if (tokens.accept("ROLE")) { return new SessionStatement.SetRole(tokens.accept("DEFAULT") ? null : RoleParser.parseSelection(tokens)); }
-if (tokens.acceptSequence("DEFAULT", "ROLE")) { return RoleParser.parseSetDefaultRole(tokens); }
+        if (tokens.accept("ROLE")) {
+            return new SessionStatement.SetRole(tokens.accept("DEFAULT") ? null : RoleParser.parseSelection(tokens));
+        }
+        if (tokens.acceptSequence("DEFAULT", "ROLE")) {
+            return RoleParser.parseSetDefaultRole(tokens);
+        }
         tokens.rejectUnsupported("SET ", "RESOURCE");
         if (tokens.accept("PASSWORD")) {
             return AccountParser.parseSetPassword(tokens);

@@ -75,7 +75,6 @@ final class TableOptionParser {
     private boolean acceptTableOption() {
         tokens.rejectUnsupported(
                 "the table option ",
-                
                 "DATA",
                 "INDEX",
                 "UNION",

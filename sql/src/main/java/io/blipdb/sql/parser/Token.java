@@ -29,6 +29,8 @@ record Token(
         return (String) requireNonNull(requireNonNull(literal).value());
     }
 
-/** Returns 1 for an opening parenthesis, -1 for a closing one, and otherwise 0. */
-int getNestingChange() { return keyword.equals("(") ? 1 : keyword.equals(")") ? -1 : 0; }
+    /** Returns 1 for an opening parenthesis, -1 for a closing one, and otherwise 0. */
+    int getNestingChange() {
+        return keyword.equals("(") ? 1 : keyword.equals(")") ? -1 : 0;
+    }
 }

@@ -1,11 +1,11 @@
 package io.blipdb.sql.planner;
 
-import io.blipdb.sql.account.Accounts;
-import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.Accounts;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.View;
@@ -28,8 +28,6 @@ public interface PlanningContext extends BindingContext {
     /** Returns the source of size estimates. */
     TransactionManager getTransactionManager();
 
-    
-
     /** Returns the system table with this name, or null if there is none. */
     @Nullable
     VirtualTable findVirtualTable(String databaseName, String tableName);
@@ -39,11 +37,17 @@ public interface PlanningContext extends BindingContext {
 
     /** Requires {@code privilege} from the definer of the last definer view of {@code views}, or else from the user. */
     default void requireTablePrivilege(Privilege privilege, QualifiedName object, List<View> views) {
-        if (views.isEmpty() && getCatalog().findTemporaryTable(object) != null) { return; }
-RequiredPrivilege required = RequiredPrivilege.ofTable(privilege, object.database(), object.name());
+        if (views.isEmpty() && getCatalog().findTemporaryTable(object) != null) {
+            return;
+        }
+        RequiredPrivilege required = RequiredPrivilege.ofTable(privilege, object.database(), object.name());
         for (View view : views.reversed()) {
             if (!view.invokerSecurity()) {
-                Accounts accounts = getCatalog().getAccounts(); Account definer = accounts.findAccount(view.definer()); if (definer == null || !accounts.activateRoles(definer, RoleGrant::activeByDefault).hasPrivilege(privilege, required.scope())) {
+                Accounts accounts = getCatalog().getAccounts();
+                Account definer = accounts.findAccount(view.definer());
+                if (definer == null
+                        || !accounts.activateRoles(definer, RoleGrant::activeByDefault)
+                                .hasPrivilege(privilege, required.scope())) {
                     throw new SqlException(
                             ErrorCode.VIEW_INVALID,
                             view.name().database(),

@@ -36,7 +36,7 @@ public final class QueryPlanner {
     private QueryPlanner() {}
 
     /** Plans a query whose values another statement assigns to columns or variables. */
-public static ExecutableStatement planQuery(Query query, PlanningContext context) {
+    public static ExecutableStatement planQuery(Query query, PlanningContext context) {
         PlanningState state = new PlanningState(context);
         state.disableRounding(query);
         return planWithOperator(query, state, source -> source);

@@ -1,17 +1,17 @@
 package io.blipdb.sql.planner;
 
-import io.blipdb.sql.catalog.ValueSource;
-import io.blipdb.sql.expression.Constant;
-import io.blipdb.sql.expression.Expression;
-import io.blipdb.sql.type.Values;
-import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.error.SqlException;
 import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.ValueSource;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultColumn;
+import io.blipdb.sql.expression.Constant;
+import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.type.Values;
 
 /** The column at the zero-based {@code position} of a table in a FROM clause. */
 public record TableColumn(SourceTable table, int position) {
@@ -53,12 +53,21 @@ public record TableColumn(SourceTable table, int position) {
         return table.isOuterJoined() ? new RowValue(value.index(), value.type(), true) : value;
     }
 
-/** Binds {@code DEFAULT(column)}. */
-public Expression bindDefault() {
-Table baseTable = table.getTable();
-if (baseTable == null) { throw SqlException.unsupported("DEFAULT() of a view or derived table"); }
-Column column = baseTable.getColumns().get(position);
-if (column.source().expression() != null) { throw new SqlException(ErrorCode.DEFAULT_AS_VAL_GENERATED); }
-if (!column.nullable() && column.source().kind() == ValueSource.Kind.NONE) { throw new SqlException(ErrorCode.NO_DEFAULT_FOR_FIELD, column.name()); }
-return new Constant(column.isAutoIncrement() ? Values.getImplicitDefault(column.type()) : column.decodeConstantDefault(), column.type()); }
+    /** Binds {@code DEFAULT(column)}. */
+    public Expression bindDefault() {
+        Table baseTable = table.getTable();
+        if (baseTable == null) {
+            throw SqlException.unsupported("DEFAULT() of a view or derived table");
+        }
+        Column column = baseTable.getColumns().get(position);
+        if (column.source().expression() != null) {
+            throw new SqlException(ErrorCode.DEFAULT_AS_VAL_GENERATED);
+        }
+        if (!column.nullable() && column.source().kind() == ValueSource.Kind.NONE) {
+            throw new SqlException(ErrorCode.NO_DEFAULT_FOR_FIELD, column.name());
+        }
+        return new Constant(
+                column.isAutoIncrement() ? Values.getImplicitDefault(column.type()) : column.decodeConstantDefault(),
+                column.type());
+    }
 }

@@ -1,13 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.executor.spill.SpillFile;
-import java.util.ArrayList;
-import io.blipdb.sql.account.Accounts;
-import io.blipdb.sql.account.RoleGrant;
-import java.util.function.Predicate;
-import java.util.Objects;
-import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -17,15 +9,19 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.Accounts;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.PrivilegeScope;
+import io.blipdb.sql.account.RoleGrant;
+import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.SessionMetadata;
-import io.blipdb.sql.executor.write.AutoIncrementAllocator;
+import io.blipdb.sql.executor.spill.SpillFile;
+import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
 import io.blipdb.sql.expression.SessionAccess;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.command.CommandContext;
@@ -42,11 +38,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The services of a session for one statement. It outlives the statement's restarts and retries. */
@@ -65,7 +64,8 @@ final class ExecutionContext implements CommandContext {
     private @Nullable Instant statementTime;
     private @Nullable List<byte[]> localFileChunks;
     private @Nullable IdentityHashMap<Object, Object> executionCache;
-    private @Nullable Stopwatch tableLockWait; private @Nullable List<SpillFile> spillFiles;
+    private @Nullable Stopwatch tableLockWait;
+    private @Nullable List<SpillFile> spillFiles;
     private long assignedInsertId;
     private long generatedId;
     private boolean isStrict;
@@ -105,7 +105,10 @@ final class ExecutionContext implements CommandContext {
                 state.getVariables().setValue(SystemVariable.LAST_INSERT_ID, generatedId);
             }
         } finally {
-            memoryAccount.reset(); if (spillFiles != null) { spillFiles.forEach(SpillFile::close); }
+            memoryAccount.reset();
+            if (spillFiles != null) {
+                spillFiles.forEach(SpillFile::close);
+            }
         }
     }
 
@@ -188,14 +191,18 @@ final class ExecutionContext implements CommandContext {
         return memoryAccount;
     }
 
-    @Override public SpillFile createSpillFile() {
-control.requireWorkerThread();
-if (spillFiles == null) { spillFiles = new ArrayList<>(); }
-spillFiles.removeIf(file -> !file.isOpen());
-spillFiles.add(session.getEngine().createSpillFile());
-return spillFiles.getLast(); }
+    @Override
+    public SpillFile createSpillFile() {
+        control.requireWorkerThread();
+        if (spillFiles == null) {
+            spillFiles = new ArrayList<>();
+        }
+        spillFiles.removeIf(file -> !file.isOpen());
+        spillFiles.add(session.getEngine().createSpillFile());
+        return spillFiles.getLast();
+    }
 
-@Override
+    @Override
     public void reserveValueMemory(Object producer, long sizeBytes) {
         memoryAccount.reserveForComputedValue(producer, sizeBytes);
     }
@@ -222,7 +229,10 @@ return spillFiles.getLast(); }
 
     @Override
     public AutoIncrementSequence getAutoIncrementSequence(Table table) {
-return table.isTemporary() ? state.getTemporaryTables().getSequence(table) : session.getEngine().getAutoIncrementAllocator().getSequence(table); }
+        return table.isTemporary()
+                ? state.getTemporaryTables().getSequence(table)
+                : session.getEngine().getAutoIncrementAllocator().getSequence(table);
+    }
 
     @Override
     public long getAutoIncrementStep() {
@@ -257,9 +267,12 @@ return table.isTemporary() ? state.getTemporaryTables().getSequence(table) : ses
         return new NestedWrite(session, control).executeAndCommit(statement);
     }
 
-    @Override public void executeWrite(WriteStatement statement, ResultSink sink) { new NestedWrite(session, control).executeIn(state.getTransaction().getTransaction(), statement, sink); }
+    @Override
+    public void executeWrite(WriteStatement statement, ResultSink sink) {
+        new NestedWrite(session, control).executeIn(state.getTransaction().getTransaction(), statement, sink);
+    }
 
-@Override
+    @Override
     public ZoneId getTimeZone() {
         return state.getVariables().getTimeZone();
     }
@@ -312,13 +325,21 @@ return table.isTemporary() ? state.getTemporaryTables().getSequence(table) : ses
         return requireNonNull(account);
     }
 
-    @Override public Account getStoredAccount() {
-Accounts accounts = session.getEngine().getLocalCatalog().getLatest(control.canBlock()).getAccounts();
-return Objects.requireNonNullElse(accounts.findAccount(getAccount().name()), getAccount()); }
+    @Override
+    public Account getStoredAccount() {
+        Accounts accounts = session.getEngine()
+                .getLocalCatalog()
+                .getLatest(control.canBlock())
+                .getAccounts();
+        return Objects.requireNonNullElse(accounts.findAccount(getAccount().name()), getAccount());
+    }
 
-@Override public void setActiveRoles(Predicate<RoleGrant> isActive) { session.setActiveRoles(isActive); }
+    @Override
+    public void setActiveRoles(Predicate<RoleGrant> isActive) {
+        session.setActiveRoles(isActive);
+    }
 
-@Override
+    @Override
     public TransactionManager getTransactionManager() {
         return session.getEngine().getTransactionManager();
     }

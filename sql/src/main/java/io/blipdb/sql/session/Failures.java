@@ -49,7 +49,10 @@ final class Failures {
     static boolean isAccessDenied(Throwable failure) {
         return failure instanceof SqlException error
                 && switch (error.getCode()) {
-                    case DBACCESS_DENIED_ERROR, TABLEACCESS_DENIED_ERROR, SPECIFIC_ACCESS_DENIED_ERROR, ROLE_NOT_GRANTED -> true;
+                    case DBACCESS_DENIED_ERROR,
+                            TABLEACCESS_DENIED_ERROR,
+                            SPECIFIC_ACCESS_DENIED_ERROR,
+                            ROLE_NOT_GRANTED -> true;
                     default -> false;
                 };
     }

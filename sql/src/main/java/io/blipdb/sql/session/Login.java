@@ -1,10 +1,10 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.DigestCache;
+import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.error.ErrorCode;
@@ -58,7 +58,9 @@ public record Login(
         if (account.locked()) {
             throw new SqlException(ErrorCode.ACCOUNT_HAS_BEEN_LOCKED, user, address.getHostAddress());
         }
-        if (database != null && !Database.isAccessible(database, catalog.getAccounts().activateRoles(account, RoleGrant::activeByDefault))) {
+        if (database != null
+                && !Database.isAccessible(
+                        database, catalog.getAccounts().activateRoles(account, RoleGrant::activeByDefault))) {
             throw AccessControl.createDatabaseAccessError(account, database);
         }
         return new Accepted(

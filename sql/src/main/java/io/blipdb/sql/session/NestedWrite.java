@@ -1,8 +1,8 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.replication.Transaction;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.parser.tree.WriteStatement;
@@ -26,17 +26,21 @@ final class NestedWrite implements ResultSink {
         SqlEngine engine = session.getEngine();
         return BlockingTransactions.executeTransaction(
                 engine.getTransactionManager(), IsolationLevel.REPEATABLE_READ, transaction -> {
-                    executeIn(session.getState().getTemporaryTables().attachTo(transaction), statement, this); return rowCount; }); }
+                    executeIn(session.getState().getTemporaryTables().attachTo(transaction), statement, this);
+                    return rowCount;
+                });
+    }
 
-void executeIn(Transaction transaction, WriteStatement statement, ResultSink sink) {
-SqlEngine engine = session.getEngine();
-Catalog catalog = engine.getLocalCatalog().getAtSnapshot(transaction);
-control.checkInterruption();
-PlanRequest request = new PlanRequest(catalog, session.getState(), session.getAccount(catalog), true, System.nanoTime());
-Plan plan = engine.getPlanCache().createUncachedPlan(statement, request);
-session.getState().getUserVariables().undoAssignments();
-new ExecutionContext(session, control).executePlan(plan, new Object[0], transaction, sink);
-}
+    void executeIn(Transaction transaction, WriteStatement statement, ResultSink sink) {
+        SqlEngine engine = session.getEngine();
+        Catalog catalog = engine.getLocalCatalog().getAtSnapshot(transaction);
+        control.checkInterruption();
+        PlanRequest request =
+                new PlanRequest(catalog, session.getState(), session.getAccount(catalog), true, System.nanoTime());
+        Plan plan = engine.getPlanCache().createUncachedPlan(statement, request);
+        session.getState().getUserVariables().undoAssignments();
+        new ExecutionContext(session, control).executePlan(plan, new Object[0], transaction, sink);
+    }
 
     @Override
     public void addRow(@Nullable Object[] values) {

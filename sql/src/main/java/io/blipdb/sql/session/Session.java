@@ -1,12 +1,11 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.account.RoleGrant;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.error.ErrorCode;
@@ -19,11 +18,11 @@ import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
 import io.blipdb.sql.type.Collation;
 import java.net.InetSocketAddress;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +51,8 @@ public final class Session implements AutoCloseable {
     private volatile @Nullable StatementExecution execution;
     private Collation loginCollation = Collation.DEFAULT;
     private @Nullable Account account;
-    private Predicate<RoleGrant> activeRoles = RoleGrant::activeByDefault; private long accountCatalogVersion;
+    private Predicate<RoleGrant> activeRoles = RoleGrant::activeByDefault;
+    private long accountCatalogVersion;
     private long idleSinceNanos = System.nanoTime();
     private boolean isMultiStatementsAllowed;
     private boolean isClosed;
@@ -202,16 +202,21 @@ public final class Session implements AutoCloseable {
     /** Returns the session's account in {@code catalog}. A dropped account has no privileges. */
     Account getAccount(Catalog catalog) {
         if (account == null || accountCatalogVersion != catalog.getVersion()) {
-            Account stored = requireNonNullElse(catalog.getAccounts().findAccount(accountName), new Account(accountName, Credential.NO_PASSWORD, true));
-account = catalog.getAccounts().activateRoles(stored, activeRoles);
+            Account stored = requireNonNullElse(
+                    catalog.getAccounts().findAccount(accountName),
+                    new Account(accountName, Credential.NO_PASSWORD, true));
+            account = catalog.getAccounts().activateRoles(stored, activeRoles);
             accountCatalogVersion = catalog.getVersion();
         }
         return account;
     }
 
-    void setActiveRoles(Predicate<RoleGrant> isActive) { activeRoles = isActive; account = null; }
+    void setActiveRoles(Predicate<RoleGrant> isActive) {
+        activeRoles = isActive;
+        account = null;
+    }
 
-/** Executes KILL QUERY. Any thread may call it. */
+    /** Executes KILL QUERY. Any thread may call it. */
     void interruptStatement() {
         StatementExecution current = execution;
         if (current != null) {
@@ -268,7 +273,8 @@ account = catalog.getAccounts().activateRoles(stored, activeRoles);
 
     private void acceptLogin(Login login, Login.Accepted accepted) {
         accountName = accepted.accountName();
-        setActiveRoles(RoleGrant::activeByDefault); loginCollation = login.collation();
+        setActiveRoles(RoleGrant::activeByDefault);
+        loginCollation = login.collation();
         replaceState(accepted.database());
         if (login.interactive()) {
             getVariables()
@@ -286,7 +292,8 @@ account = catalog.getAccounts().activateRoles(stored, activeRoles);
 
     private void releaseResources() {
         state.getTransaction().rollback();
-        state.getUserVariables().clear(); state.getTemporaryTables().clear();
+        state.getUserVariables().clear();
+        state.getTemporaryTables().clear();
         userLocks.abandonLocks();
         tableLocks.abandonLocks();
         preparedStatements.closeNamedStatements();

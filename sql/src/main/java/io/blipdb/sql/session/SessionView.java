@@ -1,8 +1,8 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.catalog.SqlQuoting;
-import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.RoleGrant;
+import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.executor.SessionMetadata;
 import io.blipdb.sql.expression.SessionAccess;
 import io.blipdb.sql.parser.tree.VariableScope;
@@ -61,11 +61,13 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
         return session.getUserName() + "@" + getAccount().name().host();
     }
 
-    @Override public String getCurrentRoles() {
-List<RoleGrant> roles = getAccount().roles();
-return roles.isEmpty() ? "NONE" : SqlQuoting.quoteRoles(roles); }
+    @Override
+    public String getCurrentRoles() {
+        List<RoleGrant> roles = getAccount().roles();
+        return roles.isEmpty() ? "NONE" : SqlQuoting.quoteRoles(roles);
+    }
 
-@Override
+    @Override
     public long getConnectionId() {
         return session.getId();
     }

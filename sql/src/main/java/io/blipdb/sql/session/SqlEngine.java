@@ -1,7 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.executor.spill.SpillDirectory;
-import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Credential;
@@ -9,6 +7,8 @@ import io.blipdb.sql.account.DigestCache;
 import io.blipdb.sql.catalog.CatalogCache;
 import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.ddl.CatalogService;
+import io.blipdb.sql.executor.spill.SpillDirectory;
+import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.executor.write.AutoIncrementAllocator;
 import io.blipdb.sql.session.lock.NamedLockService;
 import io.blipdb.sql.session.plan.PlanCache;
@@ -34,7 +34,8 @@ public final class SqlEngine implements AutoCloseable {
     private final AutoIncrementAllocator autoIncrementAllocator;
     private final NamedLockService namedLocks;
     private final NamedLockService tableLocks;
-    private final WorkerPool workers; private final SpillDirectory spillDirectory;
+    private final WorkerPool workers;
+    private final SpillDirectory spillDirectory;
     private final DigestCache digests = new DigestCache();
     private final SessionRegistry sessions = new SessionRegistry();
     private final SystemVariables globalVariables = SystemVariables.createGlobalScope();
@@ -56,7 +57,8 @@ public final class SqlEngine implements AutoCloseable {
         namedLocks =
                 new NamedLockService(transactionManager, Keys.getKeyspaceStart(CatalogKeys.NAMED_LOCK_KEYSPACE_ID));
         tableLocks = new NamedLockService(transactionManager, CatalogKeys.encodeTableLockPrefix());
-        spillDirectory = new SpillDirectory(options.spillDirectory()); workers = new WorkerPool(options.workerThreadCount());
+        spillDirectory = new SpillDirectory(options.spillDirectory());
+        workers = new WorkerPool(options.workerThreadCount());
         globalVariables.setValue(SystemVariable.HOSTNAME, options.nodeName());
         globalVariables.setValue(SystemVariable.WSREP_NODE_NAME, options.nodeName());
         globalVariables.setValue(
@@ -117,9 +119,12 @@ public final class SqlEngine implements AutoCloseable {
         workers.execute(task);
     }
 
-    SpillFile createSpillFile() { getCounter(StatusCounter.SPILL_FILES).increment(); return spillDirectory.createFile(); }
+    SpillFile createSpillFile() {
+        getCounter(StatusCounter.SPILL_FILES).increment();
+        return spillDirectory.createFile();
+    }
 
-LongAdder getCounter(StatusCounter counter) {
+    LongAdder getCounter(StatusCounter counter) {
         return counters[counter.ordinal()];
     }
 

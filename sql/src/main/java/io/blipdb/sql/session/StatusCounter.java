@@ -4,7 +4,8 @@ package io.blipdb.sql.session;
 enum StatusCounter {
     ABORTED_CONNECTS("Aborted_connects"),
     CONNECTIONS("Connections"),
-    SPILL_FILES("Created_tmp_files"), PREPARED_STATEMENTS("Prepared_stmt_count"),
+    SPILL_FILES("Created_tmp_files"),
+    PREPARED_STATEMENTS("Prepared_stmt_count"),
     STATEMENTS("Questions"),
     SLOW_STATEMENTS("Slow_queries"),
     AUTOCOMMIT_RETRIES("blipdb_autocommit_retries"),

@@ -11,15 +11,20 @@ import com.ibm.icu.util.VersionInfo;
 enum CharacterOrder implements StringOrder {
     CODE_POINT,
     LATIN1_BYTE,
-    GENERAL, SWEDISH, LATIN1_GENERAL, LATIN1_GENERAL_CASED;
+    GENERAL,
+    SWEDISH,
+    LATIN1_GENERAL,
+    LATIN1_GENERAL_CASED;
 
     private static final int FIRST_LATIN1_LETTER = 0xC0;
     private static final String SWEDISH_LETTER_WEIGHTS =
             "AAAA\\[\\CEEEEIIIIDNOOOO]×ØUUUYYÞß" + "AAAA\\[\\CEEEEIIIIDNOOOO]÷ØUUUYYÞÿ";
     private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
-/** The characters that follow {@code @} in latin1_general_cs. The others follow them in the order of their bytes. */
-private static final String LATIN1_GENERAL_ORDER = "AaÀàÁáÂâÃãÄäÅåÆæBbCcÇçDdÐðEeÈèÉéÊêËëFfGgHhIiÌìÍíÎîÏïJjKkLlMmNnÑñ" + "OoÒòÓóÔôÕõÖöØøPpQqRrSsßTtUuÙùÚúÛûÜüVvWwXxYyÝýÿZzÞþ[\\]^_`{|}~×÷";
+    /** The characters that follow {@code @} in latin1_general_cs. The others follow them in the order of their bytes. */
+    private static final String LATIN1_GENERAL_ORDER =
+            "AaÀàÁáÂâÃãÄäÅåÆæBbCcÇçDdÐðEeÈèÉéÊêËëFfGgHhIiÌìÍíÎîÏïJjKkLlMmNnÑñ"
+                    + "OoÒòÓóÔôÕõÖöØøPpQqRrSsßTtUuÙùÚúÛûÜüVvWwXxYyÝýÿZzÞþ[\\]^_`{|}~×÷";
 
     @Override
     public int compare(String left, String right) {
@@ -50,14 +55,16 @@ private static final String LATIN1_GENERAL_ORDER = "AaÀàÁáÂâÃãÄäÅåÆ
         return weights.toString().getBytes(UTF_8);
     }
 
-    private int getWeight(int codePoint) { if (codePoint <= Ascii.MAX && this != LATIN1_GENERAL && this != LATIN1_GENERAL_CASED) {
+    private int getWeight(int codePoint) {
+        if (codePoint <= Ascii.MAX && this != LATIN1_GENERAL && this != LATIN1_GENERAL_CASED) {
             return this == GENERAL || this == SWEDISH ? Ascii.toUpperCase((char) codePoint) : codePoint;
         }
         return switch (this) {
             case CODE_POINT -> codePoint;
             case GENERAL -> getGeneralWeight(codePoint);
-            case LATIN1_GENERAL, LATIN1_GENERAL_CASED -> codePoint < 'A' ? codePoint : getLatin1GeneralWeight(codePoint);
-case LATIN1_BYTE, SWEDISH -> {
+            case LATIN1_GENERAL, LATIN1_GENERAL_CASED ->
+                codePoint < 'A' ? codePoint : getLatin1GeneralWeight(codePoint);
+            case LATIN1_BYTE, SWEDISH -> {
                 int code = CharacterSet.toLatin1(codePoint);
                 if (this == SWEDISH && code >= FIRST_LATIN1_LETTER) {
                     yield SWEDISH_LETTER_WEIGHTS.charAt(code - FIRST_LATIN1_LETTER);
@@ -68,13 +75,15 @@ case LATIN1_BYTE, SWEDISH -> {
     }
 
     private int getLatin1GeneralWeight(int codePoint) {
-int upperCase = Character.toUpperCase(codePoint);
-int index = LATIN1_GENERAL_ORDER.indexOf(this == LATIN1_GENERAL && upperCase <= 0xFF ? upperCase : codePoint);
-if (index >= 0) { return 'A' + index; }
-return 0xFF + LATIN1_BYTE.getWeight(codePoint);
-}
+        int upperCase = Character.toUpperCase(codePoint);
+        int index = LATIN1_GENERAL_ORDER.indexOf(this == LATIN1_GENERAL && upperCase <= 0xFF ? upperCase : codePoint);
+        if (index >= 0) {
+            return 'A' + index;
+        }
+        return 0xFF + LATIN1_BYTE.getWeight(codePoint);
+    }
 
-/** The {@code general_ci} weight is the upper-case base letter as of Unicode 3.0, with a few exceptions. */
+    /** The {@code general_ci} weight is the upper-case base letter as of Unicode 3.0, with a few exceptions. */
     private static int getGeneralWeight(int codePoint) {
         if (!Character.isBmpCodePoint(codePoint)) {
             return REPLACEMENT_CHARACTER;

@@ -16,9 +16,9 @@ public final class CommonTypes {
                     : type.withZerofillWidth(null);
         }
         if (left.kind() == TypeKind.BIGINT && right.kind() == TypeKind.FLOAT) {
-return SqlType.DOUBLE; // MySQL's table of merged types is asymmetric here.
-}
-if (left.isNumeric() && right.isNumeric()) {
+            return SqlType.DOUBLE; // MySQL's table of merged types is asymmetric here.
+        }
+        if (left.isNumeric() && right.isNumeric()) {
             return left.kind().compareTo(right.kind()) <= 0
                     ? unifyNumbers(left, right)
                     : unifyNumbers(/* narrow= */ right, /* wide= */ left);

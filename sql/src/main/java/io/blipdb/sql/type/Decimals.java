@@ -16,8 +16,10 @@ public final class Decimals {
 
     /** Truncates the quotient after whole words. The extra digits are observable: {@code 1/3*3} is 1.0000. */
     public static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
-        if (dividend.signum() == 0) { return BigDecimal.ZERO; }
-int dividendScale = Math.max(0, dividend.scale());
+        if (dividend.signum() == 0) {
+            return BigDecimal.ZERO;
+        }
+        int dividendScale = Math.max(0, dividend.scale());
         int divisorScale = Math.max(0, divisor.scale());
         int scale = Math.max(
                 roundUpToWord(dividendScale) + roundUpToWord(divisorScale),

@@ -54,7 +54,7 @@ public record SqlType(
     public static final SqlType TEXT = ofText(LOB_BYTES, Collation.DEFAULT);
     public static final SqlType LONGTEXT = ofText(LONG_LOB_BYTES, Collation.DEFAULT);
     public static final SqlType JSON_TEXT = ofText(LONG_LOB_BYTES, Collation.UTF8MB4_BIN);
-public static final SqlType LONGBLOB = ofText(LONG_LOB_BYTES, Collation.BINARY);
+    public static final SqlType LONGBLOB = ofText(LONG_LOB_BYTES, Collation.BINARY);
 
     public SqlType {
         members = List.copyOf(members);

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** Ordering, equality and basic properties of the values of one type. */
 public final class Values {
     /** It can be written to disk like any value, and differs from the key of every document, which is a string. */
-private static final Object NULL_HASH_KEY = JsonValue.Literal.NULL;
+    private static final Object NULL_HASH_KEY = JsonValue.Literal.NULL;
+
     private static final CharMatcher SPACE = CharMatcher.is(' ');
 
     private Values() {}

@@ -1,6 +1,5 @@
 package io.blipdb.sql.binder;
 
-import io.blipdb.sql.binder.BuiltInFunctions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;

@@ -1,13 +1,5 @@
 package io.blipdb.sql.executor;
 
-import io.blipdb.sql.executor.StatementContext;
-import io.blipdb.sql.executor.RowSource;
-import io.blipdb.sql.executor.spill.SpillDirectory;
-import io.blipdb.sql.executor.FrameSlots;
-import org.junit.jupiter.api.io.TempDir;
-import io.blipdb.sql.executor.MemoryAccount;
-import io.blipdb.sql.executor.spill.SpillFile;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,15 +12,19 @@ import io.blipdb.sql.executor.operator.SingleRow;
 import io.blipdb.sql.executor.operator.Slice;
 import io.blipdb.sql.executor.operator.Sort;
 import io.blipdb.sql.executor.operator.SortKey;
+import io.blipdb.sql.executor.spill.SpillDirectory;
+import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.type.SqlType;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class MemoryAccountTest {
     private static final long MEBIBYTE = 1 << 20;
@@ -40,10 +36,11 @@ class MemoryAccountTest {
                 return consumer.acceptRow();
             });
 
-    @TempDir private Path spillPath;
+    @TempDir
+    private Path spillPath;
 
-private final List<SpillFile> spillFiles = new ArrayList<>();
-private final AtomicLong availableBytes = new AtomicLong(10 * MEBIBYTE);
+    private final List<SpillFile> spillFiles = new ArrayList<>();
+    private final AtomicLong availableBytes = new AtomicLong(10 * MEBIBYTE);
     private final MemoryAccount first = new MemoryAccount(availableBytes);
     private final MemoryAccount second = new MemoryAccount(availableBytes);
 
@@ -79,8 +76,9 @@ private final AtomicLong availableBytes = new AtomicLong(10 * MEBIBYTE);
         assertThat(readNumbers(new Slice(new Sort(MILLION_NUMBERS, keys, SLOTS, topThree), topThree)))
                 .containsExactly(999_999L, 999_998L, 999_997L);
         assertThat(spillFiles).isEmpty();
-assertThat(readNumbers(new Sort(MILLION_NUMBERS, keys, SLOTS, null))).isEqualTo(readNumbers(MILLION_NUMBERS).reversed());
-assertThat(spillFiles).isNotEmpty().noneMatch(SpillFile::isOpen);
+        assertThat(readNumbers(new Sort(MILLION_NUMBERS, keys, SLOTS, null)))
+                .isEqualTo(readNumbers(MILLION_NUMBERS).reversed());
+        assertThat(spillFiles).isNotEmpty().noneMatch(SpillFile::isOpen);
     }
 
     @Test
@@ -90,16 +88,19 @@ assertThat(spillFiles).isNotEmpty().noneMatch(SpillFile::isOpen);
         RowSource index = Projection.of(new SingleRow(), List.of(new Projection.Computation(0, seven)));
         assertThat(readNumbers(lookup.withFallback(index))).containsExactly(7L);
         assertThat(spillFiles).isEmpty();
-assertThat(readNumbers(lookup)).containsExactly(7L);
-assertThat(spillFiles).isNotEmpty();
+        assertThat(readNumbers(lookup)).containsExactly(7L);
+        assertThat(spillFiles).isNotEmpty();
     }
 
     private List<Object> readNumbers(RowSource source) {
         // These operators use the context only for memory, spill files and for counting rows.
         StatementContext context = Reflection.newProxy(StatementContext.class, (_, method, _) -> {
-if (!method.getName().equals("createSpillFile")) { return first; }
-spillFiles.add(new SpillDirectory(spillPath).createFile());
-return spillFiles.getLast(); });
+            if (!method.getName().equals("createSpillFile")) {
+                return first;
+            }
+            spillFiles.add(new SpillDirectory(spillPath).createFile());
+            return spillFiles.getLast();
+        });
         Object[] frame = new Object[2];
         List<Object> numbers = new ArrayList<>();
         source.produceRows(frame, context, () -> numbers.add(frame[0]));

@@ -1,23 +1,24 @@
 package io.blipdb.sql.executor;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import io.blipdb.sql.testing.TestConnection;
-import org.junit.jupiter.api.BeforeAll;
-import io.blipdb.sql.executor.MemoryAccount;
-import io.blipdb.sql.testing.TestDatabase;
-import org.junit.jupiter.api.AutoClose;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.sql.testing.TestConnection;
+import io.blipdb.sql.testing.TestDatabase;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SpillTest {
-@AutoClose private static final TestDatabase DATABASE = new TestDatabase();
+    @AutoClose
+    private static final TestDatabase DATABASE = new TestDatabase();
 
-private final TestConnection connection = DATABASE.connect();
+    private final TestConnection connection = DATABASE.connect();
 
-@BeforeAll static void createRows() {
-DATABASE.connect().execute("""
+    @BeforeAll
+    static void createRows() {
+        DATABASE.connect().execute("""
                         SET cte_max_recursion_depth = 40000;
                         CREATE TABLE t (id INT PRIMARY KEY, s VARCHAR(20), d DECIMAL(9,2), f DOUBLE, b BLOB,
                             dt DATE, tm TIME(1), dtm DATETIME(1), ts TIMESTAMP NULL, j JSON);
@@ -27,25 +28,30 @@ DATABASE.connect().execute("""
                             FROM_DAYS(700000 + n), SEC_TO_TIME(-n / 2), FROM_UNIXTIME(n / 2), FROM_UNIXTIME(n),
                             JSON_OBJECT('a', n % 22000)
                         FROM r""");
-}
+    }
 
-@ParameterizedTest @ValueSource(strings = {
-"SELECT * FROM t ORDER BY s DESC",
-"SELECT * FROM t ORDER BY id % 10 LIMIT 20000, 5",
-"SELECT DISTINCT s, id % 2 FROM t",
-"SELECT s FROM t UNION SELECT UPPER(s) FROM t LIMIT 24000, 10",
-"SELECT s, SUM(d), GROUP_CONCAT(id) FROM t GROUP BY s ORDER BY MIN(id)",
-"SELECT SUM(id * n) FROM (SELECT MAX(id) AS id, COUNT(*) AS n FROM t GROUP BY j) g",
-"SELECT a.id, b.id, b.ts FROM t a LEFT JOIN t b ON b.s = a.s AND b.id != a.id",
-"SELECT id, SUM(d) OVER (PARTITION BY id % 100 ORDER BY s) FROM t"})
-void queryHasTheSameResultOnDiskAsInMemory(String sql) {
-List<String> expected = connection.query(sql);
-String fileCount = connection.queryRow("SHOW STATUS LIKE 'Created_tmp_files'");
-MemoryAccount otherStatements = new MemoryAccount();
-try {
-otherStatements.reserve(MemoryAccount.PROCESS_LIMIT_BYTES * 3 / 4);
-assertThat(connection.query(sql)).isEqualTo(expected);
-} finally { otherStatements.reset(); }
-assertThat(connection.queryRow("SHOW STATUS LIKE 'Created_tmp_files'")).isNotEqualTo(fileCount);
-}
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM t ORDER BY s DESC",
+                "SELECT * FROM t ORDER BY id % 10 LIMIT 20000, 5",
+                "SELECT DISTINCT s, id % 2 FROM t",
+                "SELECT s FROM t UNION SELECT UPPER(s) FROM t LIMIT 24000, 10",
+                "SELECT s, SUM(d), GROUP_CONCAT(id) FROM t GROUP BY s ORDER BY MIN(id)",
+                "SELECT SUM(id * n) FROM (SELECT MAX(id) AS id, COUNT(*) AS n FROM t GROUP BY j) g",
+                "SELECT a.id, b.id, b.ts FROM t a LEFT JOIN t b ON b.s = a.s AND b.id != a.id",
+                "SELECT id, SUM(d) OVER (PARTITION BY id % 100 ORDER BY s) FROM t"
+            })
+    void queryHasTheSameResultOnDiskAsInMemory(String sql) {
+        List<String> expected = connection.query(sql);
+        String fileCount = connection.queryRow("SHOW STATUS LIKE 'Created_tmp_files'");
+        MemoryAccount otherStatements = new MemoryAccount();
+        try {
+            otherStatements.reserve(MemoryAccount.PROCESS_LIMIT_BYTES * 3 / 4);
+            assertThat(connection.query(sql)).isEqualTo(expected);
+        } finally {
+            otherStatements.reset();
+        }
+        assertThat(connection.queryRow("SHOW STATUS LIKE 'Created_tmp_files'")).isNotEqualTo(fileCount);
+    }
 }

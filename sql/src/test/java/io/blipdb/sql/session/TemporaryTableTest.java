@@ -1,63 +1,78 @@
 package io.blipdb.sql.session;
 
-import org.junit.jupiter.api.AutoClose;
-import java.util.List;
-import io.blipdb.sql.testing.TestConnection;
-import org.junit.jupiter.api.BeforeEach;
-import io.blipdb.sql.session.variable.SessionMemory;
-import org.junit.jupiter.api.Test;
-import io.blipdb.sql.testing.TestDatabase;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.sql.session.variable.SessionMemory;
+import io.blipdb.sql.testing.TestConnection;
+import io.blipdb.sql.testing.TestDatabase;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** What involves several sessions. {@code DifferentialTest} compares the statements of one session with MySQL. */
 class TemporaryTableTest {
-@AutoClose private final TestDatabase database = new TestDatabase();
-private final TestConnection owner = database.connect();
-private final TestConnection other = database.connect();
+    @AutoClose
+    private final TestDatabase database = new TestDatabase();
 
-@BeforeEach void createPermanentTable() { owner.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 10), (2, 20)"); }
+    private final TestConnection owner = database.connect();
+    private final TestConnection other = database.connect();
 
-@Test void temporaryTableHidesAPermanentOneFromItsSessionOnly() {
-assertThat(owner.queryRow("SELECT SUM(n) FROM t")).isEqualTo("30");
-long catalogVersion = database.getTransactionManager().getLocalCatalogVersion();
-owner.execute("CREATE TEMPORARY TABLE t (n INT); INSERT INTO t VALUES (7)");
+    @BeforeEach
+    void createPermanentTable() {
+        owner.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 10), (2, 20)");
+    }
 
-assertThat(owner.queryRow("SELECT SUM(n) FROM t")).isEqualTo("7");
-assertThat(other.queryRow("SELECT SUM(n) FROM t")).isEqualTo("30");
-assertThat(owner.queryRow("DROP TABLE t; SELECT SUM(n) FROM t")).isEqualTo("30");
-assertThat(database.getTransactionManager().getLocalCatalogVersion()).isEqualTo(catalogVersion);
-}
+    @Test
+    void temporaryTableHidesAPermanentOneFromItsSessionOnly() {
+        assertThat(owner.queryRow("SELECT SUM(n) FROM t")).isEqualTo("30");
+        long catalogVersion = database.getTransactionManager().getLocalCatalogVersion();
+        owner.execute("CREATE TEMPORARY TABLE t (n INT); INSERT INTO t VALUES (7)");
 
-@Test void lostCertificationRollsBackTemporaryRows() {
-owner.execute("CREATE TEMPORARY TABLE copy (n INT); BEGIN; INSERT INTO copy SELECT n FROM t");
-owner.execute("UPDATE t SET n = 0 WHERE id = 1");
-other.execute("UPDATE t SET n = 0 WHERE id = 2");
+        assertThat(owner.queryRow("SELECT SUM(n) FROM t")).isEqualTo("7");
+        assertThat(other.queryRow("SELECT SUM(n) FROM t")).isEqualTo("30");
+        assertThat(owner.queryRow("DROP TABLE t; SELECT SUM(n) FROM t")).isEqualTo("30");
+        assertThat(database.getTransactionManager().getLocalCatalogVersion()).isEqualTo(catalogVersion);
+    }
 
-assertThat(owner.getErrorNumber("COMMIT")).isEqualTo(1213);
-assertThat(owner.query("SELECT * FROM copy")).isEmpty();
-}
+    @Test
+    void lostCertificationRollsBackTemporaryRows() {
+        owner.execute("CREATE TEMPORARY TABLE copy (n INT); BEGIN; INSERT INTO copy SELECT n FROM t");
+        owner.execute("UPDATE t SET n = 0 WHERE id = 1");
+        other.execute("UPDATE t SET n = 0 WHERE id = 2");
 
-@Test void temporaryTableGrantsNoAccessToThePermanentTableThatItHides() {
-owner.execute("CREATE SQL SECURITY INVOKER VIEW v AS SELECT * FROM t; CREATE USER clerk; GRANT SELECT ON v TO clerk");
-TestConnection clerk = database.connect("clerk", "", "test");
-assertThat(clerk.getErrorNumber("CREATE TEMPORARY TABLE t (n INT)")).isEqualTo(1044);
+        assertThat(owner.getErrorNumber("COMMIT")).isEqualTo(1213);
+        assertThat(owner.query("SELECT * FROM copy")).isEmpty();
+    }
 
-owner.execute("GRANT CREATE TEMPORARY TABLES ON test.* TO clerk");
-assertThat(clerk.query("CREATE TEMPORARY TABLE t (n INT); SELECT * FROM t")).isEmpty();
-assertThat(clerk.getErrorNumber("SELECT * FROM v")).isEqualTo(1142);
-}
+    @Test
+    void temporaryTableGrantsNoAccessToThePermanentTableThatItHides() {
+        owner.execute(
+                "CREATE SQL SECURITY INVOKER VIEW v AS SELECT * FROM t; CREATE USER clerk; GRANT SELECT ON v TO clerk");
+        TestConnection clerk = database.connect("clerk", "", "test");
+        assertThat(clerk.getErrorNumber("CREATE TEMPORARY TABLE t (n INT)")).isEqualTo(1044);
 
-@Test void sessionsShareOneMemoryLimitAndDisconnectingReturnsTheMemory() {
-String insert = "INSERT INTO big VALUES (REPEAT('a', 1000000))";
-List.of(owner, other).forEach(connection -> connection.execute("CREATE TEMPORARY TABLE big (b LONGBLOB)"));
-SessionMemory otherSessions = new SessionMemory();
-otherSessions.addUsage(SessionMemory.PROCESS_LIMIT_BYTES - 1_500_000);
-try {
-owner.execute("BEGIN; " + insert + "; ROLLBACK; " + insert + "; DELETE FROM big; " + insert + "; TRUNCATE big; " + insert);
-assertThat(other.getErrorNumber(insert)).isEqualTo(1114);
+        owner.execute("GRANT CREATE TEMPORARY TABLES ON test.* TO clerk");
+        assertThat(clerk.query("CREATE TEMPORARY TABLE t (n INT); SELECT * FROM t"))
+                .isEmpty();
+        assertThat(clerk.getErrorNumber("SELECT * FROM v")).isEqualTo(1142);
+    }
 
-owner.close();
-assertThat(other.getErrorNumber(insert)).isZero();
-} finally { otherSessions.addUsage(-otherSessions.getUsedBytes()); }
-}
+    @Test
+    void sessionsShareOneMemoryLimitAndDisconnectingReturnsTheMemory() {
+        String insert = "INSERT INTO big VALUES (REPEAT('a', 1000000))";
+        List.of(owner, other).forEach(connection -> connection.execute("CREATE TEMPORARY TABLE big (b LONGBLOB)"));
+        SessionMemory otherSessions = new SessionMemory();
+        otherSessions.addUsage(SessionMemory.PROCESS_LIMIT_BYTES - 1_500_000);
+        try {
+            owner.execute("BEGIN; " + insert + "; ROLLBACK; " + insert + "; DELETE FROM big; " + insert
+                    + "; TRUNCATE big; " + insert);
+            assertThat(other.getErrorNumber(insert)).isEqualTo(1114);
+
+            owner.close();
+            assertThat(other.getErrorNumber(insert)).isZero();
+        } finally {
+            otherSessions.addUsage(-otherSessions.getUsedBytes());
+        }
+    }
 }

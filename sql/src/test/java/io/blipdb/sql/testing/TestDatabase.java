@@ -1,6 +1,5 @@
 package io.blipdb.sql.testing;
 
-import java.nio.file.Path;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.replication.TransactionManager;
@@ -8,6 +7,7 @@ import io.blipdb.replication.node.StandaloneReplica;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +20,12 @@ public final class TestDatabase implements AutoCloseable {
     private final StandaloneReplica replica = StandaloneReplica.open(new RowDeltaEvaluator());
     private final SqlEngine engine = new SqlEngine(
             replica.getTransactionManager(),
-            new SqlEngineOptions("test-node", "", WORKER_THREAD_COUNT, Duration.ofMinutes(1), Path.of(System.getProperty("java.io.tmpdir"))),
+            new SqlEngineOptions(
+                    "test-node",
+                    "",
+                    WORKER_THREAD_COUNT,
+                    Duration.ofMinutes(1),
+                    Path.of(System.getProperty("java.io.tmpdir"))),
             Map::of);
     private final List<TestConnection> connections = new CopyOnWriteArrayList<>();
 

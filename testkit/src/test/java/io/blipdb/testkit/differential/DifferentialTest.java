@@ -29,7 +29,7 @@ class DifferentialTest {
 
     private static final int LENGTH_PERCENT = Integer.getInteger("differential.lengthPercent", 100);
 
-private static ReferenceServer mysql;
+    private static ReferenceServer mysql;
     private static LocalCluster cluster;
 
     private ServerPair servers;
@@ -91,7 +91,7 @@ private static ReferenceServer mysql;
             for (int id = 0; id < 20; id++) {
                 if (servers.compareStatement(
                         grammar.expandTemplate("<insert_verb> " + table + " VALUES (" + id + ", <any_value>)"),
-                         Detail.TYPES_AND_WARNINGS)) {
+                        Detail.TYPES_AND_WARNINGS)) {
                     servers.compareStatement("SELECT c FROM " + table + " WHERE id = " + id, Detail.TYPES);
                 }
             }
@@ -160,9 +160,11 @@ private static ReferenceServer mysql;
         assertNoDifference();
     }
 
-    private static int scaleCount(int count) { return Math.ceilDiv(count * LENGTH_PERCENT, 100); }
+    private static int scaleCount(int count) {
+        return Math.ceilDiv(count * LENGTH_PERCENT, 100);
+    }
 
-private void compareReads(Grammar grammar, String template, int statementCount, Detail detail) throws IOException {
+    private void compareReads(Grammar grammar, String template, int statementCount, Detail detail) throws IOException {
         for (int i = 0; i < scaleCount(statementCount); i++) {
             servers.compareStatement(grammar.expandTemplate(template), detail);
         }

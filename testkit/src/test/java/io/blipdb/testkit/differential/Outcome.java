@@ -28,15 +28,13 @@ record Outcome(int errorCode, long updateCount, List<String> columns, List<Strin
         TYPE_FAMILIES,
         TYPES,
         TYPES_AND_WARNINGS,
-        
+
         /** Like {@link #TYPES}, but ignores which key is reported for a row that violates several. */
         ANY_KEY_VIOLATION
     }
 
     /** InnoDB checks unique and foreign keys index by index, so its choice among them follows its index order. */
     private static final List<Integer> KEY_VIOLATION_CODES = List.of(1062, 1451, 1452, 1761);
-
-    
 
     private static final Pattern SUPPLEMENTARY_CHARACTER = Pattern.compile("[^\\x{0}-\\x{FFFF}]");
     private static final Pattern PARENTHESES = Pattern.compile("\\([^()]*\\)");
@@ -49,10 +47,12 @@ record Outcome(int errorCode, long updateCount, List<String> columns, List<Strin
         if (code == 0) {
             throw new AssertionError("The driver or the connection failed: " + sql, error);
         }
-        
+
         // MySQL's code for NULL in an altered NOT NULL column tells whether it copied the table.
-if (code == 1138 && detail == Detail.ANY_KEY_VIOLATION) { code = 1265; }
-boolean hasEquivalents = detail == Detail.ANY_KEY_VIOLATION && KEY_VIOLATION_CODES.contains(code);
+        if (code == 1138 && detail == Detail.ANY_KEY_VIOLATION) {
+            code = 1265;
+        }
+        boolean hasEquivalents = detail == Detail.ANY_KEY_VIOLATION && KEY_VIOLATION_CODES.contains(code);
         return new Outcome(hasEquivalents ? KEY_VIOLATION_CODES.getFirst() : code, -1, List.of(), List.of(), Set.of());
     }
 
@@ -153,7 +153,7 @@ boolean hasEquivalents = detail == Detail.ANY_KEY_VIOLATION && KEY_VIOLATION_COD
 
     /** Ignores notes, and MySQL's warnings about deprecated date delimiters. */
     private static Set<Integer> readWarningCodes(Connection connection, Detail detail) throws SQLException {
-        if (detail != Detail.TYPES_AND_WARNINGS ) {
+        if (detail != Detail.TYPES_AND_WARNINGS) {
             return Set.of();
         }
         Set<Integer> codes = new TreeSet<>();

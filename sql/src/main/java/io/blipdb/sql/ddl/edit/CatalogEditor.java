@@ -1,14 +1,14 @@
 package io.blipdb.sql.ddl.edit;
 
-import io.blipdb.replication.Keys;
-import io.blipdb.replication.Cursor;
-import io.blipdb.sql.account.Accounts;
 import com.google.common.primitives.Ints;
 import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.Cursor;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.account.Accounts;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.CatalogCodec;
@@ -91,10 +91,19 @@ public final class CatalogEditor {
         return tables.get(name);
     }
 
-    public boolean hasRows(Table table) { int keyspaceId = table.getPrimaryIndex().keyspaceId();
-try (Cursor rows = transaction.scan(Keys.getKeyspaceStart(keyspaceId), Keys.getKeyspaceEnd(keyspaceId), false, ColumnMask.EXISTENCE, LockMode.PLAIN)) { return rows.next(); } }
+    public boolean hasRows(Table table) {
+        int keyspaceId = table.getPrimaryIndex().keyspaceId();
+        try (Cursor rows = transaction.scan(
+                Keys.getKeyspaceStart(keyspaceId),
+                Keys.getKeyspaceEnd(keyspaceId),
+                false,
+                ColumnMask.EXISTENCE,
+                LockMode.PLAIN)) {
+            return rows.next();
+        }
+    }
 
-/** Stores {@code table} unchecked; {@link TableEdits} has the operations that keep related tables consistent. */
+    /** Stores {@code table} unchecked; {@link TableEdits} has the operations that keep related tables consistent. */
     public void putTable(Table table) {
         tables.put(table.getQualifiedName(), table);
     }
@@ -126,9 +135,11 @@ try (Cursor rows = transaction.scan(Keys.getKeyspaceStart(keyspaceId), Keys.getK
         return accounts.get(name);
     }
 
-    public Accounts getAccounts() { return new Accounts(accounts.values()); }
+    public Accounts getAccounts() {
+        return new Accounts(accounts.values());
+    }
 
-public void putAccount(Account account) {
+    public void putAccount(Account account) {
         storeInitialRoot();
         accounts.put(account.name(), account);
         storeAccount(account);
@@ -141,7 +152,11 @@ public void putAccount(Account account) {
             throw new SqlException(ErrorCode.CANNOT_USER, "DROP USER", name + ", which is the last account");
         }
         transaction.delete(CatalogKeys.encodeAccountKey(name));
-for (Account holder : getAccounts().getAll()) { if (holder.findRole(name) != null) { putAccount(holder.withoutRole(name)); } }
+        for (Account holder : getAccounts().getAll()) {
+            if (holder.findRole(name) != null) {
+                putAccount(holder.withoutRole(name));
+            }
+        }
     }
 
     void writeChanges() {

@@ -1,8 +1,5 @@
 package io.blipdb.sql.ddl.online;
 
-import io.blipdb.sql.type.convert.Conversions;
-import io.blipdb.sql.type.Values;
-import io.blipdb.sql.type.TypeKind;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -23,7 +20,10 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.ColumnAssigner;
+import io.blipdb.sql.type.convert.Conversions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -66,9 +66,11 @@ public final class RowConverter {
     }
 
     /** Returns whether the target has a new AUTO_INCREMENT column, whose values come from the pending change. */
-public boolean numbersRows() { return newAutoIncrementPosition >= 0; }
+    public boolean numbersRows() {
+        return newAutoIncrementPosition >= 0;
+    }
 
-/**
+    /**
      * Returns the target row.
      *
      * @param previousRow the target row of the previous version of {@code sourceRow}, whose added columns are kept
@@ -104,17 +106,26 @@ public boolean numbersRows() { return newAutoIncrementPosition >= 0; }
         }
         SqlType sourceType = source.getColumns().get(mapping.sourcePosition()).type();
         Object value = sourceRow[mapping.sourcePosition()];
-        return !isRebuild() || sourceType.equals(column.type()) ? value : convertValue(column, value, sourceType); }
+        return !isRebuild() || sourceType.equals(column.type()) ? value : convertValue(column, value, sourceType);
+    }
 
-/** Assigns a value to its column's new type, with the few rules and errors that differ from those of INSERT. */
-private @Nullable Object convertValue(Column column, @Nullable Object value, SqlType sourceType) {
-SqlType type = column.type();
-if (type.kind() == TypeKind.ENUM && value instanceof Number number) { return number.doubleValue() == 0 ? "" : assignValue(column, Conversions.toUnquotedText(value, sourceType, context), SqlType.TEXT); }
-boolean isShortened = type.kind() == TypeKind.VARCHAR && sourceType.withLength(type.length()).equals(type);
-if (value == null ? !column.nullable() && !column.isAutoIncrement() : isShortened && Values.countCharacters((String) value) > type.length()) {
-throw new SqlException(ErrorCode.WARN_DATA_TRUNCATED, column.name(), 1); }
-return assignValue(column, value, sourceType);
-}
+    /** Assigns a value to its column's new type, with the few rules and errors that differ from those of INSERT. */
+    private @Nullable Object convertValue(Column column, @Nullable Object value, SqlType sourceType) {
+        SqlType type = column.type();
+        if (type.kind() == TypeKind.ENUM && value instanceof Number number) {
+            return number.doubleValue() == 0
+                    ? ""
+                    : assignValue(column, Conversions.toUnquotedText(value, sourceType, context), SqlType.TEXT);
+        }
+        boolean isShortened = type.kind() == TypeKind.VARCHAR
+                && sourceType.withLength(type.length()).equals(type);
+        if (value == null
+                ? !column.nullable() && !column.isAutoIncrement()
+                : isShortened && Values.countCharacters((String) value) > type.length()) {
+            throw new SqlException(ErrorCode.WARN_DATA_TRUNCATED, column.name(), 1);
+        }
+        return assignValue(column, value, sourceType);
+    }
 
     /**
      * A temporary counter changes in the row's own transaction, so a rebuild numbers the rows without gaps. Locking the

@@ -80,8 +80,7 @@ final class ColumnFactory {
             return ValueSource.ofExpression(ValueSource.Kind.EXPRESSION, value.text());
         }
         try {
-            var strictContext =
-                    new StrictEvaluationContext(context);
+            var strictContext = new StrictEvaluationContext(context);
             return ValueSource.ofConstant(
                     type,
                     requireNonNull(new ColumnAssigner(column.name(), type)

@@ -27,9 +27,11 @@ public final class Identifiers {
     }
 
     /** Unlike other names, that of a foreign key or check may end with a space. */
-static void checkConstraintName(String name) { checkName(name.stripTrailing(), ErrorCode.WRONG_NAME_FOR_INDEX); }
+    static void checkConstraintName(String name) {
+        checkName(name.stripTrailing(), ErrorCode.WRONG_NAME_FOR_INDEX);
+    }
 
-public static boolean isValidName(String name) {
+    public static boolean isValidName(String name) {
         return !name.isEmpty()
                 && name.length() <= MAX_LENGTH
                 && !name.endsWith(" ")

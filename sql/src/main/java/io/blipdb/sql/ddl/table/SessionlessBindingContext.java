@@ -28,5 +28,8 @@ public class SessionlessBindingContext implements BindingContext {
         throw SqlException.unsupported("system variables in the definition of a table or view");
     }
 
-@Override public boolean hasSqlMode(String name) { return false; }
+    @Override
+    public boolean hasSqlMode(String name) {
+        return false;
+    }
 }

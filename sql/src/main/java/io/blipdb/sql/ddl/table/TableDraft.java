@@ -1,6 +1,5 @@
 package io.blipdb.sql.ddl.table;
 
-import io.blipdb.sql.parser.tree.SchemaStatement;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
@@ -17,6 +16,7 @@ import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.EvaluationContext;
+import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.TableElement;
 import io.blipdb.sql.parser.tree.TableElement.CheckDefinition;
 import io.blipdb.sql.parser.tree.TableElement.ColumnDefinition;
@@ -67,11 +67,19 @@ public final class TableDraft {
     }
 
     /** Adds the options and elements of {@code statement}, and then the columns that its query selects. */
-public void addDefinition(SchemaStatement.CreateTable statement, List<Column> selectedColumns, EvaluationContext context) {
-if (statement.partitioned()) { context.addWarning(ErrorCode.NOT_SUPPORTED_YET, "PARTITION BY is ignored: the table has no partitions and accepts rows that match none"); }
-applyOptions(statement.options()); statement.elements().forEach(element -> addElement(element, context)); selectedColumns.forEach(this::addSelectedColumn); }
+    public void addDefinition(
+            SchemaStatement.CreateTable statement, List<Column> selectedColumns, EvaluationContext context) {
+        if (statement.partitioned()) {
+            context.addWarning(
+                    ErrorCode.NOT_SUPPORTED_YET,
+                    "PARTITION BY is ignored: the table has no partitions and accepts rows that match none");
+        }
+        applyOptions(statement.options());
+        statement.elements().forEach(element -> addElement(element, context));
+        selectedColumns.forEach(this::addSelectedColumn);
+    }
 
-/** Returns the draft of {@code CREATE TABLE name LIKE table}. */
+    /** Returns the draft of {@code CREATE TABLE name LIKE table}. */
     public static TableDraft copyOf(Table table, QualifiedName name) {
         TableDraft draft = of(table);
         draft.name = name;
@@ -91,7 +99,9 @@ applyOptions(statement.options()); statement.elements().forEach(element -> addEl
     /** Applies table options. Call it before adding columns, whose default collation it sets. */
     public void applyOptions(TableOptions options) {
         String engine = options.engine();
-        if (engine != null && !Identifiers.containsName(List.of("InnoDB", "MyISAM", "MEMORY", "HEAP", "ARCHIVE", "Aria"), engine)) {
+        if (engine != null
+                && !Identifiers.containsName(
+                        List.of("InnoDB", "MyISAM", "MEMORY", "HEAP", "ARCHIVE", "Aria"), engine)) {
             throw new SqlException(ErrorCode.UNKNOWN_STORAGE_ENGINE, engine);
         }
         collation = DataTypes.resolveCollation(options.characterSet(), options.collation(), collation);

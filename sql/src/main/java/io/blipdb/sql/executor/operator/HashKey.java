@@ -1,14 +1,14 @@
 package io.blipdb.sql.executor.operator;
 
-import io.blipdb.sql.type.codec.TaggedValues;
-import com.google.common.primitives.Ints;
-import com.google.common.primitives.Bytes;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Values;
+import io.blipdb.sql.type.codec.TaggedValues;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,10 +34,14 @@ public final class HashKey {
     }
 
     /** Returns bytes that are equal exactly if the keys are. They start with a hash, by which they sort quickly. */
-public static byte[] encodeKey(Object key) {
-return Bytes.concat(Ints.toByteArray(key.hashCode()), TaggedValues.encodeValues(key instanceof CompositeKey composite ? composite.parts : new Object[] {key})); }
+    public static byte[] encodeKey(Object key) {
+        return Bytes.concat(
+                Ints.toByteArray(key.hashCode()),
+                TaggedValues.encodeValues(
+                        key instanceof CompositeKey composite ? composite.parts : new Object[] {key}));
+    }
 
-private @Nullable Object computeKey(@Nullable Object[] frame, EvaluationContext context, boolean allowsNull) {
+    private @Nullable Object computeKey(@Nullable Object[] frame, EvaluationContext context, boolean allowsNull) {
         if (parts.length == 1) {
             return computePart(0, frame, context, allowsNull);
         }

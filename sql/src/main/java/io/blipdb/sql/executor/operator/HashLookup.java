@@ -1,7 +1,5 @@
 package io.blipdb.sql.executor.operator;
 
-import io.blipdb.sql.executor.spill.SpilledHashTable;
-import io.blipdb.sql.executor.spill.KeyedRows;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.executor.FrameSlots;
@@ -9,6 +7,8 @@ import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.executor.spill.KeyedRows;
+import io.blipdb.sql.executor.spill.SpilledHashTable;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
@@ -69,7 +69,9 @@ public record HashLookup(
             frame[stateSlot] = buildTable(frame, context);
         }
         if (!(frame[stateSlot] instanceof JoinHashTable table)) {
-            return frame[stateSlot] instanceof SpilledHashTable spilled ? slots.replayRows(() -> spilled.findRows(key), frame, context, consumer) : requireNonNull(fallback).produceRows(frame, context, consumer);
+            return frame[stateSlot] instanceof SpilledHashTable spilled
+                    ? slots.replayRows(() -> spilled.findRows(key), frame, context, consumer)
+                    : requireNonNull(fallback).produceRows(frame, context, consumer);
         }
         int hash = JoinHashTable.computeHash(key);
         for (int index = table.getFirstIndex(hash);
@@ -90,17 +92,29 @@ public record HashLookup(
     private @Nullable Object buildTable(@Nullable Object[] frame, StatementContext context) {
         JoinHashTable.Builder builder = new JoinHashTable.Builder();
         MemoryReservation memory = new MemoryReservation(context);
-        KeyedRows overflow = new KeyedRows(slots.size(), context); boolean isComplete = input.produceRows(frame, context, () -> {
+        KeyedRows overflow = new KeyedRows(slots.size(), context);
+        boolean isComplete = input.produceRows(frame, context, () -> {
             Object key = buildKey.computeJoinKey(frame, context);
-            if (key != null && overflow.isEmpty()) { @Nullable Object[] row = slots.saveValues(frame); memory.reserveRow(row); memory.reserveHashEntry(key); builder.addRow(key, row);
-if (fallback == null && memory.shouldSpill()) { builder.moveRows(overflow); memory.releaseAll(); }
-} else if (key != null) { overflow.addRow(key, slots.saveValues(frame)); }
+            if (key != null && overflow.isEmpty()) {
+                @Nullable Object[] row = slots.saveValues(frame);
+                memory.reserveRow(row);
+                memory.reserveHashEntry(key);
+                builder.addRow(key, row);
+                if (fallback == null && memory.shouldSpill()) {
+                    builder.moveRows(overflow);
+                    memory.releaseAll();
+                }
+            } else if (key != null) {
+                overflow.addRow(key, slots.saveValues(frame));
+            }
             return fallback == null || context.getMemoryAccount().hasSpareCapacity();
         });
         if (!isComplete) {
             memory.releaseAll();
             return fallback;
         }
-        try (overflow) { return overflow.isEmpty() ? builder.buildTable() : new SpilledHashTable(overflow, context); }
+        try (overflow) {
+            return overflow.isEmpty() ? builder.buildTable() : new SpilledHashTable(overflow, context);
+        }
     }
 }

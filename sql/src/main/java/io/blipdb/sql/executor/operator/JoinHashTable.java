@@ -1,8 +1,8 @@
 package io.blipdb.sql.executor.operator;
 
-import io.blipdb.sql.executor.spill.KeyedRows;
 import com.google.common.math.IntMath;
 import com.google.common.primitives.Ints;
+import io.blipdb.sql.executor.spill.KeyedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,9 +37,15 @@ final class JoinHashTable {
         }
 
         /** Moves the rows that were added so far to {@code target}. */
-void moveRows(KeyedRows target) { for (int index = 0; index < rows.size(); index++) { target.addRow(keys.get(index), rows.get(index)); } keys.clear(); rows.clear(); }
+        void moveRows(KeyedRows target) {
+            for (int index = 0; index < rows.size(); index++) {
+                target.addRow(keys.get(index), rows.get(index));
+            }
+            keys.clear();
+            rows.clear();
+        }
 
-JoinHashTable buildTable() {
+        JoinHashTable buildTable() {
             return new JoinHashTable(this);
         }
     }

@@ -17,7 +17,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** JSON_TABLE: one row for each value that {@code rowPath} selects in {@code document}. The value goes to {@code rowSlot}. */
-public record JsonTableRows(Operand<JsonValue> document, JsonPath rowPath, int rowSlot, List<Field> fields) implements RowSource {
+public record JsonTableRows(Operand<JsonValue> document, JsonPath rowPath, int rowSlot, List<Field> fields)
+        implements RowSource {
     /** A column, whose value goes to the frame at {@code slot}. */
     public record Field(
             int slot,
@@ -48,19 +49,17 @@ public record JsonTableRows(Operand<JsonValue> document, JsonPath rowPath, int r
                 return assigner.assignJsonScalar(onError, context);
             }
         }
-
-        
     }
 
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         JsonValue root = document.evaluate(frame, context);
-        var strictContext =
-                new StrictEvaluationContext(context);
+        var strictContext = new StrictEvaluationContext(context);
         long rowNumber = 0;
         for (JsonValue row : root == null ? List.<JsonValue>of() : rowPath.selectValues(root)) {
             context.countExaminedRow();
-            rowNumber++; frame[rowSlot] = row;
+            rowNumber++;
+            frame[rowSlot] = row;
             for (Field field : fields) {
                 frame[field.slot] = field.computeValue(row, rowNumber, strictContext);
             }

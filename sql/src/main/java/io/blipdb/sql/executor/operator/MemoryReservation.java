@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryReservation implements AutoCloseable {
     private static final long ROW_OVERHEAD_BYTES = 32;
     private static final long HASH_ENTRY_BYTES = 64;
-private static final long MIN_SPILLED_BYTES = 2 << 20;
+    private static final long MIN_SPILLED_BYTES = 2 << 20;
 
     private final MemoryAccount account;
     private long reservedBytes;
@@ -35,9 +35,11 @@ private static final long MIN_SPILLED_BYTES = 2 << 20;
     }
 
     /** Returns whether the operator should move rows to disk instead of reserving more. */
-public boolean shouldSpill() { return reservedBytes > MIN_SPILLED_BYTES && !account.hasSpareCapacity(); }
+    public boolean shouldSpill() {
+        return reservedBytes > MIN_SPILLED_BYTES && !account.hasSpareCapacity();
+    }
 
-public void releaseAll() {
+    public void releaseAll() {
         account.release(reservedBytes);
         reservedBytes = 0;
     }

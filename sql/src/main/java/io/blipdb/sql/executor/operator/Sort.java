@@ -1,11 +1,10 @@
 package io.blipdb.sql.executor.operator;
 
-import io.blipdb.sql.executor.spill.ExternalSorter;
 import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
-import java.util.ArrayList;
+import io.blipdb.sql.executor.spill.ExternalSorter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +28,13 @@ public final class Sort implements RowSource {
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         try (ExternalSorter sorter = new ExternalSorter(order, context)) {
-input.produceRows(frame, context, new Buffer(frame, context, sorter));
-return sorter.replayRows(slots, frame, consumer); }
+            input.produceRows(frame, context, new Buffer(frame, context, sorter));
+            return sorter.replayRows(slots, frame, consumer);
+        }
     }
 
     private final class Buffer implements RowConsumer {
-        
+
         private final @Nullable Object[] frame;
         private final StatementContext context;
         private final ExternalSorter sorter;
@@ -54,12 +54,13 @@ return sorter.replayRows(slots, frame, consumer); }
             order.computeKeys(frame, context, row);
             if (lastNeededRow == null || order.compare(row, lastNeededRow) < 0) {
                 slots.copyValues(frame, row);
-                sorter.addRow(row); if (sorter.getBufferedRowCount() - neededRowCount >= Math.max(neededRowCount, MINIMUM_SURPLUS_ROW_COUNT)) {
-                    lastNeededRow = sorter.retainFirstRows((int) neededRowCount); }
+                sorter.addRow(row);
+                if (sorter.getBufferedRowCount() - neededRowCount
+                        >= Math.max(neededRowCount, MINIMUM_SURPLUS_ROW_COUNT)) {
+                    lastNeededRow = sorter.retainFirstRows((int) neededRowCount);
+                }
             }
             return true;
         }
-
-        
     }
 }

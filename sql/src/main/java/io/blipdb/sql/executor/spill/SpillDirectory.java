@@ -1,34 +1,52 @@
 package io.blipdb.sql.executor.spill;
 
-import java.nio.channels.FileChannel;
-import io.blipdb.sql.error.SqlException;
-import java.util.concurrent.atomic.AtomicLong;
-import java.io.IOException;
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicLong;
+
 /** The directory in which a node's statements keep the rows that do not fit in memory. Thread-safe. */
 public final class SpillDirectory {
-private final Path path;
-private final AtomicLong usedBytes = new AtomicLong();
+    private final Path path;
+    private final AtomicLong usedBytes = new AtomicLong();
 
-public SpillDirectory(Path path) { this.path = path; }
+    public SpillDirectory(Path path) {
+        this.path = path;
+    }
 
-/** The file is unlinked as soon as it is open, so a crash leaves nothing behind. */
-public SpillFile createFile() {
-try {
-return new SpillFile(this, FileChannel.open(Files.createTempFile(path, "spill", null), StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE));
-} catch (IOException failure) { throw createError(failure); }
-}
+    /** The file is unlinked as soon as it is open, so a crash leaves nothing behind. */
+    public SpillFile createFile() {
+        try {
+            return new SpillFile(
+                    this,
+                    FileChannel.open(
+                            Files.createTempFile(path, "spill", null),
+                            StandardOpenOption.READ,
+                            StandardOpenOption.WRITE,
+                            StandardOpenOption.DELETE_ON_CLOSE));
+        } catch (IOException failure) {
+            throw createError(failure);
+        }
+    }
 
-/** Counts {@code sizeBytes} even if it fails. Half of the free space is left for the log and the store. */
-void reserveSpace(long sizeBytes) {
-if (usedBytes.addAndGet(sizeBytes) > path.toFile().getUsableSpace()) {
-throw SqlException.withMessage(ErrorCode.RECORD_FILE_FULL, "Sorts, groups and joins have used half of the free disk space"); }
-}
+    /** Counts {@code sizeBytes} even if it fails. Half of the free space is left for the log and the store. */
+    void reserveSpace(long sizeBytes) {
+        if (usedBytes.addAndGet(sizeBytes) > path.toFile().getUsableSpace()) {
+            throw SqlException.withMessage(
+                    ErrorCode.RECORD_FILE_FULL, "Sorts, groups and joins have used half of the free disk space");
+        }
+    }
 
-void releaseSpace(long sizeBytes) { usedBytes.addAndGet(-sizeBytes); }
+    void releaseSpace(long sizeBytes) {
+        usedBytes.addAndGet(-sizeBytes);
+    }
 
-static SqlException createError(IOException cause) { return SqlException.withMessage(ErrorCode.RECORD_FILE_FULL, "Cannot use a temporary file: " + cause).withCause(cause); }
+    static SqlException createError(IOException cause) {
+        return SqlException.withMessage(ErrorCode.RECORD_FILE_FULL, "Cannot use a temporary file: " + cause)
+                .withCause(cause);
+    }
 }

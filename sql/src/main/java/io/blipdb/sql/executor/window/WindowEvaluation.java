@@ -1,12 +1,12 @@
 package io.blipdb.sql.executor.window;
 
-import io.blipdb.sql.executor.spill.ExternalSorter;
 import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.operator.MemoryReservation;
 import io.blipdb.sql.executor.operator.RowOrder;
+import io.blipdb.sql.executor.spill.ExternalSorter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,20 +27,38 @@ public record WindowEvaluation(
         implements RowSource {
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
-        try (ExternalSorter sorter = new ExternalSorter(order, context); MemoryReservation memory = new MemoryReservation(context)) {
-input.produceRows(frame, context, () -> { @Nullable Object[] row = new @Nullable Object[order.getEndOffset()]; slots.copyValues(frame, row); order.computeKeys(frame, context, row); sorter.addRow(row); return true; });
-List<@Nullable Object[]> partitionRows = new ArrayList<>();
-return sorter.visitSortedRows(row -> {
-if (!partitionRows.isEmpty() && order.compareKeys(partitionRows.getFirst(), row, partitionKeyCount) != 0) {
-if (!producePartition(partitionRows, frame, context, consumer)) { return false; }
-partitionRows.clear(); memory.releaseAll(); }
-memory.reserveRow(row);
-return partitionRows.add(row);
-}) && (partitionRows.isEmpty() || producePartition(partitionRows, frame, context, consumer));
-} }
+        try (ExternalSorter sorter = new ExternalSorter(order, context);
+                MemoryReservation memory = new MemoryReservation(context)) {
+            input.produceRows(frame, context, () -> {
+                @Nullable Object[] row = new @Nullable Object[order.getEndOffset()];
+                slots.copyValues(frame, row);
+                order.computeKeys(frame, context, row);
+                sorter.addRow(row);
+                return true;
+            });
+            List<@Nullable Object[]> partitionRows = new ArrayList<>();
+            return sorter.visitSortedRows(row -> {
+                        if (!partitionRows.isEmpty()
+                                && order.compareKeys(partitionRows.getFirst(), row, partitionKeyCount) != 0) {
+                            if (!producePartition(partitionRows, frame, context, consumer)) {
+                                return false;
+                            }
+                            partitionRows.clear();
+                            memory.releaseAll();
+                        }
+                        memory.reserveRow(row);
+                        return partitionRows.add(row);
+                    })
+                    && (partitionRows.isEmpty() || producePartition(partitionRows, frame, context, consumer));
+        }
+    }
 
-private boolean producePartition(List<@Nullable Object[]> rows, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
-try (Partition partition = new Partition(rows, order, slots, frame, context)) { return produceResults(partition, frame, consumer); } }
+    private boolean producePartition(
+            List<@Nullable Object[]> rows, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+        try (Partition partition = new Partition(rows, order, slots, frame, context)) {
+            return produceResults(partition, frame, consumer);
+        }
+    }
 
     private boolean produceResults(Partition partition, @Nullable Object[] frame, RowConsumer consumer) {
         List<@Nullable Object[]> results = new ArrayList<>(functions.size());

@@ -1,24 +1,17 @@
 package io.blipdb.sql.executor.write;
 
-import io.blipdb.sql.binder.Scope;
-import io.blipdb.sql.catalog.Column;
-import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.write.table.ColumnWriter;
-import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.DefaultValue;
-import io.blipdb.sql.planner.TableColumn;
 import io.blipdb.sql.planner.binder.RowSourcePlanner;
-import io.blipdb.sql.type.Values;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the values that a statement assigns to columns, which may be the keyword DEFAULT. */
-record AssignmentBinder(RowSourcePlanner planner)  {
+record AssignmentBinder(RowSourcePlanner planner) {
     /** See {@link Assignments} for {@code frameOffset}. */
     Assignments bindAssignments(List<ColumnWriter> columns, List<ExpressionNode> values, int frameOffset) {
         @Nullable Expression[] expressions = new Expression[values.size()];
@@ -39,6 +32,4 @@ record AssignmentBinder(RowSourcePlanner planner)  {
                     column.getTableName());
         }
     }
-
-    
 }

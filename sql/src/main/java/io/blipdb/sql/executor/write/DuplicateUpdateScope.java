@@ -60,7 +60,10 @@ final class DuplicateUpdateScope implements Scope {
                 .flatMap(assignment -> findForeignColumns(assignment.value()))
                 .distinct()
                 .toList();
-        if (!(query.body() instanceof Select select) || !select.groupBy().isEmpty() || (select.distinct() && !references.stream().allMatch(reference -> selectsColumn(select, reference)))) {
+        if (!(query.body() instanceof Select select)
+                || !select.groupBy().isEmpty()
+                || (select.distinct()
+                        && !references.stream().allMatch(reference -> selectsColumn(select, reference)))) {
             return planSource(query, List.of(), context);
         }
         List<SelectItem> items = new ArrayList<>(select.items());
@@ -83,12 +86,17 @@ final class DuplicateUpdateScope implements Scope {
     }
 
     /** Selecting such a column a second time does not change which rows are distinct. */
-private static boolean selectsColumn(Select select, ColumnReference reference) {
-return select.items().stream().anyMatch(item -> item instanceof SingleColumn single && single.expression() instanceof ColumnReference column && column.name().equalsIgnoreCase(reference.name())
-&& (column.table() == null || reference.table() == null || column.table().equals(reference.table())));
-}
+    private static boolean selectsColumn(Select select, ColumnReference reference) {
+        return select.items().stream()
+                .anyMatch(item -> item instanceof SingleColumn single
+                        && single.expression() instanceof ColumnReference column
+                        && column.name().equalsIgnoreCase(reference.name())
+                        && (column.table() == null
+                                || reference.table() == null
+                                || column.table().equals(reference.table())));
+    }
 
-private QuerySource planSource(Query query, List<ColumnReference> extraColumns, PlanningContext context) {
+    private QuerySource planSource(Query query, List<ColumnReference> extraColumns, PlanningContext context) {
         ExecutableStatement plan = QueryPlanner.planQuery(query, context);
         if (plan.getResultColumns().size() != listedColumns.size() + extraColumns.size()) {
             throw new SqlException(ErrorCode.WRONG_VALUE_COUNT_ON_ROW, 1);

@@ -12,7 +12,6 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.write.table.ColumnWriter;
 import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.executor.write.table.TableWriters;
-import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.Query;
@@ -55,10 +54,10 @@ final class InsertPlanner {
         this.target = planner.addRowImage(table, table.getName());
         this.frameOffset = target.getOffset();
         if (view != null) {
-            planner.presentAsView(view, name.name()); writer.getRules().addCheckOption(view);
+            planner.presentAsView(view, name.name());
+            writer.getRules().addCheckOption(view);
         }
         planner.requirePrivilege(Privilege.INSERT, target);
-        
     }
 
     InsertStatement planInsert(Insert insert) {

@@ -1,6 +1,5 @@
 package io.blipdb.sql.executor.write;
 
-import io.blipdb.sql.planner.UpdatableView;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.account.Privilege;
@@ -14,6 +13,7 @@ import io.blipdb.sql.executor.write.table.TableWriters;
 import io.blipdb.sql.parser.tree.TableReference;
 import io.blipdb.sql.planner.PlanningContext;
 import io.blipdb.sql.planner.SourceTable;
+import io.blipdb.sql.planner.UpdatableView;
 import io.blipdb.sql.planner.binder.RowSourcePlanner;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +41,11 @@ final class TargetTables {
         planner.requirePrivilege(privilege, source);
         planner.markTarget(source);
         TableWriter writer = TableWriters.createWriter(table, context);
-UpdatableView view = source.getView();
-if (view != null && privilege == Privilege.UPDATE) { writer.getRules().addCheckOption(view); }
-return writer;
+        UpdatableView view = source.getView();
+        if (view != null && privilege == Privilege.UPDATE) {
+            writer.getRules().addCheckOption(view);
+        }
+        return writer;
     }
 
     static SqlException createViewError() {

@@ -33,7 +33,7 @@ final class UpdatePlanner {
         }
         RowSourcePlanner planner = new RowSourcePlanner(context, update.with(), update.tables());
         AssignmentBinder binder = new AssignmentBinder(planner);
-        
+
         Map<SourceTable, List<Assignment>> assignmentsByTable = new LinkedHashMap<>();
         for (Assignment assignment : update.assignments()) {
             assignmentsByTable

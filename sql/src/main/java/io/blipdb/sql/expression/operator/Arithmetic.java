@@ -1,6 +1,5 @@
 package io.blipdb.sql.expression.operator;
 
-import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Derivation;
@@ -11,9 +10,7 @@ import io.blipdb.sql.parser.tree.ArithmeticOperator;
 import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.Decimals;
 import io.blipdb.sql.type.SqlType;
-import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
-import java.util.function.LongBinaryOperator;
 
 /** The arithmetic and bitwise operators: their result types, and the choice of integer, decimal or double code. */
 public final class Arithmetic {
@@ -24,12 +21,17 @@ public final class Arithmetic {
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, INTEGER_DIVIDE, MODULO ->
                 createNumeric(NumericOperator.valueOf(operator.name()), left, right, true);
             case BITWISE_AND -> BitwiseOperators.createCombination(left, right, (first, second) -> first & second);
-case BITWISE_OR -> BitwiseOperators.createCombination(left, right, (first, second) -> first | second);
-case BITWISE_XOR -> BitwiseOperators.createCombination(left, right, (first, second) -> first ^ second);
-case SHIFT_LEFT, SHIFT_RIGHT -> BitwiseOperators.createShift(left, right, operator == ArithmeticOperator.SHIFT_LEFT); }; }
+            case BITWISE_OR -> BitwiseOperators.createCombination(left, right, (first, second) -> first | second);
+            case BITWISE_XOR -> BitwiseOperators.createCombination(left, right, (first, second) -> first ^ second);
+            case SHIFT_LEFT, SHIFT_RIGHT ->
+                BitwiseOperators.createShift(left, right, operator == ArithmeticOperator.SHIFT_LEFT);
+        };
+    }
 
-/** Creates the subtraction of NO_UNSIGNED_SUBTRACTION. */
-public static Expression createSignedSubtraction(Expression left, Expression right) { return createNumeric(NumericOperator.SUBTRACT, left, right, false); }
+    /** Creates the subtraction of NO_UNSIGNED_SUBTRACTION. */
+    public static Expression createSignedSubtraction(Expression left, Expression right) {
+        return createNumeric(NumericOperator.SUBTRACT, left, right, false);
+    }
 
     public static Expression createNegation(Expression operand) {
         SqlType type = Coercions.getUnaryNumericType(operand.type());
@@ -55,11 +57,12 @@ public static Expression createSignedSubtraction(Expression left, Expression rig
                 .apply(Operand.asBits(operand), (value, context) -> subtraction.apply(0L, value, context));
     }
 
-    private static Expression createNumeric(NumericOperator operator, Expression left, Expression right, boolean mayBeUnsigned) {
+    private static Expression createNumeric(
+            NumericOperator operator, Expression left, Expression right, boolean mayBeUnsigned) {
         SqlType leftType = Coercions.getNumericType(left.type());
         SqlType rightType = Coercions.getNumericType(right.type());
-        SqlType resultType = getResultType(operator, leftType, rightType);
-SqlType type = mayBeUnsigned ? resultType : resultType.withUnsigned(false);
+        SqlType type = getResultType(
+                operator, leftType, rightType, mayBeUnsigned && isResultUnsigned(operator, left.type(), right.type()));
         Derivation derivation =
                 Derivation.of(type).withNullable(operator.isDivision() || left.nullable() || right.nullable());
         if (type.kind() == TypeKind.DOUBLE) {
@@ -77,14 +80,35 @@ SqlType type = mayBeUnsigned ? resultType : resultType.withUnsigned(false);
                 (first, second, context) -> operator.applyExactly(first, second, type, context));
     }
 
-    private static SqlType getResultType(NumericOperator operator, SqlType left, SqlType right) {
-        boolean isUnsigned = left.unsigned() || (right.unsigned() && operator != NumericOperator.MODULO);
-        if (operator == NumericOperator.INTEGER_DIVIDE
-                || (left.isInteger() && right.isInteger() && operator != NumericOperator.DIVIDE)) {
-            long digitCount = operator == NumericOperator.MULTIPLY ? left.length() + right.length() : Math.max(left.length(), right.length()) + 1;
-SqlType widest = isUnsigned ? SqlType.BIGINT_UNSIGNED : SqlType.BIGINT;
-return operator.isDivision() ? widest : widest.withLength(Math.min(digitCount, widest.length()));
+    private static boolean isResultInteger(NumericOperator operator, SqlType left, SqlType right) {
+        return operator == NumericOperator.INTEGER_DIVIDE
+                || (operator != NumericOperator.DIVIDE
+                        && Coercions.getNumericType(left).isInteger()
+                        && Coercions.getNumericType(right).isInteger());
+    }
+
+    /** One unsigned operand makes an integer unsigned. Any other number is unsigned only if it cannot be negative. */
+    private static boolean isResultUnsigned(NumericOperator operator, SqlType left, SqlType right) {
+        if (operator == NumericOperator.MODULO) {
+            return left.unsigned();
         }
+        return isResultInteger(operator, left, right)
+                ? left.unsigned() || right.unsigned()
+                : left.unsigned() && right.unsigned() && operator != NumericOperator.SUBTRACT;
+    }
+
+    private static SqlType getResultType(NumericOperator operator, SqlType left, SqlType right, boolean isUnsigned) {
+        if (isResultInteger(operator, left, right)) {
+            long digitCount = operator == NumericOperator.MULTIPLY
+                    ? left.length() + right.length()
+                    : Math.max(left.length(), right.length()) + 1;
+            SqlType widest = isUnsigned ? SqlType.BIGINT_UNSIGNED : SqlType.BIGINT;
+            return operator.isDivision() ? widest : widest.withLength(Math.min(digitCount, widest.length()));
+        }
+        return getFractionalType(operator, left, right).withUnsigned(isUnsigned);
+    }
+
+    private static SqlType getFractionalType(NumericOperator operator, SqlType left, SqlType right) {
         int scale = Math.max(left.scale(), right.scale());
         if (left.kind() == TypeKind.DOUBLE || right.kind() == TypeKind.DOUBLE) {
             int increment = operator == NumericOperator.DIVIDE ? Decimals.DIVISION_SCALE_INCREMENT : 0;

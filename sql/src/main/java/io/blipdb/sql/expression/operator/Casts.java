@@ -1,7 +1,5 @@
 package io.blipdb.sql.expression.operator;
 
-import io.blipdb.sql.type.convert.NumericConversions;
-import io.blipdb.sql.type.convert.NumericPrefix;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -24,6 +22,8 @@ import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.Conversions;
+import io.blipdb.sql.type.convert.NumericConversions;
+import io.blipdb.sql.type.convert.NumericPrefix;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.LocalDateTime;
@@ -72,7 +72,9 @@ public final class Casts {
                 });
             case JSON ->
                 derivation.apply(
-                        operand.type().family() == TypeFamily.STRING && !operand.type().hasMembers() ? JsonOperands.asDocument(operand, 1, "cast_as_json")
+                        operand.type().family() == TypeFamily.STRING
+                                        && !operand.type().hasMembers()
+                                ? JsonOperands.asDocument(operand, 1, "cast_as_json")
                                 : JsonOperands.asScalar(operand),
                         (document, _) -> document);
         };
@@ -94,8 +96,12 @@ public final class Casts {
     }
 
     private static Operand<Long> asYearNumber(Expression operand) {
-if (operand.type().isString() && !operand.type().hasMembers()) {
-return Operand.asString(operand, Collation.DEFAULT).map((text, context) -> NumericPrefix.parseInteger(text).isPresent() ? NumericConversions.toLong(text, SqlType.TEXT, false, context) : null); }
+        if (operand.type().isString() && !operand.type().hasMembers()) {
+            return Operand.asString(operand, Collation.DEFAULT)
+                    .map((text, context) -> NumericPrefix.parseInteger(text).isPresent()
+                            ? NumericConversions.toLong(text, SqlType.TEXT, false, context)
+                            : null);
+        }
         return operand.type().isTemporal()
                 ? Operand.asDateTime(operand).map((value, _) -> (long) value.getYear())
                 : Operand.asLong(operand);

@@ -1,6 +1,5 @@
 package io.blipdb.sql.expression.operator;
 
-import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.CachedValue;
@@ -11,6 +10,7 @@ import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
+import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
 import java.util.Comparator;
 import java.util.List;
@@ -47,16 +47,18 @@ public final class Comparisons {
     }
 
     /** Compares as BETWEEN and CASE do: an invalid date is no error, and a document is its text or number. */
-public static Expression createLenient(ComparisonOperator operator, Expression left, Expression right) {
-return create(operator, toLenientOperand(left, right), toLenientOperand(right, left));
-}
+    public static Expression createLenient(ComparisonOperator operator, Expression left, Expression right) {
+        return create(operator, toLenientOperand(left, right), toLenientOperand(right, left));
+    }
 
-private static Expression toLenientOperand(Expression operand, Expression other) {
-if (operand.type().kind() != TypeKind.JSON) { return ComparisonOperands.tolerateInvalidDate(operand, other); }
-return Coercions.coerceTo(operand, other.type().isNumeric() ? SqlType.DOUBLE : SqlType.JSON_TEXT);
-}
+    private static Expression toLenientOperand(Expression operand, Expression other) {
+        if (operand.type().kind() != TypeKind.JSON) {
+            return ComparisonOperands.tolerateInvalidDate(operand, other);
+        }
+        return Coercions.coerceTo(operand, other.type().isNumeric() ? SqlType.DOUBLE : SqlType.JSON_TEXT);
+    }
 
-/** Compares two rows element by element; the ordering operators compare them lexicographically. */
+    /** Compares two rows element by element; the ordering operators compare them lexicographically. */
     public static Expression createRowComparison(
             ComparisonOperator operator, List<Expression> left, List<Expression> right) {
         if (left.size() != right.size()) {
@@ -80,7 +82,8 @@ return Coercions.coerceTo(operand, other.type().isNumeric() ? SqlType.DOUBLE : S
         return CachedValue.shareOperand(
                 isNumeric ? Coercions.coerceTo(operand, SqlType.DOUBLE) : operand,
                 value -> Logic.createAnd(List.of(
-                        createLenient(ComparisonOperator.GREATER_OR_EQUAL, value, low), createLenient(ComparisonOperator.LESS_OR_EQUAL, value, high))));
+                        createLenient(ComparisonOperator.GREATER_OR_EQUAL, value, low),
+                        createLenient(ComparisonOperator.LESS_OR_EQUAL, value, high))));
     }
 
     private static Expression createNullSafeEqual(Expression first, Expression second, Comparator<Object> order) {

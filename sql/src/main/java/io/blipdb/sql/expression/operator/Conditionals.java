@@ -1,13 +1,12 @@
 package io.blipdb.sql.expression.operator;
 
-import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.expression.CaseSelection;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** CASE, on which IF and NULLIF are built, and COALESCE. */
 public final class Conditionals {
@@ -16,13 +15,19 @@ public final class Conditionals {
     /** Selects the result of the first true condition. {@code results} has one more element, the ELSE result. */
     public static Expression createCase(List<Expression> conditions, List<Expression> results) {
         // Unlike WHERE and the logical operators, a branch takes a document as its number.
-List<Expression> truthValues = conditions.stream().map(condition -> condition.type().kind() == TypeKind.JSON ? Coercions.coerceTo(condition, SqlType.DOUBLE) : condition).toList();
-return new CaseSelection(Coercions.unifyTypes(results), truthValues, results);
+        List<Expression> truthValues = conditions.stream()
+                .map(condition -> condition.type().kind() == TypeKind.JSON
+                        ? Coercions.coerceTo(condition, SqlType.DOUBLE)
+                        : condition)
+                .toList();
+        return new CaseSelection(Coercions.unifyTypes(results), truthValues, results);
     }
 
     public static Expression createCoalesce(List<Expression> operands) {
         SqlType type = Coercions.unifyTypes(operands);
-        List<Expression> alternatives = operands.stream().map(operand -> Coercions.coerceFamily(operand, type)).toList();
+        List<Expression> alternatives = operands.stream()
+                .map(operand -> Coercions.coerceFamily(operand, type))
+                .toList();
         return Derivation.of(type)
                 .withNullable(alternatives.stream().allMatch(Expression::nullable))
                 .build(operands, (row, context) -> {
@@ -33,6 +38,4 @@ return new CaseSelection(Coercions.unifyTypes(results), truthValues, results);
                     return value;
                 });
     }
-
-    
 }

@@ -22,7 +22,7 @@ public final class InLists {
     private InLists() {}
 
     public static Expression create(Expression operand, List<Expression> listedValues) {
-List<Expression> values = prepareValues(operand, listedValues);
+        List<Expression> values = prepareValues(operand, listedValues);
         if (values.size() >= MIN_HASHED_SIZE
                 && Variability.CONSTANT.combineWith(values).isFixedInStatement()) {
             List<SqlType> types = values.stream()
@@ -41,11 +41,15 @@ List<Expression> values = prepareValues(operand, listedValues);
     }
 
     /** Returns the values with which {@code operand} is compared. A list of one value is an ordinary equality. */
-public static List<Expression> prepareValues(Expression operand, List<Expression> values) {
-return values.size() == 1 ? values : values.stream().map(value -> ComparisonOperands.tolerateInvalidDate(value, operand)).toList();
-}
+    public static List<Expression> prepareValues(Expression operand, List<Expression> values) {
+        return values.size() == 1
+                ? values
+                : values.stream()
+                        .map(value -> ComparisonOperands.tolerateInvalidDate(value, operand))
+                        .toList();
+    }
 
-private static Expression createHashLookup(Expression operand, List<Expression> values, SqlType type) {
+    private static Expression createHashLookup(Expression operand, List<Expression> values, SqlType type) {
         Object nullKey = Values.toHashKey(type, null);
         Operand<Set<Object>> keys = Operand.ofNonNull(values.stream()
                         .map(value -> toHashKey(value, operand.type(), type))

@@ -1,13 +1,12 @@
 package io.blipdb.sql.function.aggregate;
 
-import io.blipdb.sql.expression.operator.BitwiseOperators;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
-import io.blipdb.sql.expression.operator.Arithmetic;
+import io.blipdb.sql.expression.operator.BitwiseOperators;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.Decimals;
@@ -90,7 +89,8 @@ public final class AggregateFunctions {
     }
 
     private static Aggregate createBitwise(Call call, long identity, BinaryOperator<Long> operation) {
-        return new Reduction<Long>(BitwiseOperators.asIntegerOperand(call.get(0)), operation, identity, (bits, _) -> bits)
+        return new Reduction<Long>(
+                        BitwiseOperators.asIntegerOperand(call.get(0)), operation, identity, (bits, _) -> bits)
                 .toAggregate(SqlType.BIGINT_UNSIGNED);
     }
 }

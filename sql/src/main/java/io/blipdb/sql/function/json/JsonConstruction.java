@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 
 /** Functions that build or merge documents, or turn them into text. */
 public final class JsonConstruction {
-    
 
     private JsonConstruction() {}
 

@@ -1,15 +1,14 @@
 package io.blipdb.sql.function.json;
 
-import io.blipdb.sql.expression.StrictEvaluationContext;
-import io.blipdb.sql.expression.Coercibility;
-import io.blipdb.sql.type.convert.ColumnAssigner;
-import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.Coercibility;
+import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.JsonOperands;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.StrictEvaluationContext;
 import io.blipdb.sql.expression.operator.Logic;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
@@ -17,9 +16,9 @@ import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
+import io.blipdb.sql.type.convert.ColumnAssigner;
 import io.blipdb.sql.type.json.JsonReader;
 import io.blipdb.sql.type.json.JsonValue;
-import io.blipdb.sql.type.json.JsonWriter;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,8 +28,7 @@ public final class JsonInspection {
 
     public static void registerAll(FunctionRegistry registry) {
         registry.define("json_extract", 2, FunctionRegistry.UNLIMITED, JsonInspection::bindExtract);
-        registry.define(
-                "json_value", 5, JsonInspection::bindValue);
+        registry.define("json_value", 5, JsonInspection::bindValue);
         registry.define(
                 "json_keys",
                 1,
@@ -92,22 +90,32 @@ public final class JsonInspection {
     }
 
     private static Expression bindValue(Call call) {
-SqlType declared = call.getType(2);
-SqlType type = declared.isString() && declared.length() == 0 ? SqlType.LONGTEXT.withCollation(declared.collation()) : declared;
-ColumnAssigner assigner = new ColumnAssigner(call.name(), type);
-Operand<List<JsonValue>> selection = JsonArguments.asDocument(call, 0).combineWith(JsonArguments.asPath(call, 1), (document, path) -> path.selectValues(document));
-Expression onEmpty = Coercions.coerceTo(call.get(3), type);
-Expression onError = Coercions.coerceTo(call.get(4), type);
-return Derivation.of(type).withCoercibility(Coercibility.LITERAL).build(call.arguments(), (row, context) -> {
-List<JsonValue> matches = selection.evaluate(row, context);
-if (matches == null) { return null; }
-if (matches.size() != 1) { return (matches.isEmpty() ? onEmpty : onError).evaluate(row, context); }
-try { return assigner.assignJsonScalar(matches.getFirst(), new StrictEvaluationContext(context)); }
-catch (SqlException _) { return onError.evaluate(row, context); }
-});
-}
+        SqlType declared = call.getType(2);
+        SqlType type = declared.isString() && declared.length() == 0
+                ? SqlType.LONGTEXT.withCollation(declared.collation())
+                : declared;
+        ColumnAssigner assigner = new ColumnAssigner(call.name(), type);
+        Operand<List<JsonValue>> selection = JsonArguments.asDocument(call, 0)
+                .combineWith(JsonArguments.asPath(call, 1), (document, path) -> path.selectValues(document));
+        Expression onEmpty = Coercions.coerceTo(call.get(3), type);
+        Expression onError = Coercions.coerceTo(call.get(4), type);
+        return Derivation.of(type).withCoercibility(Coercibility.LITERAL).build(call.arguments(), (row, context) -> {
+            List<JsonValue> matches = selection.evaluate(row, context);
+            if (matches == null) {
+                return null;
+            }
+            if (matches.size() != 1) {
+                return (matches.isEmpty() ? onEmpty : onError).evaluate(row, context);
+            }
+            try {
+                return assigner.assignJsonScalar(matches.getFirst(), new StrictEvaluationContext(context));
+            } catch (SqlException _) {
+                return onError.evaluate(row, context);
+            }
+        });
+    }
 
-private static boolean isValidText(String text, Call call, EvaluationContext context) {
+    private static boolean isValidText(String text, Call call, EvaluationContext context) {
         context.reserveValueMemory(call, JsonReader.estimateDocumentBytes(text));
         try {
             JsonReader.parseArgument(text, 1, "json_valid");

@@ -1,6 +1,5 @@
 package io.blipdb.sql.function.numeric;
 
-import io.blipdb.sql.expression.operator.BitwiseOperators;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercions;
@@ -11,6 +10,7 @@ import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.Variability;
 import io.blipdb.sql.expression.operator.Arithmetic;
+import io.blipdb.sql.expression.operator.BitwiseOperators;
 import io.blipdb.sql.expression.operator.Conditionals;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
@@ -68,7 +68,8 @@ public final class MathFunctions {
                 1,
                 call -> Derivation.of(SqlType.BIGINT)
                         .withInheritedNullability()
-                        .apply(BitwiseOperators.asIntegerOperand(call.get(0)), (bits, _) -> (long) Long.bitCount(bits)));
+                        .apply(BitwiseOperators.asIntegerOperand(call.get(0)), (bits, _) ->
+                                (long) Long.bitCount(bits)));
         registry.define("rand", 0, 1, MathFunctions::bindRandom);
     }
 

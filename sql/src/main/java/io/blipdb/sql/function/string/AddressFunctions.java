@@ -1,11 +1,10 @@
 package io.blipdb.sql.function.string;
 
-import java.util.List;
-import com.google.common.primitives.Longs;
 import com.google.common.base.Splitter;
 import com.google.common.net.InetAddresses;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
@@ -15,6 +14,7 @@ import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.type.SqlType;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Conversions between the text and binary forms of IP addresses. None resolves a name. */
@@ -29,9 +29,10 @@ public final class AddressFunctions {
         registry.define(
                 "inet_aton",
                 1,
-                call -> Derivation.of(SqlType.BIGINT_UNSIGNED).apply(call.asText(0), (text, _) -> parseDottedNumber(text)));
-registry.define("is_ipv4_mapped", 1, call -> bindPrefixTest(call, IPV4_MAPPED_PREFIX));
-registry.define("is_ipv4_compat", 1, call -> bindPrefixTest(call, new byte[IPV4_MAPPED_PREFIX.length]));
+                call -> Derivation.of(SqlType.BIGINT_UNSIGNED)
+                        .apply(call.asText(0), (text, _) -> parseDottedNumber(text)));
+        registry.define("is_ipv4_mapped", 1, call -> bindPrefixTest(call, IPV4_MAPPED_PREFIX));
+        registry.define("is_ipv4_compat", 1, call -> bindPrefixTest(call, new byte[IPV4_MAPPED_PREFIX.length]));
         registry.define(
                 "inet_ntoa",
                 1,
@@ -65,22 +66,29 @@ registry.define("is_ipv4_compat", 1, call -> bindPrefixTest(call, new byte[IPV4_
     }
 
     private static Expression bindPrefixTest(Call call, byte[] prefix) {
-return Derivation.of(SqlType.PREDICATE).apply(Operand.asValue(call.get(0)), (value, _) -> Logic.toValue(value instanceof byte[] address && address.length == IPV6_BYTES && Bytes.indexOf(address, prefix) == 0));
-}
+        return Derivation.of(SqlType.PREDICATE)
+                .apply(
+                        Operand.asValue(call.get(0)),
+                        (value, _) -> Logic.toValue(value instanceof byte[] address
+                                && address.length == IPV6_BYTES
+                                && Bytes.indexOf(address, prefix) == 0));
+    }
 
-/** Accepts leading zeros, and short forms such as 127.1, whose last part is the last byte. */
-private static @Nullable Long parseDottedNumber(String text) {
-List<String> parts = Splitter.on('.').limit(IPV4_BYTES).splitToList(text);
-long address = 0;
-for (int index = 0; index < parts.size(); index++) {
-Long part = Longs.tryParse("0" + parts.get(index));
-if (part == null || part > 0xFF) { return null; }
-address |= index == parts.size() - 1 ? part : part << (Byte.SIZE * (IPV4_BYTES - 1 - index));
-}
-return parts.getLast().isEmpty() ? null : address;
-}
+    /** Accepts leading zeros, and short forms such as 127.1, whose last part is the last byte. */
+    private static @Nullable Long parseDottedNumber(String text) {
+        List<String> parts = Splitter.on('.').limit(IPV4_BYTES).splitToList(text);
+        long address = 0;
+        for (int index = 0; index < parts.size(); index++) {
+            Long part = Longs.tryParse("0" + parts.get(index));
+            if (part == null || part > 0xFF) {
+                return null;
+            }
+            address |= index == parts.size() - 1 ? part : part << (Byte.SIZE * (IPV4_BYTES - 1 - index));
+        }
+        return parts.getLast().isEmpty() ? null : address;
+    }
 
-/** Returns no bytes if {@code text} is not an address literal. */
+    /** Returns no bytes if {@code text} is not an address literal. */
     private static byte[] parseAddress(String text) {
         if (text.contains("%") || !InetAddresses.isInetAddress(text)) {
             return new byte[0];

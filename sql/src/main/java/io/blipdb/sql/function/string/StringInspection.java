@@ -143,7 +143,8 @@ public final class StringInspection {
                 target -> Conditionals.createCase(
                         call.arguments().stream()
                                 .skip(1)
-                                .map(candidate -> Comparisons.createLenient(ComparisonOperator.EQUAL, target, candidate))
+                                .map(candidate ->
+                                        Comparisons.createLenient(ComparisonOperator.EQUAL, target, candidate))
                                 .toList(),
                         positions));
     }

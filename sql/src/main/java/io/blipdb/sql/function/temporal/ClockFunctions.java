@@ -61,10 +61,14 @@ public final class ClockFunctions {
         Call complete = call.withDefault(0, 0L);
         SqlType type = SqlType.of(kind, 0, checkScale(complete.getConstantOr(0, SqlType.MAX_TEMPORAL_SCALE), call));
         boolean readsClock = call.name().equals("sysdate");
-return Derivation.of(type).withVariability(readsClock ? Variability.VOLATILE : Variability.STATEMENT).withInheritedNullability()
+        return Derivation.of(type)
+                .withVariability(readsClock ? Variability.VOLATILE : Variability.STATEMENT)
+                .withInheritedNullability()
                 .apply(complete.asLong(0), (scale, context) -> {
                     LocalDateTime now = Temporals.truncateDateTime(
-                            LocalDateTime.ofInstant(readsClock ? Instant.now() : context.getStatementTime(), isUtc ? ZoneOffset.UTC : context.getTimeZone()),
+                            LocalDateTime.ofInstant(
+                                    readsClock ? Instant.now() : context.getStatementTime(),
+                                    isUtc ? ZoneOffset.UTC : context.getTimeZone()),
                             checkScale(scale, call));
                     return Conversions.convert(now, SqlType.DATETIME, type, context);
                 });

@@ -1,9 +1,9 @@
 package io.blipdb.sql.function.temporal;
 
-import io.blipdb.sql.expression.ConstantFolding;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.expression.Constant;
+import io.blipdb.sql.expression.ConstantFolding;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;

@@ -1,6 +1,5 @@
 package io.blipdb.sql.function.temporal;
 
-import java.time.temporal.ChronoField;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Derivation;
@@ -18,6 +17,7 @@ import io.blipdb.sql.type.convert.TemporalConversions;
 import io.blipdb.sql.type.convert.TemporalParser;
 import java.time.Duration;
 import java.time.LocalDateTime;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -71,17 +71,25 @@ public final class IntervalArithmetic {
                 .apply(
                         Operand.asDateTime(start),
                         Operand.asDateTime(end),
-                        (from, to, _) -> countCompleteUnits(field, from, to) / divisor); }
+                        (from, to, _) -> countCompleteUnits(field, from, to) / divisor);
+    }
 
-/** Unlike {@link ChronoUnit#between}, it completes a month on the first day after a shorter one. */
-private static long countCompleteUnits(ChronoUnit unit, LocalDateTime from, LocalDateTime to) {
-if (unit.compareTo(ChronoUnit.MONTHS) < 0) { return unit.between(from, to); }
-if (to.isBefore(from)) { return -countCompleteUnits(unit, /* from= */ to, /* to= */ from); }
-// January has every day of any month.
-boolean isLastMonthPartial = to.withMonth(1).withYear(0).isBefore(from.withMonth(1).withYear(0));
-long monthCount = to.getLong(ChronoField.PROLEPTIC_MONTH) - from.getLong(ChronoField.PROLEPTIC_MONTH) - (isLastMonthPartial ? 1 : 0);
-return unit == ChronoUnit.YEARS ? monthCount / 12 : monthCount;
-}
+    /** Unlike {@link ChronoUnit#between}, it completes a month on the first day after a shorter one. */
+    private static long countCompleteUnits(ChronoUnit unit, LocalDateTime from, LocalDateTime to) {
+        if (unit.compareTo(ChronoUnit.MONTHS) < 0) {
+            return unit.between(from, to);
+        }
+        if (to.isBefore(from)) {
+            return -countCompleteUnits(unit, /* from= */ to, /* to= */ from);
+        }
+        // January has every day of any month.
+        boolean isLastMonthPartial =
+                to.withMonth(1).withYear(0).isBefore(from.withMonth(1).withYear(0));
+        long monthCount = to.getLong(ChronoField.PROLEPTIC_MONTH)
+                - from.getLong(ChronoField.PROLEPTIC_MONTH)
+                - (isLastMonthPartial ? 1 : 0);
+        return unit == ChronoUnit.YEARS ? monthCount / 12 : monthCount;
+    }
 
     static @Nullable LocalDateTime addToDateTime(LocalDateTime start, Interval step, EvaluationContext context) {
         LocalDateTime sum = start.plus(

@@ -1,7 +1,7 @@
 package io.blipdb.sql.function.temporal;
 
-import io.blipdb.sql.expression.ConstantFolding;
 import io.blipdb.sql.expression.Constant;
+import io.blipdb.sql.expression.ConstantFolding;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.type.Collation;

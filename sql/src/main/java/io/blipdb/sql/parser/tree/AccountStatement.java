@@ -17,7 +17,8 @@ public sealed interface AccountStatement extends Statement {
             @Nullable Boolean requireTls, @Nullable Boolean locked) {}
 
     /** CREATE USER or CREATE ROLE. */
-record CreateUser(List<UserSpecification> users, List<UserName> defaultRoles, boolean ifNotExists, AccountOptions options)
+    record CreateUser(
+            List<UserSpecification> users, List<UserName> defaultRoles, boolean ifNotExists, AccountOptions options)
             implements AccountStatement {}
 
     /** ALTER USER or SET PASSWORD. */
@@ -44,9 +45,9 @@ record CreateUser(List<UserSpecification> users, List<UserName> defaultRoles, bo
     record Revoke(List<String> privileges, @Nullable PrivilegeLevel level, List<UserName> users)
             implements AccountStatement {}
 
-record GrantRoles(List<UserName> roles, List<UserName> users, boolean adminOption) implements AccountStatement {}
+    record GrantRoles(List<UserName> roles, List<UserName> users, boolean adminOption) implements AccountStatement {}
 
-record RevokeRoles(List<UserName> roles, List<UserName> users) implements AccountStatement {}
+    record RevokeRoles(List<UserName> roles, List<UserName> users) implements AccountStatement {}
 
-record SetDefaultRoles(RoleSelection roles, List<UserName> users) implements AccountStatement {}
+    record SetDefaultRoles(RoleSelection roles, List<UserName> users) implements AccountStatement {}
 }

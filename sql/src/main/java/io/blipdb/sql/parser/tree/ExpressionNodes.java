@@ -112,9 +112,11 @@ public final class ExpressionNodes {
     }
 
     /** Returns whether {@code node} is an aggregate or a window function. */
-public static boolean combinesRows(ExpressionNode node) { return node instanceof AggregateCall || node instanceof WindowCall; }
+    public static boolean combinesRows(ExpressionNode node) {
+        return node instanceof AggregateCall || node instanceof WindowCall;
+    }
 
-private static List<ExpressionNode> getCaseChildren(Case conditional) {
+    private static List<ExpressionNode> getCaseChildren(Case conditional) {
         List<ExpressionNode> children = new ArrayList<>();
         if (conditional.operand() != null) {
             children.add(conditional.operand());

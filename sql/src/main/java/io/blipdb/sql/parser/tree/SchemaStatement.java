@@ -13,13 +13,17 @@ public sealed interface SchemaStatement extends Statement {
 
     /** {@code query} is that of CREATE TABLE ... AS SELECT. */
     record CreateTable(
-            TableName name, boolean temporary,
+            TableName name,
+            boolean temporary,
             boolean ifNotExists,
             List<TableElement> elements,
-            TableOptions options, boolean partitioned, @Nullable Query query)
+            TableOptions options,
+            boolean partitioned,
+            @Nullable Query query)
             implements SchemaStatement {}
 
-    record CreateTableLike(TableName name, boolean temporary, boolean ifNotExists, TableName source) implements SchemaStatement {}
+    record CreateTableLike(TableName name, boolean temporary, boolean ifNotExists, TableName source)
+            implements SchemaStatement {}
 
     /**
      * ALTER TABLE, CREATE INDEX or DROP INDEX. ALGORITHM, LOCK, FORCE and ENABLE or DISABLE KEYS choose a method rather
@@ -50,13 +54,17 @@ public sealed interface SchemaStatement extends Statement {
             String queryText,
             String algorithm,
             @Nullable UserName definer,
-            boolean invokerSecurity, @Nullable String checkOption)
+            boolean invokerSecurity,
+            @Nullable String checkOption)
             implements SchemaStatement {}
 
     record DropView(List<TableName> names, boolean ifExists) implements SchemaStatement {}
 
     enum MaintenanceOperation {
-        ANALYZE, CHECK, OPTIMIZE, REPAIR
+        ANALYZE,
+        CHECK,
+        OPTIMIZE,
+        REPAIR
     }
 
     record MaintainTable(MaintenanceOperation operation, List<TableName> names) implements SchemaStatement {}

@@ -18,9 +18,9 @@ public sealed interface SessionStatement extends Statement {
             @Nullable Boolean readOnly) implements SessionStatement {}
 
     /** A null {@code roles} is DEFAULT. */
-record SetRole(@Nullable RoleSelection roles) implements SessionStatement {}
+    record SetRole(@Nullable RoleSelection roles) implements SessionStatement {}
 
-record Use(String database) implements SessionStatement {}
+    record Use(String database) implements SessionStatement {}
 
     record Begin(@Nullable Boolean readOnly, boolean consistentSnapshot) implements SessionStatement {}
 

@@ -21,7 +21,14 @@ public sealed interface TableReference {
     }
 
     /** {@code onEmpty} and {@code onError} are JSON texts; {@code null} as a text stands for SQL NULL. NESTED PATH has only {@code path} and {@code nestedColumns}. */
-    record JsonColumn(String name, JsonColumnKind kind, DataType type, String path, String onEmpty, String onError, List<JsonColumn> nestedColumns) {}
+    record JsonColumn(
+            String name,
+            JsonColumnKind kind,
+            DataType type,
+            String path,
+            String onEmpty,
+            String onError,
+            List<JsonColumn> nestedColumns) {}
 
     /** CROSS JOIN and a comma inside parentheses are INNER; STRAIGHT is an inner join that reads its left side first. */
     enum JoinType {

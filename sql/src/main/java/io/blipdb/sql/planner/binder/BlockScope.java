@@ -1,15 +1,15 @@
 package io.blipdb.sql.planner.binder;
 
-import io.blipdb.sql.expression.RowValue;
-import io.blipdb.sql.expression.Derivation;
 import com.google.common.base.Joiner;
 import io.blipdb.sql.binder.ExpressionBinder;
 import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.expression.Variability;
 import io.blipdb.sql.expression.operator.Logic;
 import io.blipdb.sql.parser.tree.ExpressionNode;
@@ -113,8 +113,10 @@ class BlockScope implements Scope {
         if (node instanceof ColumnReference reference) {
             return bindName(reference);
         }
-        if (node instanceof ExpressionNode.DefaultValue(ColumnReference column) && column != null) { return getColumn(column).bindDefault(); }
-if (node instanceof ExpressionNode.IsNull test && matchesZeroDate(test)) {
+        if (node instanceof ExpressionNode.DefaultValue(ColumnReference column) && column != null) {
+            return getColumn(column).bindDefault();
+        }
+        if (node instanceof ExpressionNode.IsNull test && matchesZeroDate(test)) {
             return Logic.createIsNull(
                     Operand.asDateTime(bindExpression(test.operand())).expression());
         }
@@ -166,8 +168,11 @@ if (node instanceof ExpressionNode.IsNull test && matchesZeroDate(test)) {
         column.table().getRelation().markColumnRead(column.position());
         queries.markDependencies(this, column.table().getMask());
         RowValue value = column.toValue();
-// Unlike a plain column, a derived expression is rounded where it is grouped or returned.
-return getState().getUnroundedSlots().get(value.index()) ? Derivation.of(value.type()).withInheritedNullability().build(List.of(value), value::evaluate) : value; }
+        // Unlike a plain column, a derived expression is rounded where it is grouped or returned.
+        return getState().getUnroundedSlots().get(value.index())
+                ? Derivation.of(value.type()).withInheritedNullability().build(List.of(value), value::evaluate)
+                : value;
+    }
 
     /** Returns a node that denotes {@code column} even if its name is ambiguous. */
     final ColumnReference createReference(TableColumn column) {

@@ -61,7 +61,8 @@ final class CommonTableBinder {
     }
 
     Relation bindUse() {
-        if (!mayRecurse) { queries.getState().disableRoundingIfMerged(definition.query());
+        if (!mayRecurse) {
+            queries.getState().disableRoundingIfMerged(definition.query());
             return queries.bindBody(definition.query(), environment, Explanation.SelectType.DERIVED);
         }
         if (activeRecursion != null) {

@@ -1,14 +1,13 @@
 package io.blipdb.sql.planner.binder;
 
-import io.blipdb.sql.expression.ComparisonOperands;
-import io.blipdb.sql.expression.operator.InLists;
-import java.util.stream.Stream;
 import io.blipdb.sql.executor.scan.IntervalCondition;
 import io.blipdb.sql.executor.scan.KeyCondition;
 import io.blipdb.sql.executor.scan.PointCondition;
+import io.blipdb.sql.expression.ComparisonOperands;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.IndexProbe;
 import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.expression.operator.InLists;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.LogicalOperator;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Splits a WHERE or ON condition into conjuncts, and derives from each what an index or a hash join can use. */
 final class ConditionBinder {
@@ -123,13 +123,21 @@ final class ConditionBinder {
                         || scope.bindExpression(between.high()).type().isNumeric())) {
             return Restriction.NONE;
         }
-        return Restriction.ofAll(List.of(restrictToLimit(between.operand(), between.low(), true), restrictToLimit(between.low(), between.operand(), false), restrictToLimit(between.operand(), between.high(), false), restrictToLimit(between.high(), between.operand(), true))); }
+        return Restriction.ofAll(List.of(
+                restrictToLimit(between.operand(), between.low(), true),
+                restrictToLimit(between.low(), between.operand(), false),
+                restrictToLimit(between.operand(), between.high(), false),
+                restrictToLimit(between.high(), between.operand(), true)));
+    }
 
-private Restriction restrictToLimit(ExpressionNode column, ExpressionNode limit, boolean isLower) {
-return restrictColumn(column, type -> {
-Expression value = ComparisonOperands.tolerateInvalidDate(scope.bindExpression(limit), new RowValue(0, type, true));
-return Optional.ofNullable(IndexProbe.create(type, value, false)).map(probe -> IntervalCondition.ofBound(probe, isLower, true));
-}); }
+    private Restriction restrictToLimit(ExpressionNode column, ExpressionNode limit, boolean isLower) {
+        return restrictColumn(column, type -> {
+            Expression value =
+                    ComparisonOperands.tolerateInvalidDate(scope.bindExpression(limit), new RowValue(0, type, true));
+            return Optional.ofNullable(IndexProbe.create(type, value, false))
+                    .map(probe -> IntervalCondition.ofBound(probe, isLower, true));
+        });
+    }
 
     private Restriction restrictInList(ExpressionNode.InList in) {
         if (in.operand() instanceof ExpressionNode.RowConstructor) {
@@ -138,7 +146,12 @@ return Optional.ofNullable(IndexProbe.create(type, value, false)).map(probe -> I
                     .toList());
         }
         return restrictColumn(in.operand(), type -> {
-            List<IndexProbe> probes = InLists.prepareValues(new RowValue(0, type, true), in.values().stream().map(scope::bindExpression).toList()).stream().flatMap(value -> Stream.ofNullable(IndexProbe.create(type, value, true))).toList();
+            List<IndexProbe> probes = InLists.prepareValues(
+                            new RowValue(0, type, true),
+                            in.values().stream().map(scope::bindExpression).toList())
+                    .stream()
+                    .flatMap(value -> Stream.ofNullable(IndexProbe.create(type, value, true)))
+                    .toList();
             return probes.size() == in.values().size()
                     ? Optional.of(new PointCondition.AnyOf(probes))
                     : Optional.empty();

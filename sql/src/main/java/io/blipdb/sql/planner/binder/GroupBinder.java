@@ -70,9 +70,7 @@ final class GroupBinder {
                     : scope.getItems().findItem(written);
             ExpressionNode node =
                     itemIndex < 0 ? written : scope.getItems().getNodes().get(itemIndex);
-            if (itemIndex >= 0
-                    && ExpressionNodes.containsMatch(
-                            node, ExpressionNodes::combinesRows)) {
+            if (itemIndex >= 0 && ExpressionNodes.containsMatch(node, ExpressionNodes::combinesRows)) {
                 throw new SqlException(
                         ErrorCode.WRONG_GROUP_FIELD, scope.getItems().getName(itemIndex));
             }

@@ -1,6 +1,5 @@
 package io.blipdb.sql.planner.binder;
 
-import io.blipdb.sql.planner.optimizer.Dependencies;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
@@ -25,6 +24,7 @@ import io.blipdb.sql.planner.PlanningContext;
 import io.blipdb.sql.planner.SourceTable;
 import io.blipdb.sql.planner.TableColumn;
 import io.blipdb.sql.planner.UpdatableView;
+import io.blipdb.sql.planner.optimizer.Dependencies;
 import io.blipdb.sql.planner.optimizer.Explanation;
 import io.blipdb.sql.planner.optimizer.PlanningState;
 import io.blipdb.sql.planner.optimizer.QueryBlock;
@@ -58,11 +58,16 @@ public final class RowSourcePlanner {
                 return special != null ? special : super.bindSpecial(node);
             }
 
-@Override @Nullable Expression bindLocalName(ExpressionNode.ColumnReference reference, boolean isInSubquery) {
-Expression special = isInSubquery ? extension.bindSpecial(reference) : null;
-if (special == null) { return super.bindLocalName(reference, isInSubquery); }
-queries.markDependencies(this, Dependencies.COMPUTED);
-return special; }
+            @Override
+            @Nullable
+            Expression bindLocalName(ExpressionNode.ColumnReference reference, boolean isInSubquery) {
+                Expression special = isInSubquery ? extension.bindSpecial(reference) : null;
+                if (special == null) {
+                    return super.bindLocalName(reference, isInSubquery);
+                }
+                queries.markDependencies(this, Dependencies.COMPUTED);
+                return special;
+            }
         };
         queries.enterScope(scope);
         this.from = new FromBinder(scope, block, List.of());

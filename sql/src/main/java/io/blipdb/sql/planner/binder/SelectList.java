@@ -102,8 +102,10 @@ final class SelectList {
         int slot = expression instanceof RowValue value && (bound.dependencies() & Dependencies.OUTER) == 0
                 ? value.index()
                 : scope.getState().allocateSlot();
-        if (!isRounded && !Coercions.materialize(expression).equals(expression)) { scope.getState().getUnroundedSlots().set(slot); }
-ResultColumn description = new ResultColumn(
+        if (!isRounded && !Coercions.materialize(expression).equals(expression)) {
+            scope.getState().getUnroundedSlots().set(slot);
+        }
+        ResultColumn description = new ResultColumn(
                 names.get(outputs.size()),
                 expression.type(),
                 expression.nullable(),

@@ -1,15 +1,14 @@
 package io.blipdb.sql.planner.binder;
 
-import io.blipdb.sql.catalog.TemporarySchema;
-import io.blipdb.sql.catalog.Catalog;
 import com.google.common.collect.Lists;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.sql.account.Privilege;
-import io.blipdb.sql.binder.DataTypes;
+import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -18,9 +17,6 @@ import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.VirtualTable;
 import io.blipdb.sql.executor.operator.HashLookup;
-import io.blipdb.sql.executor.operator.JsonTableRows;
-import io.blipdb.sql.expression.JsonOperands;
-import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.LockingClause;
 import io.blipdb.sql.parser.tree.Query;
@@ -37,9 +33,6 @@ import io.blipdb.sql.planner.optimizer.PlanningState;
 import io.blipdb.sql.planner.optimizer.Relation;
 import io.blipdb.sql.planner.optimizer.RelationColumn;
 import io.blipdb.sql.planner.optimizer.StoredRelation;
-import io.blipdb.sql.type.convert.ColumnAssigner;
-import io.blipdb.sql.type.json.JsonPathParser;
-import io.blipdb.sql.type.json.JsonReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -50,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds one table of a FROM clause: a base table, system table, view, common table expression or derived table. */
 final class TableBinder {
-    
+
     private static final Set<ErrorCode> INVALID_VIEW_CAUSES =
             Set.of(ErrorCode.NO_SUCH_TABLE, ErrorCode.BAD_DB_ERROR, ErrorCode.BAD_FIELD_ERROR);
 
@@ -79,7 +72,9 @@ final class TableBinder {
     }
 
     NamedRelation bindJsonTable(TableReference.JsonTable table) {
-return new NamedRelation(new TableName(null, table.alias()), renameColumns(new JsonTableBinder(scope).bindTable(table), List.of()));
+        return new NamedRelation(
+                new TableName(null, table.alias()),
+                renameColumns(new JsonTableBinder(scope).bindTable(table), List.of()));
     }
 
     NamedRelation bindNamedTable(TableReference.NamedTable table) {
@@ -135,8 +130,10 @@ return new NamedRelation(new TableName(null, table.alias()), renameColumns(new J
         if (!environment.views().isEmpty()) {
             state.getExplanation().requireViewPrivilege(Privilege.SELECT, name);
         }
-        Catalog catalog = environment.views().isEmpty() ? context.getCatalog() : context.getCatalog().withTemporarySchema(TemporarySchema.EMPTY);
-View view = catalog.findView(name);
+        Catalog catalog = environment.views().isEmpty()
+                ? context.getCatalog()
+                : context.getCatalog().withTemporarySchema(TemporarySchema.EMPTY);
+        View view = catalog.findView(name);
         if (view != null) {
             state.getExplanation().requireViewPrivilege(Privilege.SHOW_VIEW, name);
             environment.requireSelectPrivilege(name, context);
@@ -195,7 +192,8 @@ View view = catalog.findView(name);
         return new SqlException(code, view.name().database(), view.name().name());
     }
 
-    private Relation bindQuery(Query query, Environment inner) { state.disableRoundingIfMerged(query);
+    private Relation bindQuery(Query query, Environment inner) {
+        state.disableRoundingIfMerged(query);
         return materializeIfVolatile(
                 () -> scope.getQueryBinder().bindBody(query, inner, Explanation.SelectType.DERIVED),
                 state.allocateSlot());

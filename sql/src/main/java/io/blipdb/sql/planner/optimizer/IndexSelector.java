@@ -1,8 +1,7 @@
 package io.blipdb.sql.planner.optimizer;
 
-import io.blipdb.sql.executor.FrameSlots;
-import java.util.BitSet;
 import io.blipdb.sql.catalog.IndexLayout;
+import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.operator.Concatenation;
 import io.blipdb.sql.executor.operator.Distinct;
@@ -12,6 +11,7 @@ import io.blipdb.sql.executor.scan.RowAccess;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -124,10 +124,13 @@ final class IndexSelector {
         int keySlot =
                 access.keySlot() == RowAccess.NO_SLOT ? relation.getState().allocateSlot() : access.keySlot();
         RowAccess keyedAccess = new RowAccess(access.lockMode(), access.waitPolicy(), keySlot, access.valueSlot());
-        BitSet slots = new BitSet(); relation.collectSlots(slots); return new Distinct(
+        BitSet slots = new BitSet();
+        relation.collectSlots(slots);
+        return new Distinct(
                 new Concatenation(paths.stream()
                         .map(path -> path.buildScan(false, keyedAccess))
                         .toList()),
-                new HashKey(List.of(new RowValue(keySlot, SqlType.LONGBLOB, false))), FrameSlots.of(slots));
+                new HashKey(List.of(new RowValue(keySlot, SqlType.LONGBLOB, false))),
+                FrameSlots.of(slots));
     }
 }

@@ -1,17 +1,17 @@
 package io.blipdb.sql.planner.optimizer;
 
-import java.util.BitSet;
-import io.blipdb.sql.parser.tree.ExpressionNodes;
-import io.blipdb.sql.parser.tree.SelectItem;
 import com.google.common.collect.Sets;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.QueryBody;
+import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.planner.PlanningContext;
 import io.blipdb.sql.type.SqlType;
+import java.util.BitSet;
 import java.util.Set;
 
 /** What all query blocks of one statement share while it is planned. */
@@ -25,7 +25,7 @@ public final class PlanningState {
     private final Explanation explanation = new Explanation();
     private final Set<QueryBody> unroundedBlocks = Sets.newIdentityHashSet();
     private final BitSet unroundedSlots = new BitSet();
-private int frameSize;
+    private int frameSize;
     private int tableCount;
     private int blockCount;
     private boolean readsData;
@@ -93,12 +93,22 @@ private int frameSize;
         return !unroundedBlocks.contains(block);
     }
 
-/** Does so for a derived table or view that MySQL merges into its parent instead of materializing it. */
-public void disableRoundingIfMerged(Query query) {
-if (query.limit() == null && query.body() instanceof QueryBody.Select select && !select.from().isEmpty() && select.groupBy().isEmpty() && select.having() == null
-&& select.items().stream().noneMatch(item -> item instanceof SelectItem.SingleColumn column && ExpressionNodes.containsMatch(column.expression(), ExpressionNodes::combinesRows))) { disableRounding(query); }
-}
+    /** Does so for a derived table or view that MySQL merges into its parent instead of materializing it. */
+    public void disableRoundingIfMerged(Query query) {
+        if (query.limit() == null
+                && query.body() instanceof QueryBody.Select select
+                && !select.from().isEmpty()
+                && select.groupBy().isEmpty()
+                && select.having() == null
+                && select.items().stream()
+                        .noneMatch(item -> item instanceof SelectItem.SingleColumn column
+                                && ExpressionNodes.containsMatch(column.expression(), ExpressionNodes::combinesRows))) {
+            disableRounding(query);
+        }
+    }
 
-/** Returns the mutable set of the slots whose DECIMAL values can have digits beyond their types. */
-public BitSet getUnroundedSlots() { return unroundedSlots; }
+    /** Returns the mutable set of the slots whose DECIMAL values can have digits beyond their types. */
+    public BitSet getUnroundedSlots() {
+        return unroundedSlots;
+    }
 }

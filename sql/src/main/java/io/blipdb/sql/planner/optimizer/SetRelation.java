@@ -1,10 +1,10 @@
 package io.blipdb.sql.planner.optimizer;
 
-import io.blipdb.sql.executor.FrameSlots;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.operator.Concatenation;
@@ -111,7 +111,10 @@ public final class SetRelation implements Relation {
         HashKey key = new HashKey(getValues());
         List<RowSource> sources = new ArrayList<>(operandSources.subList(distinctOperandCount, operands.size()));
         if (distinctOperandCount > 0) {
-            sources.addFirst(new Distinct(new Concatenation(operandSources.subList(0, distinctOperandCount)), key, FrameSlots.ofColumns(getValues())));
+            sources.addFirst(new Distinct(
+                    new Concatenation(operandSources.subList(0, distinctOperandCount)),
+                    key,
+                    FrameSlots.ofColumns(getValues())));
         }
         return operator == QueryBody.SetOperator.UNION
                 ? new Concatenation(sources)

@@ -1,16 +1,16 @@
 package io.blipdb.sql.session.command;
 
-import java.util.function.Predicate;
-import io.blipdb.sql.account.RoleGrant;
-import io.blipdb.sql.parser.tree.WriteStatement;
-import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.RoleGrant;
+import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.lock.SessionLocks;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.variable.SystemVariables;
 import java.time.Duration;
+import java.util.function.Predicate;
 
 /** What a {@link SessionCommand} may do beyond what any statement may. */
 public interface CommandContext extends StatementContext {
@@ -36,11 +36,11 @@ public interface CommandContext extends StatementContext {
 
     void closeNamedStatement(String name);
 
-/** Plans {@code statement} and executes it in the current transaction. */
-void executeWrite(WriteStatement statement, ResultSink sink);
+    /** Plans {@code statement} and executes it in the current transaction. */
+    void executeWrite(WriteStatement statement, ResultSink sink);
 
-/** Returns the session's account as stored, with its inactive roles too. */
-Account getStoredAccount();
+    /** Returns the session's account as stored, with its inactive roles too. */
+    Account getStoredAccount();
 
-void setActiveRoles(Predicate<RoleGrant> isActive);
+    void setActiveRoles(Predicate<RoleGrant> isActive);
 }

@@ -1,15 +1,15 @@
 package io.blipdb.sql.session.command;
 
-import io.blipdb.sql.ddl.RoleStatements;
-import io.blipdb.sql.parser.tree.RoleSelection;
-import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.Database;
+import io.blipdb.sql.ddl.RoleStatements;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.parser.tree.RoleSelection;
 import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.SessionStatement.Begin;
 import io.blipdb.sql.parser.tree.SessionStatement.Commit;
@@ -51,8 +51,12 @@ public final class SessionCommandPlanner {
             case RollbackToSavepoint(String name) ->
                 ofTransaction(transaction -> transaction.rollbackToSavepoint(name));
             case ReleaseSavepoint(String name) -> ofTransaction(transaction -> transaction.releaseSavepoint(name));
-            case SessionStatement.SetRole(RoleSelection roles) -> SessionCommand.ofLocal(context -> context.setActiveRoles(roles == null ? RoleGrant::activeByDefault : RoleStatements.resolveSelection(roles, context.getStoredAccount())));
-case Use(String database) -> planUse(database, planning);
+            case SessionStatement.SetRole(RoleSelection roles) ->
+                SessionCommand.ofLocal(context -> context.setActiveRoles(
+                        roles == null
+                                ? RoleGrant::activeByDefault
+                                : RoleStatements.resolveSelection(roles, context.getStoredAccount())));
+            case Use(String database) -> planUse(database, planning);
             case Kill kill -> planKill(kill, planning);
             case LockTables lock -> TableLockCommands.planLock(lock.locks(), planning);
             case UnlockTables _ -> SessionCommand.ofLocal(TableLockCommands::unlockTables);

@@ -4,7 +4,6 @@ import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.parser.tree.Statement;
-import io.blipdb.sql.session.command.SessionCommand;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -30,7 +30,9 @@ public final class PlanCache {
         /** Omits the settings that seldom differ, because every text statement computes this. */
         @Override
         public int hashCode() {
-            return 31 * (31 * text.hashCode() + Objects.hashCode(settings.database())) + parameterTypes.hashCode() + settings.temporarySchema().hashCode();
+            return 31 * (31 * text.hashCode() + Objects.hashCode(settings.database()))
+                    + parameterTypes.hashCode()
+                    + settings.temporarySchema().hashCode();
         }
     }
 

@@ -1,7 +1,7 @@
 package io.blipdb.sql.session.plan;
 
-import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.account.AccessControl;
+import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.parser.ParsedStatement;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.Statement;
@@ -18,10 +18,11 @@ import org.jspecify.annotations.Nullable;
 public final class PreparedStatement implements AutoCloseable {
     private final String sql;
     private final Statement syntax;
-    
+
     private final Runnable closeListener;
     private List<SqlType> parameterTypes;
-    private PlanningSettings settings; private Plan latestPlan;
+    private PlanningSettings settings;
+    private Plan latestPlan;
 
     /** Parses and plans {@code sql}, so that its errors are reported now. */
     public PreparedStatement(String sql, PlanCache cache, PlanRequest request, Runnable closeListener) {
@@ -62,12 +63,15 @@ public final class PreparedStatement implements AutoCloseable {
 
             @Override
             public Plan getPlan(PlanCache cache, PlanRequest request) {
-                TemporarySchema temporarySchema = request.state().getTemporaryTables().getSchema();
-if (!temporarySchema.equals(settings.temporarySchema()) || !latestPlan.isReusable(request.catalog(), request.nowNanos())
+                TemporarySchema temporarySchema =
+                        request.state().getTemporaryTables().getSchema();
+                if (!temporarySchema.equals(settings.temporarySchema())
+                        || !latestPlan.isReusable(request.catalog(), request.nowNanos())
                         || !ParameterTypes.canHold(parameterTypes, parameters)) {
                     List<SqlType> types = ParameterTypes.inferTypes(parameters, parameterTypes, settings.collation());
                     PlanningSettings newSettings = settings.withTemporarySchema(temporarySchema);
-latestPlan = cache.getPlan(new PlanCache.Key(sql, newSettings, types), syntax, request); settings = newSettings;
+                    latestPlan = cache.getPlan(new PlanCache.Key(sql, newSettings, types), syntax, request);
+                    settings = newSettings;
                     parameterTypes = types;
                 }
                 return latestPlan;

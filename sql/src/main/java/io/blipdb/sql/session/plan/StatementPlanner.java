@@ -1,6 +1,5 @@
 package io.blipdb.sql.session.plan;
 
-import io.blipdb.sql.session.temporary.TemporaryTablePlanner;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.ddl.CatalogService;
@@ -21,6 +20,7 @@ import io.blipdb.sql.planner.QueryPlanner;
 import io.blipdb.sql.session.command.SessionCommandPlanner;
 import io.blipdb.sql.session.command.SystemSchemaRestore;
 import io.blipdb.sql.session.state.PlanningSettings;
+import io.blipdb.sql.session.temporary.TemporaryTablePlanner;
 import io.blipdb.sql.type.SqlType;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -65,7 +65,9 @@ public final class StatementPlanner {
                 context.getDescriptorKeys(),
                 context.getTableLockNames(),
                 settings.sqlMode().isStrict()
-                        && (isDefinition || syntax instanceof SchemaStatement || executable.getKind() == ExecutableStatement.Kind.WRITE),
+                        && (isDefinition
+                                || syntax instanceof SchemaStatement
+                                || executable.getKind() == ExecutableStatement.Kind.WRITE),
                 syntax instanceof Query query && query.getFirstBlock() instanceof QueryBody.Select select
                         ? select.timeoutMillis()
                         : 0,

@@ -1,8 +1,8 @@
 package io.blipdb.sql.session.state;
 
-import io.blipdb.sql.catalog.TemporarySchema;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.parser.ParserOptions;
 import io.blipdb.sql.session.variable.SqlMode;
 import io.blipdb.sql.session.variable.SystemVariable;
@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The session state that determines the meaning of a statement's text. Sessions with equal settings share plans. */
 public record PlanningSettings(
-        @Nullable String database, SqlMode sqlMode, ParserOptions parserOptions, Collation collation, TemporarySchema temporarySchema) {
+        @Nullable String database,
+        SqlMode sqlMode,
+        ParserOptions parserOptions,
+        Collation collation,
+        TemporarySchema temporarySchema) {
     /** Equal settings become one object, so that a plan cache hit compares them by identity. */
     private static final Interner<PlanningSettings> INTERNER = Interners.newWeakInterner();
 
@@ -24,7 +28,10 @@ public record PlanningSettings(
                 mode.contains("PIPES_AS_CONCAT"),
                 mode.contains("REAL_AS_FLOAT"));
         return INTERNER.intern(new PlanningSettings(
-                database, mode, options, variables.getCollation(SystemVariable.COLLATION_CONNECTION), temporarySchema)); }
+                database, mode, options, variables.getCollation(SystemVariable.COLLATION_CONNECTION), temporarySchema));
+    }
 
-public PlanningSettings withTemporarySchema(TemporarySchema schema) { return INTERNER.intern(new PlanningSettings(database, sqlMode, parserOptions, collation, schema)); }
+    public PlanningSettings withTemporarySchema(TemporarySchema schema) {
+        return INTERNER.intern(new PlanningSettings(database, sqlMode, parserOptions, collation, schema));
+    }
 }

@@ -1,9 +1,9 @@
 package io.blipdb.sql.session.state;
 
-import io.blipdb.sql.session.temporary.TemporaryTables;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.Database;
+import io.blipdb.sql.session.temporary.TemporaryTables;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
 import io.blipdb.sql.session.variable.UserVariables;
@@ -16,7 +16,7 @@ public final class SessionState {
     private final SystemVariables variables;
     private final UserVariables userVariables = new UserVariables();
     private final TemporaryTables temporaryTables = new TemporaryTables(this::invalidatePlanningSettings);
-private final SessionTransaction transaction;
+    private final SessionTransaction transaction;
     private volatile @Nullable String database;
     private @Nullable PlanningSettings planningSettings;
     private Diagnostics diagnostics = new Diagnostics();
@@ -38,9 +38,11 @@ private final SessionTransaction transaction;
         return userVariables;
     }
 
-    public TemporaryTables getTemporaryTables() { return temporaryTables; }
+    public TemporaryTables getTemporaryTables() {
+        return temporaryTables;
+    }
 
-public SessionTransaction getTransaction() {
+    public SessionTransaction getTransaction() {
         return transaction;
     }
 

@@ -1,6 +1,5 @@
 package io.blipdb.sql.session.state;
 
-import io.blipdb.sql.session.temporary.TemporaryTables;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -10,6 +9,7 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.temporary.TemporaryTables;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
 import java.time.Duration;
@@ -32,7 +32,8 @@ public final class SessionTransaction {
 
     private final TransactionManager transactionManager;
     private final Executor eventLoop;
-    private final SystemVariables variables; private final TemporaryTables temporaryTables;
+    private final SystemVariables variables;
+    private final TemporaryTables temporaryTables;
     private final SequencedMap<String, Savepoint> savepoints = new LinkedHashMap<>();
 
     private @Nullable Transaction transaction;
@@ -43,7 +44,12 @@ public final class SessionTransaction {
 
     private @Nullable Characteristics endedCharacteristics;
 
-    SessionTransaction(TransactionManager transactionManager, Executor eventLoop, SystemVariables variables, TemporaryTables temporaryTables) { this.temporaryTables = temporaryTables;
+    SessionTransaction(
+            TransactionManager transactionManager,
+            Executor eventLoop,
+            SystemVariables variables,
+            TemporaryTables temporaryTables) {
+        this.temporaryTables = temporaryTables;
         this.transactionManager = transactionManager;
         this.eventLoop = eventLoop;
         this.variables = variables;
@@ -128,7 +134,8 @@ public final class SessionTransaction {
     }
 
     public Transaction getTransaction() {
-        return temporaryTables.attachTo(requireNonNull(transaction, "the statement was not declared to read or write data"));
+        return temporaryTables.attachTo(
+                requireNonNull(transaction, "the statement was not declared to read or write data"));
     }
 
     /** Ends the transaction, whatever the outcome of the future. */
@@ -163,7 +170,8 @@ public final class SessionTransaction {
                     "a transaction can have at most " + MAX_SAVEPOINT_COUNT + " savepoints");
         }
         savepoints.putLast(
-                name.toLowerCase(Locale.ROOT), transaction == null ? new Savepoint(0) : getTransaction().createSavepoint());
+                name.toLowerCase(Locale.ROOT),
+                transaction == null ? new Savepoint(0) : getTransaction().createSavepoint());
     }
 
     public void rollbackToSavepoint(String name) {

@@ -1,96 +1,136 @@
 package io.blipdb.sql.session.temporary;
 
-import io.blipdb.sql.planner.PlanningContext;
-import io.blipdb.sql.executor.ExecutableStatement;
-import io.blipdb.sql.session.command.SessionCommand;
-import io.blipdb.sql.ddl.table.TableDraft;
-import io.blipdb.sql.parser.tree.SchemaStatement;
-import java.util.function.Function;
-import io.blipdb.sql.ddl.CatalogService;
-import java.util.List;
-import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.expression.EvaluationContext;
-import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.parser.tree.TableName;
-import io.blipdb.sql.type.Collation;
-import io.blipdb.sql.parser.tree.TableOptions;
-import io.blipdb.sql.catalog.Catalog;
-import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.account.Privilege;
-import io.blipdb.sql.catalog.Database;
-import io.blipdb.sql.ddl.SelectedColumns;
-import io.blipdb.sql.executor.RowSink;
-import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.Database;
+import io.blipdb.sql.catalog.NameResolver;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.ddl.CatalogService;
+import io.blipdb.sql.ddl.SelectedColumns;
+import io.blipdb.sql.ddl.table.TableDraft;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.RowSink;
+import io.blipdb.sql.expression.EvaluationContext;
+import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.parser.tree.TableOptions;
+import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.session.command.SessionCommand;
+import io.blipdb.sql.type.Collation;
+import java.util.List;
+import java.util.function.Function;
+
 /** Plans the schema statements that concern temporary tables, and passes all others to {@code catalogService}. */
 public final class TemporaryTablePlanner {
-private final PlanningContext planning;
-private final CatalogService catalogService;
-private final Catalog catalog;
-private final NameResolver names;
+    private final PlanningContext planning;
+    private final CatalogService catalogService;
+    private final Catalog catalog;
+    private final NameResolver names;
 
-public TemporaryTablePlanner(PlanningContext planning, CatalogService catalogService) { this.planning = planning; this.catalogService = catalogService; catalog = planning.getCatalog(); names = new NameResolver(planning.getDefaultDatabase()); }
+    public TemporaryTablePlanner(PlanningContext planning, CatalogService catalogService) {
+        this.planning = planning;
+        this.catalogService = catalogService;
+        catalog = planning.getCatalog();
+        names = new NameResolver(planning.getDefaultDatabase());
+    }
 
-public ExecutableStatement planStatement(SchemaStatement statement) {
-return switch (statement) {
-case SchemaStatement.CreateTable create when create.temporary() -> planCreate(create);
-case SchemaStatement.CreateTableLike create when create.temporary() -> planCreateLike(create);
-case SchemaStatement.DropTable drop when drop.temporary() || drop.names().stream().anyMatch(this::isTemporary) -> planDrop(drop);
-case SchemaStatement.TruncateTable(TableName name) when isTemporary(name) -> planTruncate(getTable(name));
-case SchemaStatement.AlterTable alter when isTemporary(alter.name()) -> SessionCommand.afterCommit(new TemporaryTableAlteration(getTable(alter.name()), alter.actions(), names)::execute);
-default -> catalogService.plan(statement, planning);
-};
-}
+    public ExecutableStatement planStatement(SchemaStatement statement) {
+        return switch (statement) {
+            case SchemaStatement.CreateTable create when create.temporary() -> planCreate(create);
+            case SchemaStatement.CreateTableLike create when create.temporary() -> planCreateLike(create);
+            case SchemaStatement.DropTable drop
+            when drop.temporary() || drop.names().stream().anyMatch(this::isTemporary) -> planDrop(drop);
+            case SchemaStatement.TruncateTable(TableName name) when isTemporary(name) -> planTruncate(getTable(name));
+            case SchemaStatement.AlterTable alter
+            when isTemporary(alter.name()) ->
+                SessionCommand.afterCommit(
+                        new TemporaryTableAlteration(getTable(alter.name()), alter.actions(), names)::execute);
+            default -> catalogService.plan(statement, planning);
+        };
+    }
 
-private ExecutableStatement planCreate(SchemaStatement.CreateTable create) {
-QualifiedName name = authorizeCreation(create.name());
-Collation collation = catalog.getDatabase(name.database()).collation();
-SelectedColumns selection = create.query() == null ? null : SelectedColumns.describe(create.query(), planning);
-Function<EvaluationContext, TableDraft> draftFactory = context -> {
-TableDraft draft = new TableDraft(name, collation);
-draft.addDefinition(create, selection == null ? List.of() : selection.columns(), context);
-return draft; };
-// The new table would hide the other one from its own query.
-if (selection != null && !isTemporary(create.name()) && (catalog.findTable(name) != null || catalog.findView(name) != null)) {
-throw SqlException.unsupported("CREATE TEMPORARY TABLE ... SELECT under the name of a table or view"); }
-return new CreateTemporaryTable(name, create.ifNotExists(), draftFactory, create.options(), selection == null ? null : selection.createInsert(create.name()));
-}
+    private ExecutableStatement planCreate(SchemaStatement.CreateTable create) {
+        QualifiedName name = authorizeCreation(create.name());
+        Collation collation = catalog.getDatabase(name.database()).collation();
+        SelectedColumns selection = create.query() == null ? null : SelectedColumns.describe(create.query(), planning);
+        Function<EvaluationContext, TableDraft> draftFactory = context -> {
+            TableDraft draft = new TableDraft(name, collation);
+            draft.addDefinition(create, selection == null ? List.of() : selection.columns(), context);
+            return draft;
+        };
+        // The new table would hide the other one from its own query.
+        if (selection != null
+                && !isTemporary(create.name())
+                && (catalog.findTable(name) != null || catalog.findView(name) != null)) {
+            throw SqlException.unsupported("CREATE TEMPORARY TABLE ... SELECT under the name of a table or view");
+        }
+        return new CreateTemporaryTable(
+                name,
+                create.ifNotExists(),
+                draftFactory,
+                create.options(),
+                selection == null ? null : selection.createInsert(create.name()));
+    }
 
-private ExecutableStatement planCreateLike(SchemaStatement.CreateTableLike create) {
-QualifiedName name = authorizeCreation(create.name());
-planning.requireTablePrivilege(Privilege.SELECT, names.resolveTable(create.source()), List.of());
-Table source = getTable(create.source());
-return new CreateTemporaryTable(name, create.ifNotExists(), _ -> TableDraft.copyOf(source, name), TableOptions.NONE, null);
-}
+    private ExecutableStatement planCreateLike(SchemaStatement.CreateTableLike create) {
+        QualifiedName name = authorizeCreation(create.name());
+        planning.requireTablePrivilege(Privilege.SELECT, names.resolveTable(create.source()), List.of());
+        Table source = getTable(create.source());
+        return new CreateTemporaryTable(
+                name, create.ifNotExists(), _ -> TableDraft.copyOf(source, name), TableOptions.NONE, null);
+    }
 
-private ExecutableStatement planDrop(SchemaStatement.DropTable drop) {
-List<Table> tables = drop.names().stream().filter(this::isTemporary).map(this::getTable).distinct().toList();
-List<TableName> otherNames = drop.names().stream().filter(name -> !isTemporary(name)).toList();
-if (drop.temporary() && !drop.ifExists() && !otherNames.isEmpty()) { throw new SqlException(ErrorCode.BAD_TABLE_ERROR, names.resolveTable(otherNames.getFirst())); }
-ExecutableStatement otherDrop = drop.temporary() || otherNames.isEmpty() ? null : catalogService.plan(new SchemaStatement.DropTable(otherNames, false, drop.ifExists()), planning);
-return new SessionCommand(otherDrop == null ? ExecutableStatement.Kind.LOCAL : ExecutableStatement.Kind.DEFINITION, !drop.temporary(), context -> {
-if (otherDrop != null) { otherDrop.execute(context, (RowSink) _ -> {}); }
-tables.forEach(context.getState().getTemporaryTables()::dropTable);
-});
-}
+    private ExecutableStatement planDrop(SchemaStatement.DropTable drop) {
+        List<Table> tables = drop.names().stream()
+                .filter(this::isTemporary)
+                .map(this::getTable)
+                .distinct()
+                .toList();
+        List<TableName> otherNames =
+                drop.names().stream().filter(name -> !isTemporary(name)).toList();
+        if (drop.temporary() && !drop.ifExists() && !otherNames.isEmpty()) {
+            throw new SqlException(ErrorCode.BAD_TABLE_ERROR, names.resolveTable(otherNames.getFirst()));
+        }
+        ExecutableStatement otherDrop = drop.temporary() || otherNames.isEmpty()
+                ? null
+                : catalogService.plan(new SchemaStatement.DropTable(otherNames, false, drop.ifExists()), planning);
+        return new SessionCommand(
+                otherDrop == null ? ExecutableStatement.Kind.LOCAL : ExecutableStatement.Kind.DEFINITION,
+                !drop.temporary(),
+                context -> {
+                    if (otherDrop != null) {
+                        otherDrop.execute(context, (RowSink) _ -> {});
+                    }
+                    tables.forEach(context.getState().getTemporaryTables()::dropTable);
+                });
+    }
 
-private static ExecutableStatement planTruncate(Table table) {
-return SessionCommand.afterCommit(context -> {
-TemporaryTables tables = context.getState().getTemporaryTables();
-tables.dropTable(table);
-tables.addTable(TableDraft.of(table).build(null, tables::allocateId), TemporaryTables.createSequence(null));
-});
-}
+    private static ExecutableStatement planTruncate(Table table) {
+        return SessionCommand.afterCommit(context -> {
+            TemporaryTables tables = context.getState().getTemporaryTables();
+            tables.dropTable(table);
+            tables.addTable(TableDraft.of(table).build(null, tables::allocateId), TemporaryTables.createSequence(null));
+        });
+    }
 
-private QualifiedName authorizeCreation(TableName tableName) {
-QualifiedName name = names.resolveTable(tableName);
-planning.requirePrivilege(RequiredPrivilege.ofDatabase(Privilege.CREATE_TEMPORARY_TABLES, name.database()));
-if (Database.isSystemName(catalog.getDatabase(name.database()).name())) { throw SqlException.unsupported("temporary tables in a system database"); }
-return name;
-}
+    private QualifiedName authorizeCreation(TableName tableName) {
+        QualifiedName name = names.resolveTable(tableName);
+        planning.requirePrivilege(RequiredPrivilege.ofDatabase(Privilege.CREATE_TEMPORARY_TABLES, name.database()));
+        if (Database.isSystemName(catalog.getDatabase(name.database()).name())) {
+            throw SqlException.unsupported("temporary tables in a system database");
+        }
+        return name;
+    }
 
-private boolean isTemporary(TableName name) { return catalog.findTemporaryTable(names.resolveTable(name)) != null; }
+    private boolean isTemporary(TableName name) {
+        return catalog.findTemporaryTable(names.resolveTable(name)) != null;
+    }
 
-private Table getTable(TableName name) { return catalog.getTable(names.resolveTable(name)); }
+    private Table getTable(TableName name) {
+        return catalog.getTable(names.resolveTable(name));
+    }
 }

@@ -1,70 +1,104 @@
 package io.blipdb.sql.session.temporary;
 
-import io.blipdb.sql.catalog.CatalogCodec;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.UnsignedLongs;
-import java.util.concurrent.CompletableFuture;
 import io.blipdb.replication.Transaction;
-import org.jspecify.annotations.Nullable;
+import io.blipdb.sql.catalog.CatalogCodec;
+import io.blipdb.sql.catalog.CatalogKeys;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.TemporarySchema;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
 import io.blipdb.sql.executor.write.sequence.ValueBlock;
 import java.util.HashMap;
-import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
-import io.blipdb.sql.catalog.TemporarySchema;
 import java.util.Map;
-import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.catalog.CatalogKeys;
-import io.blipdb.sql.error.ErrorCode;
-import static java.util.Objects.requireNonNull;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The temporary tables of one session. They live in its node's heap, and nothing about them is replicated. */
 public final class TemporaryTables {
-private static final long DEFINITION_BYTES_PER_ENCODED_BYTE = 4;
+    private static final long DEFINITION_BYTES_PER_ENCODED_BYTE = 4;
 
-private final Runnable schemaListener;
-private final Map<Table, AutoIncrementSequence> sequences = new HashMap<>();
-private TemporarySchema schema = TemporarySchema.EMPTY;
-private @Nullable TemporaryStore store;
-private int nextId = CatalogKeys.FIRST_TEMPORARY_KEYSPACE_ID;
+    private final Runnable schemaListener;
+    private final Map<Table, AutoIncrementSequence> sequences = new HashMap<>();
+    private TemporarySchema schema = TemporarySchema.EMPTY;
+    private @Nullable TemporaryStore store;
+    private int nextId = CatalogKeys.FIRST_TEMPORARY_KEYSPACE_ID;
 
-/** {@code schemaListener} runs after each change of {@link #getSchema()}. */
-public TemporaryTables(Runnable schemaListener) { this.schemaListener = schemaListener; }
+    /** {@code schemaListener} runs after each change of {@link #getSchema()}. */
+    public TemporaryTables(Runnable schemaListener) {
+        this.schemaListener = schemaListener;
+    }
 
-public TemporarySchema getSchema() { return schema; }
+    public TemporarySchema getSchema() {
+        return schema;
+    }
 
-/** Extends {@code transaction} to the temporary tables. A session that has never had one pays nothing. */
-public Transaction attachTo(Transaction transaction) { return store == null ? transaction : new RoutingTransaction(transaction, store); }
+    /** Extends {@code transaction} to the temporary tables. A session that has never had one pays nothing. */
+    public Transaction attachTo(Transaction transaction) {
+        return store == null ? transaction : new RoutingTransaction(transaction, store);
+    }
 
-public AutoIncrementSequence getSequence(Table table) { return requireNonNull(sequences.get(table)); }
+    public AutoIncrementSequence getSequence(Table table) {
+        return requireNonNull(sequences.get(table));
+    }
 
-/** Drops all tables. The session must have no open transaction. */
-public void clear() { if (store != null) { store.releaseAllMemory(); store = null; sequences.clear(); setSchema(TemporarySchema.EMPTY); } }
+    /** Drops all tables. The session must have no open transaction. */
+    public void clear() {
+        if (store != null) {
+            store.releaseAllMemory();
+            store = null;
+            sequences.clear();
+            setSchema(TemporarySchema.EMPTY);
+        }
+    }
 
-TemporaryStore getStore() { if (store == null) { store = new TemporaryStore(); } return store; }
+    TemporaryStore getStore() {
+        if (store == null) {
+            store = new TemporaryStore();
+        }
+        return store;
+    }
 
-int allocateId() { nextId = Math.incrementExact(nextId); return nextId - 1; }
+    int allocateId() {
+        nextId = Math.incrementExact(nextId);
+        return nextId - 1;
+    }
 
-void addTable(Table table, AutoIncrementSequence sequence) {
-if (!table.getForeignKeys().isEmpty()) { throw new SqlException(ErrorCode.CANNOT_ADD_FOREIGN); }
-getStore().reserveMemory(estimateDefinitionBytes(table));
-sequences.put(table, sequence);
-setSchema(schema.withTable(table.getQualifiedName(), table));
-}
+    void addTable(Table table, AutoIncrementSequence sequence) {
+        if (!table.getForeignKeys().isEmpty()) {
+            throw new SqlException(ErrorCode.CANNOT_ADD_FOREIGN);
+        }
+        getStore().reserveMemory(estimateDefinitionBytes(table));
+        sequences.put(table, sequence);
+        setSchema(schema.withTable(table.getQualifiedName(), table));
+    }
 
-/** Drops {@code table}, but not a replacement that already has its name. */
-void dropTable(Table table) {
-getStore().reserveMemory(-estimateDefinitionBytes(table));
-getStore().dropEntries(table);
-sequences.remove(table);
-if (table.equals(schema.findTable(table.getQualifiedName()))) { setSchema(schema.withTable(table.getQualifiedName(), null)); }
-}
+    /** Drops {@code table}, but not a replacement that already has its name. */
+    void dropTable(Table table) {
+        getStore().reserveMemory(-estimateDefinitionBytes(table));
+        getStore().dropEntries(table);
+        sequences.remove(table);
+        if (table.equals(schema.findTable(table.getQualifiedName()))) {
+            setSchema(schema.withTable(table.getQualifiedName(), null));
+        }
+    }
 
-/** Creates a sequence whose first block has all values from {@code firstValue} on. */
-static AutoIncrementSequence createSequence(@Nullable Long firstValue) {
-ValueBlock block = new ValueBlock(firstValue == null || firstValue == 0 ? 1 : firstValue, UnsignedLongs.MAX_VALUE);
-return new AutoIncrementSequence((_, _) -> CompletableFuture.completedFuture(block));
-}
+    /** Creates a sequence whose first block has all values from {@code firstValue} on. */
+    static AutoIncrementSequence createSequence(@Nullable Long firstValue) {
+        ValueBlock block =
+                new ValueBlock(firstValue == null || firstValue == 0 ? 1 : firstValue, UnsignedLongs.MAX_VALUE);
+        return new AutoIncrementSequence((_, _) -> CompletableFuture.completedFuture(block));
+    }
 
-private void setSchema(TemporarySchema newSchema) { schema = newSchema; schemaListener.run(); }
+    private void setSchema(TemporarySchema newSchema) {
+        schema = newSchema;
+        schemaListener.run();
+    }
 
-private static long estimateDefinitionBytes(Table table) { return DEFINITION_BYTES_PER_ENCODED_BYTE * CatalogCodec.encodeRecord(table.getDefinition()).length; }
+    private static long estimateDefinitionBytes(Table table) {
+        return DEFINITION_BYTES_PER_ENCODED_BYTE * CatalogCodec.encodeRecord(table.getDefinition()).length;
+    }
 }

@@ -18,7 +18,8 @@ public record SqlMode(ImmutableSet<String> flags) {
             "ANSI_QUOTES",
             "IGNORE_SPACE",
             "ONLY_FULL_GROUP_BY",
-            "NO_UNSIGNED_SUBTRACTION", "NO_DIR_IN_CREATE",
+            "NO_UNSIGNED_SUBTRACTION",
+            "NO_DIR_IN_CREATE",
             "ANSI",
             "NO_AUTO_VALUE_ON_ZERO",
             "NO_BACKSLASH_ESCAPES",
@@ -30,11 +31,7 @@ public record SqlMode(ImmutableSet<String> flags) {
             "TRADITIONAL",
             "NO_ENGINE_SUBSTITUTION");
     private static final ImmutableSet<String> UNSUPPORTED_FLAGS = ImmutableSet.of(
-            
-            "ALLOW_INVALID_DATES",
-            "HIGH_NOT_PRECEDENCE",
-            "PAD_CHAR_TO_FULL_LENGTH",
-            "TIME_TRUNCATE_FRACTIONAL");
+            "ALLOW_INVALID_DATES", "HIGH_NOT_PRECEDENCE", "PAD_CHAR_TO_FULL_LENGTH", "TIME_TRUNCATE_FRACTIONAL");
     /** Dumps of MariaDB and MySQL 5.7 name this flag. It describes the only behaviour that GRANT has. */
     private static final String NO_AUTO_CREATE_USER = "NO_AUTO_CREATE_USER";
 

@@ -1,11 +1,11 @@
 package io.blipdb.sql.type.convert;
 
-import io.blipdb.sql.type.TypeFamily;
-import io.blipdb.sql.type.TypeKind;
-import io.blipdb.sql.type.json.JsonValue;
 import io.blipdb.sql.type.ConversionContext;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeFamily;
+import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.json.JsonValue;
 import org.jspecify.annotations.Nullable;
 
 /** Converts values for storage in one column. Immutable. NULL passes through: NOT NULL is the caller's check. */
@@ -38,10 +38,16 @@ public record ColumnAssigner(String columnName, SqlType type) {
         };
     }
 
-/** Assigns a part of a document, as JSON_TABLE and JSON_VALUE do: null is SQL NULL, and a string loses its quotes. */
-public @Nullable Object assignJsonScalar(JsonValue value, ConversionContext context) {
-if (value == JsonValue.Literal.NULL) { return null; }
-if (value instanceof JsonValue.Numeric number && number.family() == TypeFamily.DOUBLE && type.isInteger()) { return assign(number.value().doubleValue(), SqlType.DOUBLE, 1, context); }
-return value instanceof JsonValue.Text text && type.kind() != TypeKind.JSON ? assign(text.value(), SqlType.LONGTEXT, 1, context) : assign(value, SqlType.JSON, 1, context);
-}
+    /** Assigns a part of a document, as JSON_TABLE and JSON_VALUE do: null is SQL NULL, and a string loses its quotes. */
+    public @Nullable Object assignJsonScalar(JsonValue value, ConversionContext context) {
+        if (value == JsonValue.Literal.NULL) {
+            return null;
+        }
+        if (value instanceof JsonValue.Numeric number && number.family() == TypeFamily.DOUBLE && type.isInteger()) {
+            return assign(number.value().doubleValue(), SqlType.DOUBLE, 1, context);
+        }
+        return value instanceof JsonValue.Text text && type.kind() != TypeKind.JSON
+                ? assign(text.value(), SqlType.LONGTEXT, 1, context)
+                : assign(value, SqlType.JSON, 1, context);
+    }
 }

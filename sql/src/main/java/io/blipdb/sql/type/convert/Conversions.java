@@ -49,11 +49,15 @@ public final class Conversions {
     }
 
     public static boolean isTrue(@Nullable Object value, SqlType source, ConversionContext context) {
-        if (value instanceof Long number) { return number != 0; }
-if (value instanceof JsonValue document) {
-// MySQL compares a document with the number 0, so even JSON false is true.
-return !(document instanceof JsonValue.Numeric number) || number.value().signum() != 0; }
-return value != null && NumericConversions.toDouble(value, source, context) != 0;
+        if (value instanceof Long number) {
+            return number != 0;
+        }
+        if (value instanceof JsonValue document) {
+            // MySQL compares a document with the number 0, so even JSON false is true.
+            return !(document instanceof JsonValue.Numeric number)
+                    || number.value().signum() != 0;
+        }
+        return value != null && NumericConversions.toDouble(value, source, context) != 0;
     }
 
     /** Returns the bytes of {@code value} as a string in its own character set. */

@@ -42,7 +42,8 @@ final class NumericAssignment {
                                     .getYear()));
         }
         boolean isNegative = assigned.value() instanceof BigDecimal number && number.signum() < 0;
-RoundingMode rounding = assigned.value() instanceof Double || isNegative ? RoundingMode.FLOOR : RoundingMode.HALF_UP;
+        RoundingMode rounding =
+                assigned.value() instanceof Double || isNegative ? RoundingMode.FLOOR : RoundingMode.HALF_UP;
         long year = NumericRange.BIGINT
                 .clamp(readNumber(assigned, "integer"))
                 .setScale(0, rounding)
@@ -74,8 +75,10 @@ RoundingMode rounding = assigned.value() instanceof Double || isNegative ? Round
     static BigDecimal toDecimal(AssignedValue assigned) {
         BigDecimal exact = readNumber(assigned, "decimal");
         BigDecimal rounded = exact.setScale(assigned.target().scale(), RoundingMode.HALF_UP);
-        if (exact.signum() < 0 && assigned.target().unsigned()) { return clampToRange(assigned, NumericRange.of(assigned.target()), exact); }
-if (!NumericRange.containsDecimal(assigned.target(), rounded)) {
+        if (exact.signum() < 0 && assigned.target().unsigned()) {
+            return clampToRange(assigned, NumericRange.of(assigned.target()), exact);
+        }
+        if (!NumericRange.containsDecimal(assigned.target(), rounded)) {
             return clampToRange(assigned, NumericRange.of(assigned.target()), rounded);
         }
         if (rounded.compareTo(exact) != 0) {

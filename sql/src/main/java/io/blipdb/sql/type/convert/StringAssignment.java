@@ -1,6 +1,5 @@
 package io.blipdb.sql.type.convert;
 
-import io.blipdb.sql.type.DoubleFormat;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
@@ -8,6 +7,7 @@ import com.google.common.primitives.Longs;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.DoubleFormat;
 import io.blipdb.sql.type.Members;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
@@ -26,10 +26,18 @@ final class StringAssignment {
 
     static String toCharacters(AssignedValue assigned) {
         SqlType target = assigned.target();
-        String original = isFractional(assigned) ? formatNumber(assigned) : (String) requireNonNull(Conversions.convert(assigned.value(), assigned.source(), target, assigned.context()));
-String text = target.collation().getCharacterSet().replaceUnsupported(original);
-boolean isMalformed = !text.equals(original) || (assigned.value() instanceof byte[] bytes && !Arrays.equals(bytes, target.collation().getCharacterSet().encode(text)));
-if (isMalformed) { assigned.reportIncorrectValue(ErrorCode.TRUNCATED_WRONG_VALUE_FOR_FIELD, "string"); }
+        String original = isFractional(assigned)
+                ? formatNumber(assigned)
+                : (String) requireNonNull(
+                        Conversions.convert(assigned.value(), assigned.source(), target, assigned.context()));
+        String text = target.collation().getCharacterSet().replaceUnsupported(original);
+        boolean isMalformed = !text.equals(original)
+                || (assigned.value() instanceof byte[] bytes
+                        && !Arrays.equals(
+                                bytes, target.collation().getCharacterSet().encode(text)));
+        if (isMalformed) {
+            assigned.reportIncorrectValue(ErrorCode.TRUNCATED_WRONG_VALUE_FOR_FIELD, "string");
+        }
         int end = target.kind() == TypeKind.TEXT
                 ? target.collation().getCharacterSet().findPrefixEnd(text, target.length())
                 : findCharacterLimit(text, target);
@@ -45,7 +53,9 @@ if (isMalformed) { assigned.reportIncorrectValue(ErrorCode.TRUNCATED_WRONG_VALUE
     }
 
     static byte[] toBytes(AssignedValue assigned) {
-        byte[] bytes = isFractional(assigned) ? CharacterSet.ASCII.encode(formatNumber(assigned)) : Conversions.toBytes(assigned.value(), assigned.source(), assigned.context());
+        byte[] bytes = isFractional(assigned)
+                ? CharacterSet.ASCII.encode(formatNumber(assigned))
+                : Conversions.toBytes(assigned.value(), assigned.source(), assigned.context());
         long length = assigned.target().length();
         if (bytes.length > length) {
             reportTooLong(assigned);
@@ -115,17 +125,21 @@ if (isMalformed) { assigned.reportIncorrectValue(ErrorCode.TRUNCATED_WRONG_VALUE
                         -1L);
     }
 
-    private static boolean isFractional(AssignedValue assigned) { return assigned.value() instanceof BigDecimal || assigned.value() instanceof Double; }
+    private static boolean isFractional(AssignedValue assigned) {
+        return assigned.value() instanceof BigDecimal || assigned.value() instanceof Double;
+    }
 
-/** A quotient is stored with all its digits, and a floating-point number with as many as fit. */
-private static String formatNumber(AssignedValue assigned) {
-String text = assigned.getText();
-if (assigned.value() instanceof BigDecimal exact) { return assigned.source().zerofillWidth() == null ? exact.toPlainString() : text; }
-long maxLength = assigned.target().length();
-return text.length() <= maxLength ? text : DoubleFormat.formatRounded((Double) assigned.value(), (int) maxLength);
-}
-
-
+    /** A quotient is stored with all its digits, and a floating-point number with as many as fit. */
+    private static String formatNumber(AssignedValue assigned) {
+        String text = assigned.getText();
+        if (assigned.value() instanceof BigDecimal exact) {
+            return assigned.source().zerofillWidth() == null ? exact.toPlainString() : text;
+        }
+        long maxLength = assigned.target().length();
+        return text.length() <= maxLength
+                ? text
+                : DoubleFormat.formatRounded((Double) assigned.value(), (int) maxLength);
+    }
 
     private static int findCharacterLimit(String text, SqlType target) {
         boolean fits = text.length() <= target.length() || Values.countCharacters(text) <= target.length();

@@ -17,13 +17,14 @@ import java.util.regex.Pattern;
 /** Assignment to temporal columns. Outside strict mode, an invalid value becomes the zero value. */
 final class TemporalAssignment {
     private static final double MAX_NUMERIC_DATETIME = 99_999_999_999_999.0;
-private static final Pattern DATE_WITH_VALID_FIELDS = Pattern.compile("\\d{2,4}\\p{Punct}(0?\\d|1[0-2])\\p{Punct}([0-2]?\\d|3[01])([ T]([01]?\\d|2[0-3]):.*)?");
-private static final Pattern TIME_WITH_NUMERIC_FIELDS = Pattern.compile("-?(\\d+ )?\\d\\S*");
+    private static final Pattern DATE_WITH_VALID_FIELDS =
+            Pattern.compile("\\d{2,4}\\p{Punct}(0?\\d|1[0-2])\\p{Punct}([0-2]?\\d|3[01])([ T]([01]?\\d|2[0-3]):.*)?");
+    private static final Pattern TIME_WITH_NUMERIC_FIELDS = Pattern.compile("-?(\\d+ )?\\d\\S*");
 
-/** MySQL stores a blank string, or a number with a signed exponent, as midnight without a warning. */
-private static final Pattern IGNORED_TIME = Pattern.compile("\\s*|[\\d.]+[eE][+-]\\d+");
+    /** MySQL stores a blank string, or a number with a signed exponent, as midnight without a warning. */
+    private static final Pattern IGNORED_TIME = Pattern.compile("\\s*|[\\d.]+[eE][+-]\\d+");
 
-private static final Pattern PARTIAL_DATE = Pattern.compile("\\d{4}-(00-\\d\\d|\\d\\d-00)");
+    private static final Pattern PARTIAL_DATE = Pattern.compile("\\d{4}-(00-\\d\\d|\\d\\d-00)");
 
     private TemporalAssignment() {}
 
@@ -39,7 +40,14 @@ private static final Pattern PARTIAL_DATE = Pattern.compile("\\d{4}-(00-\\d\\d|\
             // MySQL stores this value, so the zero date in its place would lose data of a restored dump.
             throw SqlException.unsupported("a date with a zero month or day in column " + assigned.columnName());
         }
-        if (parsed == null || parsed.isTruncated()) { reportInvalid(assigned, parsed == null && isOutOfRange(assigned) ? ErrorCode.WARN_DATA_OUT_OF_RANGE : ErrorCode.WARN_DATA_TRUNCATED); } if (parsed == null) {
+        if (parsed == null || parsed.isTruncated()) {
+            reportInvalid(
+                    assigned,
+                    parsed == null && isOutOfRange(assigned)
+                            ? ErrorCode.WARN_DATA_OUT_OF_RANGE
+                            : ErrorCode.WARN_DATA_TRUNCATED);
+        }
+        if (parsed == null) {
             return Values.getImplicitDefault(target);
         }
         LocalDateTime rounded = Temporals.roundDateTime(parsed.value(), target.scale());
@@ -58,15 +66,19 @@ private static final Pattern PARTIAL_DATE = Pattern.compile("\\d{4}-(00-\\d\\d|\
     }
 
     static Duration toTime(AssignedValue assigned) {
-        if (assigned.source().isString() && IGNORED_TIME.matcher(assigned.getText()).matches()) {
+        if (assigned.source().isString()
+                && IGNORED_TIME.matcher(assigned.getText()).matches()) {
             return Duration.ZERO;
         }
         TemporalParser.Result<Duration> parsed =
                 TemporalConversions.parseTime(assigned.value(), assigned.source(), assigned.context());
         if (parsed == null || parsed.isTruncated()) {
-            
-boolean isOutOfRange = parsed == null && TIME_WITH_NUMERIC_FIELDS.matcher(assigned.getText()).matches();
-reportInvalid(assigned, isOutOfRange ? ErrorCode.WARN_DATA_OUT_OF_RANGE : ErrorCode.WARN_DATA_TRUNCATED); } Duration time = parsed == null ? Duration.ZERO : parsed.value();
+
+            boolean isOutOfRange = parsed == null
+                    && TIME_WITH_NUMERIC_FIELDS.matcher(assigned.getText()).matches();
+            reportInvalid(assigned, isOutOfRange ? ErrorCode.WARN_DATA_OUT_OF_RANGE : ErrorCode.WARN_DATA_TRUNCATED);
+        }
+        Duration time = parsed == null ? Duration.ZERO : parsed.value();
         Duration clamped = TemporalConversions.clampTime(time);
         if (!clamped.equals(time)) {
             reportInvalid(assigned, ErrorCode.WARN_DATA_OUT_OF_RANGE);
@@ -76,10 +88,13 @@ reportInvalid(assigned, isOutOfRange ? ErrorCode.WARN_DATA_OUT_OF_RANGE : ErrorC
     }
 
     /** Returns whether MySQL calls an invalid date out of range instead of malformed. */
-private static boolean isOutOfRange(AssignedValue assigned) {
-return assigned.value() instanceof Number number ? number.doubleValue() < 0 || number.doubleValue() > MAX_NUMERIC_DATETIME : DATE_WITH_VALID_FIELDS.matcher(assigned.getText()).matches(); }
+    private static boolean isOutOfRange(AssignedValue assigned) {
+        return assigned.value() instanceof Number number
+                ? number.doubleValue() < 0 || number.doubleValue() > MAX_NUMERIC_DATETIME
+                : DATE_WITH_VALID_FIELDS.matcher(assigned.getText()).matches();
+    }
 
-private static Instant toTimestamp(AssignedValue assigned, LocalDateTime localTime) {
+    private static Instant toTimestamp(AssignedValue assigned, LocalDateTime localTime) {
         if (assigned.value() instanceof Instant given) {
             // The local time is ambiguous in the hour that repeats when daylight saving ends.
             return checkRange(

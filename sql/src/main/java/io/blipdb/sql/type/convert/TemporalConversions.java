@@ -1,6 +1,5 @@
 package io.blipdb.sql.type.convert;
 
-import io.blipdb.sql.type.json.JsonValue;
 import com.google.common.collect.Comparators;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.type.ConversionContext;
@@ -8,6 +7,7 @@ import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.ZeroDates;
+import io.blipdb.sql.type.json.JsonValue;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
@@ -46,7 +46,11 @@ public final class TemporalConversions {
 
     public static @Nullable Duration toTime(Object value, SqlType source, ConversionContext context) {
         TemporalParser.Result<Duration> parsed = parseTime(value, source, context);
-if (parsed != null && (value instanceof JsonValue.Numeric || (source.isNumeric() && !clampTime(parsed.value()).equals(parsed.value())))) { parsed = null; }
+        if (parsed != null
+                && (value instanceof JsonValue.Numeric
+                        || (source.isNumeric() && !clampTime(parsed.value()).equals(parsed.value())))) {
+            parsed = null;
+        }
         if (parsed == null || parsed.isTruncated()) {
             context.reportInvalidData(
                     ErrorCode.TRUNCATED_WRONG_VALUE, "time", Conversions.toUnquotedText(value, source, context));

@@ -27,7 +27,7 @@ public final class TemporalParser {
     private static final int DATETIME_FIELD_COUNT = 6;
     private static final int MIN_DATETIME_LENGTH = "YYMMDDhhmmss".length();
     private static final Pattern DATE_AND_HOUR = Pattern.compile("\\d{4}-\\d\\d-\\d\\d \\d");
-private static final Pattern OFFSET = Pattern.compile("[+-]\\d\\d:\\d\\d");
+    private static final Pattern OFFSET = Pattern.compile("[+-]\\d\\d:\\d\\d");
     private static final CharMatcher PUNCTUATION =
             CharMatcher.anyOf("!\"#$%&'()*+,-./:;<=>?@[\\]^_`{|}~").precomputed();
 

@@ -1,6 +1,5 @@
 package io.blipdb.sql.executor.write;
 
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.sql.session.SqlEngine;
@@ -8,6 +7,7 @@ import io.blipdb.sql.session.SqlEngineOptions;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
 import io.blipdb.sql.testing.TestResult;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -28,7 +28,8 @@ class ConcurrentWriteTest {
     private final TestDatabase database = new TestDatabase();
     private final SqlEngine secondEngine = new SqlEngine(
             database.getTransactionManager(),
-            new SqlEngineOptions("second-node", "", 2, Duration.ofMinutes(1), Path.of(System.getProperty("java.io.tmpdir"))),
+            new SqlEngineOptions(
+                    "second-node", "", 2, Duration.ofMinutes(1), Path.of(System.getProperty("java.io.tmpdir"))),
             Map::of);
     private final TestConnection first = database.connect();
     private final TestConnection second = new TestConnection(secondEngine);

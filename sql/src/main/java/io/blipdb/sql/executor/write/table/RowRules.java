@@ -1,24 +1,24 @@
 package io.blipdb.sql.executor.write.table;
 
-import io.blipdb.sql.planner.UpdatableView;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.table.TableExpressions;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.planner.UpdatableView;
 import io.blipdb.sql.type.convert.Conversions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rules that one row must satisfy by itself: generated columns, ON UPDATE and CHECK. */
 public final class RowRules {
     /** Unlike a CHECK constraint, the condition of a view also rejects NULL. */
-private record BoundCheck(String name, Expression condition, boolean isViewCondition) {}
+    private record BoundCheck(String name, Expression condition, boolean isViewCondition) {}
 
     private final List<ColumnWriter> columns;
     private final List<ColumnWriter> generatedColumns;
@@ -33,13 +33,20 @@ private record BoundCheck(String name, Expression condition, boolean isViewCondi
                 .toList();
         checks = table.getChecks().stream()
                 .filter(CheckConstraint::enforced)
-                .map(check ->
-                        new BoundCheck(check.name(), TableExpressions.bindText(check.expression(), table.getColumns()), false)).collect(Collectors.toCollection(ArrayList::new)); }
+                .map(check -> new BoundCheck(
+                        check.name(), TableExpressions.bindText(check.expression(), table.getColumns()), false))
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
 
-/** Makes rows satisfy the condition of {@code view} if it has WITH CHECK OPTION. Call it only while planning. */
-public void addCheckOption(UpdatableView view) {
-if (view.view().checkOption() != null && view.condition() != null) {
-checks.addFirst(new BoundCheck(view.view().name().toString(), TableExpressions.bindNode(view.condition(), view.table().getColumns()), true)); } }
+    /** Makes rows satisfy the condition of {@code view} if it has WITH CHECK OPTION. Call it only while planning. */
+    public void addCheckOption(UpdatableView view) {
+        if (view.view().checkOption() != null && view.condition() != null) {
+            checks.addFirst(new BoundCheck(
+                    view.view().name().toString(),
+                    TableExpressions.bindNode(view.condition(), view.table().getColumns()),
+                    true));
+        }
+    }
 
     public List<ColumnWriter> getColumns() {
         return columns;
@@ -70,8 +77,12 @@ checks.addFirst(new BoundCheck(view.view().name().toString(), TableExpressions.b
         }
         for (BoundCheck check : checks) {
             Object result = check.condition().evaluate(row, context.getStatement());
-            if (result == null ? check.isViewCondition() : !Conversions.isTrue(result, check.condition().type(), context.getStatement())) {
-                throw new SqlException(check.isViewCondition() ? ErrorCode.VIEW_CHECK_FAILED : ErrorCode.CHECK_CONSTRAINT_VIOLATED, check.name());
+            if (result == null
+                    ? check.isViewCondition()
+                    : !Conversions.isTrue(result, check.condition().type(), context.getStatement())) {
+                throw new SqlException(
+                        check.isViewCondition() ? ErrorCode.VIEW_CHECK_FAILED : ErrorCode.CHECK_CONSTRAINT_VIOLATED,
+                        check.name());
             }
         }
     }

@@ -16,7 +16,8 @@ public final class WriteContext {
             ErrorCode.DUP_ENTRY,
             ErrorCode.NO_REFERENCED_ROW_2,
             ErrorCode.ROW_IS_REFERENCED_2,
-            ErrorCode.CHECK_CONSTRAINT_VIOLATED, ErrorCode.VIEW_CHECK_FAILED);
+            ErrorCode.CHECK_CONSTRAINT_VIOLATED,
+            ErrorCode.VIEW_CHECK_FAILED);
 
     /** Where the values of the current row come from, which decides how MySQL treats NULL in a NOT NULL column. */
     public enum RowOrigin {
