@@ -10,7 +10,12 @@ import java.util.concurrent.TimeUnit;
 
 /** Requests the missing chunks of one checkpoint through a sliding window, within a rate limit. */
 final class ChunkDownloader {
-    private static final int WINDOW_CHUNK_COUNT = 16;
+    /** Bounds the queue that a copy builds in the network, behind which the protocol's messages may have to wait. */
+    private static final int MAX_OUTSTANDING_CHUNK_COUNT = 16;
+
+    /** Includes chunks that have overtaken others, so that one slow connection does not idle the rest. */
+    private static final int WINDOW_CHUNK_COUNT = 96;
+
     private static final long RESEND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** The unused time that the rate limit carries over, which must exceed the tick interval. */
@@ -83,7 +88,7 @@ final class ChunkDownloader {
             window.stream().filter(request -> !earlyChunks.containsKey(request)).forEach(this::sendRequest);
         }
         nextRequestNanos = nowNanos - Math.min(nowNanos - nextRequestNanos, MAX_BURST_NANOS);
-        while (window.size() < WINDOW_CHUNK_COUNT
+        while (window.size() < WINDOW_CHUNK_COUNT && window.size() - earlyChunks.size() < MAX_OUTSTANDING_CHUNK_COUNT
                 && !unrequestedFileIndexes.isEmpty()
                 && nowNanos - nextRequestNanos >= 0) {
             ChunkRequest request = takeNextRequest();

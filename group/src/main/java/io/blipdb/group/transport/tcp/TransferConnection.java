@@ -11,6 +11,7 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** One connection of {@link TransferLinks}: length-prefixed payloads of the member that the certificate names. */
@@ -22,13 +23,25 @@ final class TransferConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int QUEUE_LIMIT_BYTES = 4 * Transport.MAX_FRAME_BYTES;
 
     private final TransferLinks links;
+    private final Channel channel;
+    private final AtomicInteger sendSurplus = new AtomicInteger();
     private OptionalInt senderId = OptionalInt.empty();
 
-    TransferConnection(TransferLinks links) {
+    TransferConnection(TransferLinks links, Channel channel) {
         this.links = links;
+ this.channel = channel;
     }
 
-    static void sendPayload(Channel channel, byte[] payload) {
+    /**
+     * Returns the payloads sent minus those received. Choosing the lowest puts a request on the connection with the fewest
+     * outstanding ones and a reply on that of its request, so each connection carries as much as it can.
+     */
+    int getSendSurplus() {
+        return sendSurplus.get();
+    }
+
+    void sendPayload(byte[] payload) {
+        sendSurplus.incrementAndGet();
         if (channel.bytesBeforeWritable() <= QUEUE_LIMIT_BYTES) {
             ByteBuf packet = channel.alloc().directBuffer(Integer.BYTES + payload.length);
             channel.writeAndFlush(packet.writeInt(payload.length).writeBytes(payload));
@@ -47,7 +60,7 @@ final class TransferConnection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLPeerUnverifiedException {
         if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
-            senderId = links.registerChannel(context.channel(), Channels.getPeerSubject(context.channel()));
+            senderId = links.registerConnection(this, Channels.getPeerSubject(channel));
             if (senderId.isEmpty()) {
                 Channels.abortChannel(context.channel());
             }
@@ -56,7 +69,13 @@ final class TransferConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf packet) {
-        senderId.ifPresent(id -> links.deliverPayload(id, context.channel(), ByteBufUtil.getBytes(packet)));
+        sendSurplus.decrementAndGet();
+senderId.ifPresent(id -> links.deliverPayload(id, ByteBufUtil.getBytes(packet)));
+}
+
+@Override
+public void channelInactive(ChannelHandlerContext context) {
+senderId.ifPresent(id -> links.removeConnection(id, this));
     }
 
     /** Not logged: chunks fall back to the protocol's connections, which report a wrong certificate themselves. */

@@ -1,5 +1,8 @@
 package io.blipdb.group.transport.tcp;
 
+import java.util.Optional;
+import java.util.Comparator;
+import java.util.concurrent.CopyOnWriteArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.blipdb.group.transport.PeerAddress;
@@ -25,16 +28,19 @@ import java.util.function.BiConsumer;
 
 /**
  * Connections for full copies, on a thread of their own. On the protocol's connections, chunks would delay entries and
- * be lost at each of the redials that a saturated link provokes. A connection is dialed on demand and closes when idle.
+ * be lost at each of the redials that a saturated link provokes. They are dialed on demand and close when idle.
  */
 public final class TransferLinks implements TransferPath, AutoCloseable {
+    /** Networks often limit a single flow to a fraction of the link. */
+    private static final int CONNECTION_COUNT = 4;
+
     private static final long DIAL_INTERVAL_MILLIS = 1000;
 
     private final EventLoop eventLoop = new MultiThreadIoEventLoopGroup(
                     1, new DefaultThreadFactory("peer-transfer", true), SocketBackend.createIoHandlerFactory())
             .next();
     private final ThrottledWarnings warnings = new ThrottledWarnings();
-    private final Map<Integer, Channel> channelsByMemberId = new ConcurrentHashMap<>();
+    private final Map<Integer, List<TransferConnection>> connectionsByMemberId = new ConcurrentHashMap<>();
     private final Set<Integer> recentlyDialedIds = ConcurrentHashMap.newKeySet();
     private final Map<Integer, HostResolver> resolversByMemberId = new HashMap<>();
     private final PeerTls tls;
@@ -54,15 +60,15 @@ public final class TransferLinks implements TransferPath, AutoCloseable {
 
     @Override
     public boolean trySend(int memberId, byte[] payload) {
-        Channel channel = channelsByMemberId.get(memberId);
-        if (channel != null) {
-            TransferConnection.sendPayload(channel, payload);
-        } else if (!eventLoop.isShuttingDown() && recentlyDialedIds.add(memberId)) {
+        List<TransferConnection> connections = getConnections(memberId);
+        Optional<TransferConnection> connection = connections.stream().min(Comparator.comparingInt(TransferConnection::getSendSurplus));
+        connection.ifPresent(chosen -> chosen.sendPayload(payload));
+        if (connections.size() < CONNECTION_COUNT && !eventLoop.isShuttingDown() && recentlyDialedIds.add(memberId)) {
             eventLoop.execute(() ->
                     peers.stream().filter(peer -> peer.memberId() == memberId).forEach(this::dialPeer));
             eventLoop.schedule(() -> recentlyDialedIds.remove(memberId), DIAL_INTERVAL_MILLIS, MILLISECONDS);
         }
-        return channel != null;
+        return connection.isPresent();
     }
 
     @Override
@@ -89,36 +95,40 @@ public final class TransferLinks implements TransferPath, AutoCloseable {
                 }));
     }
 
-    /** Makes {@code channel} the one to send on, and returns the id of the member that {@code subject} names. */
-    OptionalInt registerChannel(Channel channel, String subject) {
+    /** Starts sending on {@code connection}, and returns the id of the member that {@code subject} names, if any. */
+    OptionalInt registerConnection(TransferConnection connection, String subject) {
         OptionalInt memberId = peers.stream()
                 .filter(peer -> subject.equals("CN=" + peer.name()))
                 .mapToInt(PeerAddress::memberId)
                 .findFirst();
-        memberId.ifPresent(id -> {
-            channelsByMemberId.put(id, channel);
-            channel.closeFuture().addListener(_ -> channelsByMemberId.remove(id, channel));
-        });
+        memberId.ifPresent(id -> getConnections(id).add(connection));
         return memberId;
     }
 
-    /** Replies take the connection of the request, so that both ends settle on one if both have dialed. */
-    void deliverPayload(int senderId, Channel channel, byte[] payload) {
-        if (channel.isActive()) {
-            channelsByMemberId.put(senderId, channel);
-        }
+    void removeConnection(int memberId, TransferConnection connection) {
+        getConnections(memberId).remove(connection);
+    }
+
+    void deliverPayload(int senderId, byte[] payload) {
         receiver.accept(senderId, payload);
+    }
+
+    private List<TransferConnection> getConnections(int memberId) {
+        return connectionsByMemberId.computeIfAbsent(memberId, _ -> new CopyOnWriteArrayList<>());
     }
 
     private void dialPeer(PeerAddress peer) {
         InetAddress address = resolversByMemberId
                 .computeIfAbsent(peer.memberId(), _ -> new HostResolver(Thread::startVirtualThread, warnings))
                 .refreshAddress(peer.host());
-        if (address == null) {
-            return;
+        for (int count = getConnections(peer.memberId()).size(); address != null && count < CONNECTION_COUNT; count++) {
+            openConnection(address, peer.port());
         }
+    }
+
+    private void openConnection(InetAddress address, int port) {
         ChannelFuture connecting =
-                bootstrap.clone().handler(new ChannelInboundHandlerAdapter()).connect(address, peer.port());
+                bootstrap.clone().handler(new ChannelInboundHandlerAdapter()).connect(address, port);
         connecting.addListener(result -> {
             if (result.isSuccess()) {
                 connecting.channel().write(Unpooled.wrappedBuffer(new byte[] {ConnectionSelector.TRANSFER_MARKER}));
@@ -128,6 +138,6 @@ public final class TransferLinks implements TransferPath, AutoCloseable {
     }
 
     private void startTls(Channel channel, SslContext sslContext) {
-        channel.pipeline().addLast(Channels.createInitializer(sslContext, () -> new TransferConnection(this)));
+        channel.pipeline().addLast(Channels.createInitializer(sslContext, () -> new TransferConnection(this, channel)));
     }
 }
