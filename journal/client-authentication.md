@@ -1,4 +1,4 @@
-# Password exchange without a cache
+# Salted passwords for default drivers
 
 ## Problem
 
@@ -9,30 +9,48 @@ exactly when it fails over.
 
 ## Options
 
-| Option | Default drivers without TLS | A stolen data directory |
+| Option | Default drivers without TLS | A stolen data directory or backup |
 |---|---|---|
-| As MySQL | Fail on a cold node | Salted and slow to attack |
+| As MySQL | Fail on a cold node | Salted, 5,000 rounds |
 | Default to `mysql_native_password` | Work, except clients built without that plugin | Unsalted SHA-1 |
-| Store the fast-path digest in the catalog (chosen) | Work | Unsalted SHA-256 |
+| Store the fast-path digest (built first; last in `2417572`) | Work | Unsalted SHA-256 |
+| Encrypt that digest under a cluster key | Work | The key lies beside the data directory, and a backup restored without it loses every password |
+| Encrypt it under a hash of the client's answer to a fixed nonce (chosen) | Work | Salted, 100,000 rounds of PBKDF2 |
 
-The chosen option has no full-login path and no RSA key, and the password never crosses the network. The stored digest
-alone does not permit a login. Only this option was built.
+## A wrong conclusion
 
-## Review: can the digest be salted?
+A review concluded that no salted form exists: the client masks `SHA256(password)` with a hash of the unsalted digest and the nonce,
+so the server needs exactly that digest. That is true, but it needs it only in memory. The review overlooked that the server chooses
+the nonce and may ask twice. The answer to a *fixed* nonce is a function of the password alone, so it can serve as a key.
 
-No, while default drivers must work without TLS. The client masks `SHA256(password)` with a hash of the unsalted digest and
-the nonce, so the server needs exactly that digest, and MariaDB Connector/J by default has neither TLS nor RSA.
+1. The client answers the greeting's random nonce. The server cannot check that yet.
+2. The server sends a plugin switch with the account's fixed nonce, derives a key from the answer, decrypts the digest and caches it.
+3. It checks the first answer against the digest. The second one could be replayed, so it never proves anything by itself.
 
-| Considered, not built | Why not |
-|---|---|
-| Encrypt the digests under a cluster key | The key would lie beside the data directory, so it protects only backups. A backup restored without the key would lose every password. |
-| A salted hash for `REQUIRE SSL` accounts only | The password would be sent to a server whose certificate drivers do not verify by default, which is a larger exposure. |
+Later logins on that node take step 1 only. The password still never crosses the network, unlike in MySQL's full login, which sends
+it to a server whose certificate drivers do not verify by default.
 
-A digest together with one recorded unencrypted login does permit a login; `require_tls` prevents the recording.
+## What the drivers forced
 
-The review did find that the first `CREATE USER` also stored the digest of the configured root password. A backup restored
-under a new configuration therefore refused the new password, contrary to the manual. The catalog now stores a marker
-instead, so the configured password's digest is in no log, store or backup.
+`FirstLoginTest` runs both Connector/Js, both command-line clients, PyMySQL, mysql2 and sysbench with their defaults.
+
+- Most drivers answer only one switch, and some answer the greeting with `mysql_native_password` whatever it names. So both plugins'
+  digests are encrypted, and the first answer may come from either.
+- PyMySQL 1.0 takes the zero byte that ends the switch packet for a part of the nonce. The digests are therefore encrypted twice.
+- Some drivers answer `COM_CHANGE_USER` with the most recent nonce, so after a fixed one the server challenges again.
+
+## Costs and limits
+
+- Key derivation has one thread, equal attempts share one derivation, and failed ones are remembered. A reconnect storm costs one
+  derivation for each account, also with a wrong password. Beyond four different pending guesses at one account, a login gets 1040.
+- A client that sends no first answer needs two switches on a cold node. libmysqlclient with a default plugin other than
+  `caching_sha2_password` is such a client, and its first login after a restart fails; that attempt warms the cache. The same
+  exchange reveals whether an account has logged in on the node. Otherwise an unknown user sees what a wrong password sees.
+- A recorded unencrypted login permits fast offline guessing, as in MySQL, and a recorded *first* login together with a stolen store
+  permits a login. `require_tls` prevents the recording.
+- `mysql_native_password` accounts stay unsalted, because imported hashes come without a password from which to derive a key.
+- The configured root password is in no log, store or backup: the catalog holds a marker. It once held the digest, and a backup
+  restored under a new configuration refused the new password.
 
 ## Stale accounts
 

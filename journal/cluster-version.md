@@ -1,0 +1,37 @@
+# The cluster version
+
+## Problem
+
+Every node certifies every writeset by itself. If a later release changed a certification rule, the size of the window or a sort
+key, then during a rolling upgrade two nodes would reach different verdicts. Each format had its own version byte, but nothing
+said which rules apply at a seqno, and the peer handshake refused every version but its own, which rules out a rolling upgrade.
+The first release cannot be changed afterwards, so it must already do its half.
+
+## Options
+
+Only the chosen one was built.
+
+| Option | Assessment |
+|---|---|
+| A version in each writeset alone | The origin does not know what the other members can run, and the window's rules span writesets. |
+| A replicated row in the catalog | It cannot gate the group's own formats, and is unreadable until the store is. |
+| A field of the membership entry (chosen) | It is in the total order, and already travels with every flush, full copy and backup. |
+
+## What version 1 does
+
+- The version is the first field of a membership entry, and is checked before the rest is decoded. That one check covers the log at
+  start, entries from peers, the store's position, full copies and backups. A forced recovery keeps the version.
+- The handshake starts with the sender's supported range, and any overlap is accepted.
+- Heartbeats carry the range too, so the sequencer knows it for members that it reaches only through a relay.
+
+Nothing raises the version. That can happen only once every member runs a later release, so the code belongs to that release.
+
+## What a release with version 2 must do
+
+1. Support 1 to 2, and write every format and decide every writeset as version 1 while the delivered membership says 1.
+2. Append a membership with version 2 only when all configured members advertise it, preferably at an operator's command, since it
+   ends the possibility of a downgrade.
+3. Switch certification at that entry's seqno, and from then on advertise 2 to 2, so that an earlier release is refused at the
+   handshake with a message.
+
+`VerdictStabilityTest`, `CollationTest.storedSortKeysNeverChange` and the data directory fixture fail if version 1 changes by accident.
