@@ -59,6 +59,7 @@ final class ReplicaLoader {
         if (config.forceNewCluster()) {
             forceNewCluster(replica);
         }
+        checkNotForeignSingleMember(replica.getMembership());
         return replica;
     }
 
@@ -94,6 +95,19 @@ final class ReplicaLoader {
                 "the store belongs to cluster %s, but the log belongs to cluster %s",
                 Long.toHexString(storeClusterId),
                 Long.toHexString(metadata.clusterId()));
+    }
+
+    /** Such a directory needs no peer for a quorum, so it would serve its data whatever cluster the peers belong to. */
+    private void checkNotForeignSingleMember(Membership membership) {
+        boolean wasAlwaysAlone = membership.configurationVersion() == 0
+                && membership.members().size() == 1
+                && membership.isConfigured(config.localId());
+        checkState(
+                !wasAlwaysAlone || config.members().size() == 1,
+                "the data directory belongs to cluster %s, which has one member, but the configuration lists %s;"
+                        + " move the directory away, or list only this member and then add the others",
+                Long.toHexString(membership.clusterId()),
+                config.members().size());
     }
 
     private void forceNewCluster(Replica replica) {

@@ -88,7 +88,8 @@ final class ChunkDownloader {
             window.stream().filter(request -> !earlyChunks.containsKey(request)).forEach(this::sendRequest);
         }
         nextRequestNanos = nowNanos - Math.min(nowNanos - nextRequestNanos, MAX_BURST_NANOS);
-        while (window.size() < WINDOW_CHUNK_COUNT && window.size() - earlyChunks.size() < MAX_OUTSTANDING_CHUNK_COUNT
+        while (window.size() < WINDOW_CHUNK_COUNT
+                && window.size() - earlyChunks.size() < MAX_OUTSTANDING_CHUNK_COUNT
                 && !unrequestedFileIndexes.isEmpty()
                 && nowNanos - nextRequestNanos >= 0) {
             ChunkRequest request = takeNextRequest();

@@ -47,14 +47,25 @@ class DataDirectoryTest {
     void dataDirectoryOfEveryReleaseOpens(Path archive) throws Exception {
         try (LocalCluster cluster = Operator.createCluster(directory, 1)) {
             LocalNode node = cluster.getNode("node1");
-            Path dataDirectory = Files.createDirectory(node.getConfig().dataDirectory());
-            runProcess(0, new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", dataDirectory.toString()));
+            extractFixture(archive, node);
             cluster.start();
 
             assertThat(executeSql(node, "SELECT * FROM shop.seats WHERE buyer = 'ZOE'"))
                     .containsExactly("1", "Zoë", "49.50", "2027-01-02 03:04:05", "{\"row\": 7}");
             assertThat(executeSql(node, "SELECT * FROM shop.seats WHERE id = 2"))
                     .containsExactly("2", "Ada", "0.01", "1999-12-31 23:59:59", "[]");
+        }
+    }
+
+    @Test
+    void directoryOfASingleNodeClusterIsRefusedInALargerOne() throws Exception {
+        try (LocalCluster cluster = Operator.createCluster(directory, 3)) {
+            LocalNode node = cluster.getNode("node1");
+            extractFixture(listFixtures().getLast(), node);
+            node.start();
+
+            assertThatThrownBy(() -> node.awaitReady(LocalCluster.READY_TIMEOUT))
+                    .hasMessageContaining("which has one member, but the configuration lists 3");
         }
     }
 
@@ -130,6 +141,11 @@ class DataDirectoryTest {
             assertThat(executeSql(corrupt, "SHOW STATUS LIKE 'blipdb_snapshot_transfers'"))
                     .contains("1");
         }
+    }
+
+    private static void extractFixture(Path archive, LocalNode node) throws Exception {
+        Path dataDirectory = Files.createDirectory(node.getConfig().dataDirectory());
+        runProcess(0, new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", dataDirectory.toString()));
     }
 
     private static void writeLog(LocalNode node, byte[] payload) throws IOException {

@@ -36,7 +36,7 @@ class DonorDiskTest {
                     directory,
                     LocalCluster.createLoopbackMembers(3),
                     Operator.ROOT_PASSWORD,
-                    Map.of("log_retention", "\"1MiB\"", "snapshot_rate", "\"1MiB\""));
+                    Map.of("log_retention", "\"1MiB\"", "snapshot_rate", "\"1MiB\"", "warm_up_timeout", "\"0s\""));
             List<LocalNode> donors = cluster.getNodes().subList(0, 2);
             LocalNode joiner = cluster.getNode("node3");
             for (LocalNode donor : donors) {

@@ -29,7 +29,7 @@ final class TransferConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     TransferConnection(TransferLinks links, Channel channel) {
         this.links = links;
- this.channel = channel;
+        this.channel = channel;
     }
 
     /**
@@ -70,12 +70,12 @@ final class TransferConnection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf packet) {
         sendSurplus.decrementAndGet();
-senderId.ifPresent(id -> links.deliverPayload(id, ByteBufUtil.getBytes(packet)));
-}
+        senderId.ifPresent(id -> links.deliverPayload(id, ByteBufUtil.getBytes(packet)));
+    }
 
-@Override
-public void channelInactive(ChannelHandlerContext context) {
-senderId.ifPresent(id -> links.removeConnection(id, this));
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        senderId.ifPresent(id -> links.removeConnection(id, this));
     }
 
     /** Not logged: chunks fall back to the protocol's connections, which report a wrong certificate themselves. */

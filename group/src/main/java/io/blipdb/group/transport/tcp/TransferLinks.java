@@ -1,8 +1,5 @@
 package io.blipdb.group.transport.tcp;
 
-import java.util.Optional;
-import java.util.Comparator;
-import java.util.concurrent.CopyOnWriteArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.blipdb.group.transport.PeerAddress;
@@ -18,12 +15,15 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 
 /**
@@ -61,7 +61,8 @@ public final class TransferLinks implements TransferPath, AutoCloseable {
     @Override
     public boolean trySend(int memberId, byte[] payload) {
         List<TransferConnection> connections = getConnections(memberId);
-        Optional<TransferConnection> connection = connections.stream().min(Comparator.comparingInt(TransferConnection::getSendSurplus));
+        Optional<TransferConnection> connection =
+                connections.stream().min(Comparator.comparingInt(TransferConnection::getSendSurplus));
         connection.ifPresent(chosen -> chosen.sendPayload(payload));
         if (connections.size() < CONNECTION_COUNT && !eventLoop.isShuttingDown() && recentlyDialedIds.add(memberId)) {
             eventLoop.execute(() ->
