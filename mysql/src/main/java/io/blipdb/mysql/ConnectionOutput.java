@@ -28,10 +28,14 @@ final class ConnectionOutput implements Client {
 
     private final Connection connection;
     private final SocketChannel channel;
+    private final BatchingEventLoop eventLoop;
     private final InetSocketAddress address;
     private final PacketWriter packets = new PacketWriter();
     private final Session session;
     private final ResponseWriter responses;
+    private final Runnable sendTask = this::sendResponse;
+    private boolean isResponsePending;
+
     private @Nullable DirectSocketWriter directWriter;
 
     /** The latest write through the pipeline, which a direct write must not overtake. */
@@ -43,6 +47,7 @@ final class ConnectionOutput implements Client {
     ConnectionOutput(Connection connection, SocketChannel channel, SqlEngine engine) {
         this.connection = connection;
         this.channel = channel;
+        eventLoop = (BatchingEventLoop) channel.eventLoop();
         address = channel.remoteAddress();
         directWriter = DirectSocketWriter.forChannel(channel);
         session = engine.openSession(this);
@@ -63,15 +68,16 @@ final class ConnectionOutput implements Client {
 
     @Override
     public ScheduledExecutorService getEventLoop() {
-        return channel.eventLoop();
+        return eventLoop;
     }
 
     @Override
     public void runOnEventLoop(Runnable task) {
-        if (channel.eventLoop().inEventLoop()) {
+        if (eventLoop.inEventLoop()) {
+
             task.run();
         } else {
-            channel.eventLoop().execute(task);
+            eventLoop.execute(task);
         }
     }
 
@@ -154,18 +160,29 @@ final class ConnectionOutput implements Client {
 
     @Override
     public void disconnect() {
-        channel.close();
+        runOnEventLoop(() -> {
+            if (isResponsePending) {
+                sendPackets();
+            }
+            channel.close();
+        });
     }
 
     void finishWithOk() {
         finishUpdate(UpdateResult.EMPTY, false);
     }
 
-    /** Sends the response, if the command has one, and accepts the next command. */
+    /** Sends the response, if the command has one, with the event loop's next batch, and then accepts the next command. */
     void finishRequest() {
         if (hasPartialResponse) {
             hasPartialResponse = false;
         }
+        isResponsePending = true;
+        eventLoop.deferSend(sendTask);
+    }
+
+    private void sendResponse() {
+        isResponsePending = false;
         sendPackets();
         packets.trimCapacity();
         connection.expectCommand();
