@@ -268,7 +268,7 @@ final class Lexer {
         return character == '\'' || character == '"' || character == '`';
     }
 
-    private static boolean isDigit(char character) {
+    static boolean isDigit(char character) {
         return character >= '0' && character <= '9';
     }
 

@@ -1,13 +1,10 @@
 package io.blipdb.sql.parser;
 
-import com.google.common.base.CharMatcher;
+import com.google.common.collect.Lists;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
-import io.blipdb.sql.parser.tree.LiteralKind;
 import io.blipdb.sql.parser.tree.Statement;
-import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,28 +19,36 @@ public final class StatementShape {
     private static final int MAX_KEY_LENGTH = 16_384;
 
     private static final int INITIAL_KEY_CAPACITY = 512;
-    private static final int INITIAL_LITERAL_CAPACITY = 8;
+
     private static final String[] LIFTED_STATEMENTS = {"SELECT", "UPDATE", "INSERT", "DELETE", "REPLACE", "WITH"};
 
     private final String sql;
     private final int offset;
     private final ParserOptions options;
-    private final List<Literal> literals = new ArrayList<>();
-    private int[] literalOffsets = new int[INITIAL_LITERAL_CAPACITY];
+    private final List<LiftedLiteral> literals;
     private @Nullable String key;
     private int endOffset;
     private int skippedTokenCount;
     private boolean hasNextStatement;
 
-    private StatementShape(String sql, int offset, ParserOptions options) {
+    private StatementShape(String sql, int offset, ParserOptions options, List<LiftedLiteral> literals) {
         this.sql = sql;
         this.offset = offset;
         this.options = options;
+        this.literals = literals;
+    }
+
+    /** Creates the already known shape of a statement that is all of {@code sql}. */
+    static StatementShape ofWholeText(String sql, ParserOptions options, String key, List<LiftedLiteral> literals) {
+        StatementShape shape = new StatementShape(sql, 0, options, literals);
+        shape.key = key;
+        shape.endOffset = sql.length();
+        return shape;
     }
 
     /** Scans the statement of {@code sql} that starts at {@code offset}. */
     public static StatementShape scan(String sql, int offset, ParserOptions options) {
-        StatementShape shape = new StatementShape(sql, offset, options);
+        StatementShape shape = new StatementShape(sql, offset, options, new ArrayList<>());
         Lexer lexer = new Lexer(sql, offset, options);
         shape.key = shape.scanKey(lexer);
         if (shape.key == null) {
@@ -61,6 +66,10 @@ public final class StatementShape {
 
     /** Returns the value of each {@link Parameter} of the syntax tree. */
     public List<Literal> getLiterals() {
+        return Lists.transform(literals, LiftedLiteral::literal);
+    }
+
+    List<LiftedLiteral> getLiftedLiterals() {
         return literals;
     }
 
@@ -80,7 +89,7 @@ public final class StatementShape {
 
     /** Parses the statement, with parameters in place of the lifted literals. */
     public Statement parse() {
-        int[] liftedOffsets = Arrays.copyOf(literalOffsets, literals.size());
+        int[] liftedOffsets = literals.stream().mapToInt(LiftedLiteral::start).toArray();
         return StatementParser.parseStatement(
                 new TokenCursor(new TokenReader(sql, offset, options, liftedOffsets, false)));
     }
@@ -106,13 +115,16 @@ public final class StatementShape {
             if (sql.charAt(start) == '?' || (previousLifted && type == TokenType.STRING)) {
                 return null;
             }
-            Literal literal = liftable && lifting.canLiftNext()
-                    ? readLiftableLiteral(type, start, end, lifting.isAfterBinaryIntroducer())
+            LiftedLiteral literal = liftable && lifting.canLiftNext()
+                    ? LiftedLiteral.read(type, sql, start, end, options, lifting.isAfterBinaryIntroducer())
                     : null;
             previousLifted = literal != null;
             if (literal != null) {
-                appendMarker(builder.append(sql, copiedOffset, start), literal);
-                addLiteral(literal, start);
+                builder.append(sql, copiedOffset, start)
+                        .append('?')
+                        .append(literal.getTypeCode())
+                        .append('?');
+                literals.add(literal);
                 copiedOffset = end;
             }
             if (builder.length() + end - copiedOffset > MAX_KEY_LENGTH) {
@@ -121,36 +133,6 @@ public final class StatementShape {
             lifting.observeToken(type, sql, start, end);
         }
         return builder.append(sql, copiedOffset, lexer.getStart()).toString();
-    }
-
-    private @Nullable Literal readLiftableLiteral(TokenType type, int start, int end, boolean afterBinaryIntroducer) {
-        Literal literal = TokenValues.readLiteral(type, sql, start, end, options);
-        if (type == TokenType.STRING && literal != null && literal.value() instanceof String text) {
-            // The bytes of other non-ASCII text depend on the connection's character set, which is unknown here.
-            if (SqlText.hasRawBytes(text)
-                    || (afterBinaryIntroducer && CharMatcher.ascii().matchesAllOf(text))) {
-                return new Literal(LiteralKind.BINARY_STRING, SqlText.encode(text));
-            }
-        }
-        return afterBinaryIntroducer ? null : literal;
-    }
-
-    private static void appendMarker(StringBuilder builder, Literal literal) {
-        builder.append('?').append((char) ('A' + literal.kind().ordinal()));
-        if (literal.value() instanceof BigDecimal decimal) {
-            builder.append(decimal.precision())
-                    .append('.')
-                    .append(decimal.scale())
-                    .append('?');
-        }
-    }
-
-    private void addLiteral(Literal literal, int start) {
-        if (literals.size() == literalOffsets.length) {
-            literalOffsets = Arrays.copyOf(literalOffsets, 2 * literalOffsets.length);
-        }
-        literalOffsets[literals.size()] = start;
-        literals.add(literal);
     }
 
     private boolean isLiftedStatement(Lexer lexer) {

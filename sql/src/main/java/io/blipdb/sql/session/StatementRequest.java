@@ -107,7 +107,7 @@ final class StatementRequest {
 
     private Plan planText(Session session, PlanCache cache, PlanRequest request) {
         PlanningSettings settings = request.state().getPlanningSettings();
-        StatementShape shape = StatementShape.scan(sql, offset, settings.parserOptions());
+        StatementShape shape = cache.getShapes().getShape(sql, offset, settings.parserOptions());
         endOffset = shape.getEndOffset();
         hasNextStatement = shape.hasNextStatement();
         if (hasNextStatement && !session.isMultiStatementsAllowed()) {

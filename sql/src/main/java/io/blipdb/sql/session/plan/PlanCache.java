@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.WouldBlockException;
+import io.blipdb.sql.parser.ShapeCache;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.type.SqlType;
@@ -47,6 +48,7 @@ public final class PlanCache {
     }
 
     private final StatementPlanner planner;
+    private final ShapeCache shapes = new ShapeCache();
 
     /** One monitor for each key that a worker is planning. */
     private final Map<Key, Object> planningLocks = new ConcurrentHashMap<>();
@@ -61,6 +63,10 @@ public final class PlanCache {
 
     public PlanCache(StatementPlanner planner) {
         this.planner = planner;
+    }
+
+    public ShapeCache getShapes() {
+        return shapes;
     }
 
     /** Plans a statement that has no text and no parameters. */

@@ -1,0 +1,36 @@
+package io.blipdb.sql.parser;
+
+import com.google.common.base.CharMatcher;
+import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
+import io.blipdb.sql.parser.tree.LiteralKind;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
+/** A literal that becomes a parameter, and its range {@code [start, end)} in the statement's text. */
+record LiftedLiteral(Literal literal, int start, int end, boolean isAfterBinaryIntroducer) {
+    /** Returns null if the token cannot be lifted. */
+    static @Nullable LiftedLiteral read(
+            TokenType type, String sql, int start, int end, ParserOptions options, boolean isAfterBinaryIntroducer) {
+        Literal literal = TokenValues.readLiteral(type, sql, start, end, options);
+        if (literal == null) {
+            return null;
+        }
+        // The bytes of other non-ASCII text depend on the connection's character set, which is unknown here.
+        if (type == TokenType.STRING
+                && literal.value() instanceof String text
+                && (SqlText.hasRawBytes(text)
+                        || (isAfterBinaryIntroducer && CharMatcher.ascii().matchesAllOf(text)))) {
+            Literal bytes = new Literal(LiteralKind.BINARY_STRING, SqlText.encode(text));
+            return new LiftedLiteral(bytes, start, end, isAfterBinaryIntroducer);
+        }
+        return isAfterBinaryIntroducer ? null : new LiftedLiteral(literal, start, end, false);
+    }
+
+    /** Returns a number that is equal for literals that one parameter type can hold. */
+    int getTypeCode() {
+        int size = literal.value() instanceof BigDecimal decimal
+                ? (decimal.precision() << Byte.SIZE) | decimal.scale()
+                : 0;
+        return (size << Byte.SIZE) | literal.kind().ordinal();
+    }
+}

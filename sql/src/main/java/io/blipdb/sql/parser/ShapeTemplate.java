@@ -1,0 +1,71 @@
+package io.blipdb.sql.parser;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The text around the lifted literals of a scanned statement. Another statement with that text, and with literals of
+ * the same types, has the same shape, so only its literals need the lexer.
+ *
+ * @param suffix the text after the last literal
+ */
+record ShapeTemplate(int hash, ParserOptions options, String key, List<Slot> slots, String suffix) {
+    /**
+     * One lifted literal and the text that precedes it.
+     *
+     * @param initial the first character, or {@code 0} for any digit: it can decide where the preceding token ends
+     */
+    private record Slot(String prefix, char initial, int typeCode, boolean isBinary) {}
+
+    /** Returns null unless {@code shape} is cacheable, is all of {@code sql}, and lexes alike with other literals. */
+    static @Nullable ShapeTemplate of(int hash, StatementShape shape, String sql, ParserOptions options) {
+        String key = shape.getKey();
+        // The digits of a literal could become part of a comment's version number.
+        if (key == null || shape.getEndOffset() < sql.length() || key.contains("/*!")) {
+            return null;
+        }
+        List<Slot> slots = new ArrayList<>();
+        int offset = 0;
+        for (LiftedLiteral lifted : shape.getLiftedLiterals()) {
+            slots.add(new Slot(
+                    sql.substring(offset, lifted.start()),
+                    getInitial(sql, lifted.start()),
+                    lifted.getTypeCode(),
+                    lifted.isAfterBinaryIntroducer()));
+            offset = lifted.end();
+        }
+        return new ShapeTemplate(hash, options, key, List.copyOf(slots), sql.substring(offset));
+    }
+
+    /** Returns the shape of {@code sql}, or null if it is not this one. */
+    @Nullable
+    StatementShape matchText(String sql) {
+        List<LiftedLiteral> literals = new ArrayList<>(slots.size());
+        int offset = 0;
+        for (int index = 0; index < slots.size(); index++) {
+            Slot slot = slots.get(index);
+            int start = offset + slot.prefix.length();
+            if (start >= sql.length()
+                    || !sql.startsWith(slot.prefix, offset)
+                    || getInitial(sql, start) != slot.initial) {
+                return null;
+            }
+            Lexer lexer = new Lexer(sql, start, options);
+            TokenType type = lexer.scanToken();
+            offset = lexer.getEnd();
+            LiftedLiteral lifted = LiftedLiteral.read(type, sql, start, offset, options, slot.isBinary);
+            if (lifted == null || lifted.getTypeCode() != slot.typeCode) {
+                return null;
+            }
+            literals.add(lifted);
+        }
+        return offset + suffix.length() == sql.length() && sql.endsWith(suffix)
+                ? StatementShape.ofWholeText(sql, options, key, literals)
+                : null;
+    }
+
+    private static char getInitial(String sql, int start) {
+        return Lexer.isDigit(sql.charAt(start)) ? '0' : sql.charAt(start);
+    }
+}

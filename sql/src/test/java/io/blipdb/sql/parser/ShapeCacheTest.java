@@ -1,0 +1,131 @@
+package io.blipdb.sql.parser;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.sql.error.SqlException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ShapeCacheTest {
+    private static final Pattern OPERAND = Pattern.compile("%");
+    private static final List<String> OPERANDS = List.of(
+            "1",
+            "50000",
+            "0x1",
+            "x'0a'",
+            "x'0'",
+            "b'1'",
+            "1e3",
+            "1e999",
+            "1st",
+            ".5",
+            "0.5",
+            "1.50",
+            "18446744073709551615",
+            "''",
+            "'a'",
+            "'it''s'",
+            "'a\\'b'",
+            "'a\\\\'",
+            "'a' 'b'",
+            "'a' OR '1'",
+            "'a'; SELECT '1'",
+            "'\uDCFF'",
+            "'\u00e9'",
+            "'open",
+            "\"a\"",
+            " 1",
+            "-1",
+            "NULL",
+            "?",
+            "");
+    private static final List<ParserOptions> OPTIONS =
+            List.of(ParserOptions.DEFAULT, new ParserOptions(true, true, false, false));
+
+    @Test
+    void repeatedShapeReusesItsKeyWithNewLiterals() {
+        ShapeCache cache = new ShapeCache(1);
+        StatementShape first = cache.getShape("UPDATE t1 SET a = 'x' WHERE id = 5", 0, ParserOptions.DEFAULT);
+        StatementShape second = cache.getShape("UPDATE t1 SET a = 'it''s' WHERE id = 678", 0, ParserOptions.DEFAULT);
+
+        assertThat(second.getKey()).isSameAs(first.getKey());
+        assertThat(second.getLiterals()).extracting(literal -> literal.value()).containsExactly("it's", 678L);
+        assertThat(second.parse()).isEqualTo(first.parse());
+    }
+
+    @Test
+    void templateServesOnlyItsParserOptions() {
+        ShapeCache cache = new ShapeCache(1);
+
+        assertThat(OPTIONS.stream()
+                        .map(options -> cache.getShape("DELETE FROM t WHERE a = \"b\"", 0, options)
+                                .getLiterals()
+                                .size()))
+                .containsExactly(1, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT a FROM t WHERE b = %",
+                "SELECT % FROM t WHERE b=%;",
+                "UPDATE t SET a = 1e+% WHERE b=1 AND%",
+                "DELETE FROM t WHERE a = _binary% -- %",
+                "SELECT a FROM t WHERE b = /*!%*/",
+                "INSERT INTO t VALUES (%%)",
+                "DELETE FROM t WHERE a = --%; USE %"
+            })
+    void matchingTemplateGivesTheShapeOfAFullScan(String pattern) {
+        Random random = new Random(1);
+        int matchCount = 0;
+        for (int round = 0; round < 20_000; round++) {
+            ParserOptions options = OPTIONS.get(round % OPTIONS.size());
+            String model = fillOperands(pattern, random);
+            String sql = fillOperands(pattern, random);
+            if (describeShape(() -> StatementShape.scan(model, 0, options)).startsWith("error")) {
+                continue;
+            }
+            ShapeTemplate template = ShapeTemplate.of(0, StatementShape.scan(model, 0, options), model, options);
+            String matched = describeShape(() -> template == null ? null : template.matchText(sql));
+            if (!matched.isEmpty()) {
+                matchCount++;
+                assertThat(matched)
+                        .as("%s after %s", sql, model)
+                        .isEqualTo(describeShape(() -> StatementShape.scan(sql, 0, options)));
+            }
+        }
+        assertThat(matchCount == 0).isEqualTo(pattern.contains("/*!"));
+    }
+
+    private static String fillOperands(String pattern, Random random) {
+        return OPERAND.matcher(pattern)
+                .replaceAll(_ -> Matcher.quoteReplacement(OPERANDS.get(random.nextInt(OPERANDS.size()))));
+    }
+
+    private static String describeShape(Supplier<StatementShape> scan) {
+        try {
+            StatementShape shape = scan.get();
+            return shape == null
+                    ? ""
+                    : Arrays.deepToString(new Object[] {
+                        shape.getKey(),
+                        shape.getEndOffset(),
+                        shape.hasNextStatement(),
+                        shape.getLiftedLiterals().stream()
+                                .map(lifted -> new Object[] {
+                                    lifted.start(), lifted.literal().value()
+                                })
+                                .toArray()
+                    });
+        } catch (SqlException error) {
+            return "error " + error.getMessage();
+        }
+    }
+}
