@@ -1,8 +1,8 @@
 package io.blipdb.replication.snapshot;
 
+import com.google.common.collect.ImmutableList;
 import io.blipdb.group.BarrierCallback;
 import io.blipdb.group.Group;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -17,7 +17,9 @@ public final class ReadBarrier {
 
     private final Group group;
     private final AppliedState appliedState;
-    private List<Waiter> queuedWaiters = new ArrayList<>();
+    /** About one waiter for each executor. The list is immutable, and is replaced before its round is requested. */
+    private volatile List<Waiter> queuedWaiters = ImmutableList.of();
+
     private int roundsInFlight;
 
     public ReadBarrier(Group group, AppliedState appliedState) {
@@ -25,10 +27,19 @@ public final class ReadBarrier {
         this.appliedState = appliedState;
     }
 
+    /** Callers with the same {@code executor} share the future, so most of them write nothing that threads share. */
     public CompletableFuture<@Nullable Void> awaitBarrier(Executor executor) {
+        for (Waiter queued : queuedWaiters) {
+            if (queued.executor().equals(executor)) {
+                return queued.future();
+            }
+        }
         var waiter = new Waiter(executor);
         synchronized (this) {
-            queuedWaiters.add(waiter);
+            queuedWaiters = ImmutableList.<Waiter>builder()
+                    .addAll(queuedWaiters)
+                    .add(waiter)
+                    .build();
             if (roundsInFlight == MAX_ROUNDS_IN_FLIGHT) {
                 return waiter.future();
             }
@@ -47,7 +58,7 @@ public final class ReadBarrier {
                 return;
             }
             waiters = queuedWaiters;
-            queuedWaiters = new ArrayList<>();
+            queuedWaiters = ImmutableList.of();
         }
         group.requestBarrier(new Round(waiters));
     }
