@@ -3,6 +3,7 @@ package io.blipdb.replication.snapshot;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,10 +31,14 @@ public final class CompletionBatch implements AutoCloseable {
         }
     }
 
-    private final Map<Executor, List<Completion>> completionsByExecutor = new LinkedHashMap<>();
+    /** Most batches stay empty, so the first completion allocates the map. */
+    private Map<Executor, List<Completion>> completionsByExecutor = Collections.emptyMap();
 
     /** Adds the completion of {@code waiter}, which is exceptional unless {@code failure} is null. */
     public void addCompletion(Waiter waiter, @Nullable Throwable failure) {
+        if (completionsByExecutor.isEmpty()) {
+            completionsByExecutor = new LinkedHashMap<>();
+        }
         completionsByExecutor
                 .computeIfAbsent(waiter.executor(), _ -> new ArrayList<>())
                 .add(new Completion(waiter.future(), failure));

@@ -31,6 +31,9 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     private static final MergingCursor.Range CATALOG_RANGE = new MergingCursor.Range(
             Keys.getKeyspaceStart(Keys.CATALOG_KEYSPACE_ID), Keys.getKeyspaceEnd(Keys.CATALOG_KEYSPACE_ID), false);
 
+    private static final CompletableFuture<@Nullable Void> COMPLETED =
+            CompletableFuture.<@Nullable Void>completedFuture(null);
+
     private final TransactionServices services;
     private final IsolationLevel isolationLevel;
     private final Executor executor;
@@ -71,7 +74,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
             return createNotPrimaryFuture();
         }
         if (localRead || (snapshot.isPresent() && isolationLevel != IsolationLevel.READ_COMMITTED)) {
-            return CompletableFuture.<@Nullable Void>completedFuture(null);
+            return COMPLETED;
         }
         return snapshot.advanceAfter(
                 services.barrier().awaitBarrier(executor), data.getAccessLog().getAccessSet());
@@ -120,7 +123,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public Cursor scanCatalog() {
-        return data.openCursor(CATALOG_RANGE, new WriteBuffer(), 0, null);
+        return data.openCursor(CATALOG_RANGE, WriteBuffer.EMPTY, 0, null);
     }
 
     @Override
@@ -227,7 +230,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         boolean hasWrites = hasWrites();
         if (!hasWrites || !services.appliedState().isPrimary()) {
             close();
-            return hasWrites ? createNotPrimaryFuture() : CompletableFuture.<@Nullable Void>completedFuture(null);
+            return hasWrites ? createNotPrimaryFuture() : COMPLETED;
         }
         checkState(!localRead && !singleQuery, "A read-only transaction has writes");
         ended = true;

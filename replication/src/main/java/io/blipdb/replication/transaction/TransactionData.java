@@ -31,7 +31,7 @@ final class TransactionData {
     private final List<Access> discardedDeltaReads = new ArrayList<>(0);
     private final Executor executor;
     private AccessLog accessLog = new AccessLog();
-    private WriteBuffer writes = new WriteBuffer();
+    private WriteBuffer writes = WriteBuffer.EMPTY;
     private long reservedBytes;
 
     TransactionData(TransactionServices services, TransactionSnapshot snapshot, Executor executor) {
@@ -113,6 +113,9 @@ final class TransactionData {
 
     void addWrite(Access access, byte @Nullable [] value, @Nullable GuardedDelta delta) {
         recordAccess(access);
+        if (writes == WriteBuffer.EMPTY) {
+            writes = new WriteBuffer();
+        }
         writes.addWrite(access, value, delta);
         reserveMemory();
     }
@@ -160,8 +163,9 @@ final class TransactionData {
     /** Completes the record of the current statement, whose results the client has seen. */
     void endStatement() {
         closeCursors();
-        discardedDeltaReads.forEach(this::recordAccess);
-        discardedDeltaReads.clear();
+        while (!discardedDeltaReads.isEmpty()) {
+            recordAccess(discardedDeltaReads.removeLast());
+        }
         accessLog.beginStatement();
     }
 
@@ -181,7 +185,7 @@ final class TransactionData {
     CommitRequest.Encoded takeWriteset() {
         List<Access> accesses = accessLog.getAccessSet().getAccesses();
         CommitRequest.Encoded writeset = WritesetBuilder.buildWriteset(locks.getTransactionId(), writes, accesses);
-        writes = new WriteBuffer();
+        writes = WriteBuffer.EMPTY;
         accessLog = new AccessLog();
         return writeset;
     }

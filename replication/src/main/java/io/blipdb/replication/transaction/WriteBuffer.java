@@ -29,8 +29,12 @@ final class WriteBuffer {
 
     private static final int OBJECT_OVERHEAD_BYTES = 128;
 
-    private final Map<RowKey, Write> latestWrites = new LinkedHashMap<>();
-    private final List<Write> history = new ArrayList<>();
+    /** Shared by the transactions that have not written yet, which are most. */
+    static final WriteBuffer EMPTY = new WriteBuffer();
+
+    private static final int INITIAL_CAPACITY = 16;
+    private final Map<RowKey, Write> latestWrites = LinkedHashMap.newLinkedHashMap(INITIAL_CAPACITY);
+    private final List<Write> history = new ArrayList<>(INITIAL_CAPACITY);
     private final List<Write> rangeDeletions = new ArrayList<>();
     private long encodedBytes;
 

@@ -12,8 +12,8 @@ public final class AccessControl {
     private AccessControl() {}
 
     public static void checkPrivileges(Account account, List<RequiredPrivilege> requiredPrivileges) {
-        for (RequiredPrivilege required : requiredPrivileges) {
-            checkPrivilege(account, required);
+        for (int index = 0; index < requiredPrivileges.size(); index++) {
+            checkPrivilege(account, requiredPrivileges.get(index));
         }
     }
 

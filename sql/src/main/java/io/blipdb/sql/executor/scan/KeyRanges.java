@@ -1,10 +1,11 @@
 package io.blipdb.sql.executor.scan;
 
 import com.google.common.primitives.Ints;
-import io.blipdb.replication.Keys;
 import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.expression.IndexProbe;
 import io.blipdb.sql.type.codec.KeyPart;
+import io.blipdb.sql.type.codec.KeyWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,17 +27,28 @@ public record KeyRanges(int keyspaceId, List<KeyPart> parts, boolean unique, Lis
     /** Returns disjoint ranges in key order. */
     List<KeyRange> computeRanges(@Nullable Object[] frame, StatementContext context) {
         List<KeyRange> ranges = new ArrayList<>(1);
-        for (Pattern pattern : patterns) {
-            addRanges(pattern, frame, context, ranges);
+        for (int index = 0; index < patterns.size(); index++) {
+            addRanges(patterns.get(index), frame, context, ranges);
         }
         return ranges.size() > 1 ? KeyRange.mergeRanges(ranges) : ranges;
     }
 
     private void addRanges(Pattern pattern, @Nullable Object[] frame, StatementContext context, List<KeyRange> ranges) {
-        Prefix[] prefixes = {new Prefix(Keys.getKeyspaceStart(keyspaceId), false)};
+        // The leading equalities, which are usually all conditions, extend one key in place.
+        KeyWriter commonPrefix = new KeyWriter().writeInt(keyspaceId);
         int partCount = 0;
-        for (PointCondition point : pattern.points) {
-            List<@Nullable Object> values = point.computeValues(frame, context);
+        while (partCount < pattern.points.size()
+                && pattern.points.get(partCount) instanceof PointCondition.AnyOf equality
+                && equality.isSingleValue()) {
+            IndexProbe.Bound bound = equality.probes().getFirst().evaluate(frame, context);
+            if (bound == null || bound.operandOrder() != 0) {
+                return;
+            }
+            commonPrefix.writeValue(parts.get(partCount++), bound.value());
+        }
+        Prefix[] prefixes = {new Prefix(commonPrefix.toByteArray(), false)};
+        while (partCount < pattern.points.size()) {
+            List<@Nullable Object> values = pattern.points.get(partCount).computeValues(frame, context);
             if ((double) patterns.size() * prefixes.length * values.size()
                     > Ints.max(MAXIMUM_COMBINATION_COUNT, patterns.size(), prefixes.length, values.size())) {
                 break;

@@ -42,9 +42,11 @@ public final class Diagnostics {
     }
 
     public void clear() {
-        entries.clear();
-        totalCount = 0;
-        errorCount = 0;
+        if (totalCount > 0) {
+            entries.clear();
+            totalCount = 0;
+            errorCount = 0;
+        }
     }
 
     private void addEntry(String level, ErrorCode code, String message) {

@@ -80,9 +80,11 @@ public final class SessionState {
 
     /** Exchanges the current and previous diagnostics: before each statement, and again after SHOW WARNINGS. */
     public void swapDiagnostics() {
-        Diagnostics current = diagnostics;
-        diagnostics = previousDiagnostics;
-        previousDiagnostics = current;
+        if (diagnostics.getTotalCount() + previousDiagnostics.getTotalCount() > 0) {
+            Diagnostics current = diagnostics;
+            diagnostics = previousDiagnostics;
+            previousDiagnostics = current;
+        }
     }
 
     public long getRowCount() {

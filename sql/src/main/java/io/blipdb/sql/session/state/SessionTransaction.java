@@ -13,6 +13,7 @@ import io.blipdb.sql.session.temporary.TemporaryTables;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.SequencedMap;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SessionTransaction {
     private static final int MAX_SAVEPOINT_COUNT = 100_000;
+    private static final SequencedMap<String, Savepoint> NO_SAVEPOINTS = Collections.emptySortedMap();
+    private static final CompletableFuture<?> COMMITTED = CompletableFuture.completedFuture(true);
 
     /** The isolation level and access mode of a transaction. */
     public record Characteristics(IsolationLevel isolationLevel, boolean readOnly) {}
@@ -34,7 +37,7 @@ public final class SessionTransaction {
     private final Executor eventLoop;
     private final SystemVariables variables;
     private final TemporaryTables temporaryTables;
-    private final SequencedMap<String, Savepoint> savepoints = new LinkedHashMap<>();
+    private SequencedMap<String, Savepoint> savepoints = NO_SAVEPOINTS;
 
     private @Nullable Transaction transaction;
     private boolean hasSnapshot;
@@ -142,7 +145,7 @@ public final class SessionTransaction {
     public CompletableFuture<?> commit() {
         try (Transaction committing = transaction == null ? null : getTransaction()) {
             clearState();
-            return committing == null ? CompletableFuture.completedFuture(true) : committing.commit();
+            return committing == null ? COMMITTED : committing.commit();
         }
     }
 
@@ -168,6 +171,9 @@ public final class SessionTransaction {
             throw new SqlException(
                     ErrorCode.OUT_OF_RESOURCES,
                     "a transaction can have at most " + MAX_SAVEPOINT_COUNT + " savepoints");
+        }
+        if (savepoints.isEmpty()) {
+            savepoints = new LinkedHashMap<>();
         }
         savepoints.putLast(
                 name.toLowerCase(Locale.ROOT),
@@ -203,6 +209,6 @@ public final class SessionTransaction {
         endedCharacteristics = characteristics;
         nextCharacteristics = null;
         characteristics = null;
-        savepoints.clear();
+        savepoints = NO_SAVEPOINTS;
     }
 }

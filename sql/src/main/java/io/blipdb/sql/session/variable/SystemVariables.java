@@ -2,16 +2,20 @@ package io.blipdb.sql.session.variable;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.TypedValue;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.time.ZoneId;
+import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** The values of the system variables in one scope: those of a node, or those of one of its sessions. */
@@ -19,14 +23,31 @@ public final class SystemVariables {
     private static final SqlType TEXT_TYPE = SqlType.ofVarchar(1024, Collation.UTF8MB3_GENERAL_CI);
     private static final SqlType SECONDS_TYPE = SqlType.of(TypeKind.DOUBLE, 21, SqlType.MAX_TEMPORAL_SCALE);
 
-    private final AtomicReferenceArray<@Nullable Object> values =
-            new AtomicReferenceArray<>(SystemVariable.values().length);
+    private static final VarHandle ELEMENT = MethodHandles.arrayElementVarHandle(Object[].class);
+
+    /** Every statement reads these, so they are adjacent: they then take two cache lines of a session, not ten. */
+    private static final Set<SystemVariable> FREQUENT_VARIABLES = Sets.immutableEnumSet(
+            SystemVariable.AUTOCOMMIT,
+            SystemVariable.CHARACTER_SET_CLIENT,
+            SystemVariable.CHARACTER_SET_RESULTS,
+            SystemVariable.INNODB_LOCK_WAIT_TIMEOUT,
+            SystemVariable.LAST_INSERT_ID,
+            SystemVariable.LONG_QUERY_TIME,
+            SystemVariable.MAX_EXECUTION_TIME,
+            SystemVariable.SQL_SELECT_LIMIT,
+            SystemVariable.TIME_ZONE,
+            SystemVariable.TRANSACTION_ISOLATION,
+            SystemVariable.TRANSACTION_READ_ONLY);
+
+    private static final int[] INDEXES_BY_ORDINAL = assignIndexes();
+
+    private final @Nullable Object[] values = new Object[INDEXES_BY_ORDINAL.length];
     private final @Nullable SystemVariables globals;
 
     private SystemVariables(@Nullable SystemVariables globals) {
         this.globals = globals;
         for (SystemVariable variable : SystemVariable.values()) {
-            values.setPlain(variable.ordinal(), getDefaultValue(variable));
+            storeValue(variable, getDefaultValue(variable));
         }
     }
 
@@ -120,6 +141,7 @@ public final class SystemVariables {
     public String getText(SystemVariable variable) {
         return switch (getValue(variable)) {
             case null -> "";
+            case String text -> text;
             case Boolean enabled -> enabled ? "ON" : "OFF";
             case Double seconds -> String.format(Locale.ROOT, "%.6f", seconds);
             case CharacterSet characterSet -> characterSet.getName();
@@ -140,10 +162,20 @@ public final class SystemVariables {
     }
 
     private @Nullable Object getValue(SystemVariable variable) {
-        return (globals == null || variable.hasSessionValue() ? values : globals.values).get(variable.ordinal());
+        @Nullable Object[] scope = globals == null || variable.hasSessionValue() ? values : globals.values;
+        return ELEMENT.getAcquire(scope, INDEXES_BY_ORDINAL[variable.ordinal()]);
     }
 
     private void storeValue(SystemVariable variable, @Nullable Object value) {
-        values.setRelease(variable.ordinal(), value);
+        ELEMENT.setRelease(values, INDEXES_BY_ORDINAL[variable.ordinal()], value);
+    }
+
+    private static int[] assignIndexes() {
+        int[] indexes = new int[SystemVariable.values().length];
+        int nextIndex = 0;
+        for (SystemVariable variable : Sets.union(FREQUENT_VARIABLES, EnumSet.allOf(SystemVariable.class))) {
+            indexes[variable.ordinal()] = nextIndex++;
+        }
+        return indexes;
     }
 }

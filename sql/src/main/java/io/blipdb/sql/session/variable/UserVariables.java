@@ -13,6 +13,7 @@ import io.blipdb.sql.type.convert.TextFormat;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.ZoneId;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -27,7 +28,7 @@ public final class UserVariables {
     private static final long MAX_TOTAL_BYTES = Math.min(128L << 20, SessionMemory.PROCESS_LIMIT_BYTES / 2);
 
     private final Map<String, TypedValue> values = new HashMap<>();
-    private final Map<String, TypedValue> valuesBeforeStatement = new HashMap<>();
+    private Map<String, TypedValue> valuesBeforeStatement = Collections.emptyMap();
     private final SessionMemory memory = new SessionMemory();
 
     public TypedValue getValue(String name) {
@@ -41,6 +42,9 @@ public final class UserVariables {
         TypedValue previousValue = getValue(name);
         checkCapacity(estimateBytes(value) - estimateBytes(previousValue));
         String key = name.toLowerCase(Locale.ROOT);
+        if (valuesBeforeStatement.isEmpty()) {
+            valuesBeforeStatement = new HashMap<>();
+        }
         valuesBeforeStatement.putIfAbsent(key, previousValue);
         storeValue(key, exposeAllDigits(value));
     }
@@ -53,7 +57,7 @@ public final class UserVariables {
 
     public void commitAssignments() {
         if (!valuesBeforeStatement.isEmpty()) {
-            valuesBeforeStatement.clear();
+            valuesBeforeStatement = Collections.emptyMap();
         }
     }
 

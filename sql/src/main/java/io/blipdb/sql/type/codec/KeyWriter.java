@@ -22,7 +22,7 @@ public final class KeyWriter {
     static final int TERMINATOR = 0x00;
     static final int ESCAPE = 0x01;
 
-    private final ByteWriter output = new ByteWriter(48);
+    private final ByteWriter output = new ByteWriter(32);
 
     /** Appends four big-endian bytes, such as a keyspace id. */
     public KeyWriter writeInt(int value) {
