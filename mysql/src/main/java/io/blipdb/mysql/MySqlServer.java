@@ -8,7 +8,6 @@ import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -43,10 +42,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class MySqlServer implements AutoCloseable {
     /** Large enough for all clients to reconnect at once; the kernel caps it at net.core.somaxconn. */
     private static final int ACCEPT_BACKLOG = 16_384;
-    /** A read that fills its buffer costs a second system call, so the buffer never shrinks below usual requests. */
-    private static final int MIN_READ_BUFFER_BYTES = 4096;
 
-    private static final int MAX_READ_BUFFER_BYTES = 256 * 1024;
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
@@ -126,10 +122,7 @@ public final class MySqlServer implements AutoCloseable {
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
-                .childOption(
-                        ChannelOption.RECVBUF_ALLOCATOR,
-                        new AdaptiveRecvByteBufAllocator(
-                                MIN_READ_BUFFER_BYTES, MIN_READ_BUFFER_BYTES, MAX_READ_BUFFER_BYTES))
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, new ReadBufferAllocator())
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
