@@ -18,7 +18,7 @@ import org.rocksdb.Options;
  */
 public record RocksSettings(long memoryBytes, int coreCount, Compression compression) {
     /** Each compaction of level 0 rewrites the whole next level, so it waits for many files. */
-    static final int LEVEL0_COMPACTION_FILE_COUNT = 12;
+    static final int LEVEL0_COMPACTION_FILE_COUNT = 16;
 
     private static final long MIB = 1 << 20;
     private static final int WRITE_BUFFER_COUNT = 4;
@@ -71,15 +71,17 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
                     .setAvoidUnnecessaryBlockingIO(true)
                     .setMaxBackgroundJobs(Math.clamp(coreCount / 2, 3, 8))
                     .setMaxSubcompactions(Math.clamp(coreCount / 4, 1, 4))
-                    .setMaxBytesForLevelBase(4 * getWriteBufferBytes())
+                    .setMaxBytesForLevelBase(16 * getWriteBufferBytes())
                     .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILE_COUNT)
-                    .setLevel0SlowdownWritesTrigger(26)
-                    .setLevel0StopWritesTrigger(36)
+                    .setLevel0SlowdownWritesTrigger(36)
+                    .setLevel0StopWritesTrigger(44)
                     .setDelayedWriteRate(64 * MIB)
                     // Larger merges within level 0 would let it, and the space to compact it, grow without a bound.
                     .setMaxCompactionBytes(256 * MIB)
                     // Spreads write-back, so that a flush does not delay the fsync of the group log.
                     .setBytesPerSync(MIB)
+                    // The rate limit applies to each write, so small writes divide the work into short steps.
+                    .setWritableFileMaxBufferSize(MIB / 8)
                     .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                     .setStatsDumpPeriodSec(0)
                     .setMaxLogFileSize(16 * MIB)

@@ -120,7 +120,10 @@ public final class RocksStore implements Store {
     @Override
     public void flush(RecoveryPoint recoveryPoint) {
         write(RecoveryRecord.encode(recoveryPoint));
-        rateLimit.recordFlush(unflushedBytes, database.execute(BackgroundRateLimit::isBehind));
+        database.execute(rocks -> {
+            rateLimit.recordFlush(rocks, unflushedBytes);
+            return true;
+        });
         database.startFlush(recoveryPoint.seqno());
         write(List.of(RecoveryRecord.createInvalidation()));
         unflushedBytes = 0;
