@@ -48,6 +48,36 @@ final class PageLoader {
         return firstPage;
     }
 
+    /**
+     * Loads about as many rows before the start as after it. Loading only forward would leave ever smaller gaps between
+     * the pages of a range that is read in random order, each of which costs its own misses and its own seek.
+     */
+    void loadNeighborhood(StoreSnapshot source, int maxPageCount) {
+        SearchKey gapStart = cache.findPreviousPageEnd(pageStart);
+        if (!pageStart.isBefore(gapStart)) {
+            int precedingCount = maxPageCount / 2;
+            int rowCount = precedingCount == 0 ? 0 : moveStartBackward(source, gapStart, precedingCount * PageCache.PAGE_ROW_COUNT);
+            loadPages(source, Math.min(maxPageCount, 2 * Math.ceilDiv(rowCount + 1, PageCache.PAGE_ROW_COUNT)), false);
+        }
+    }
+
+    /** Returns the number of rows that fit in the budget. Wide rows use it up at once, since few are read together. */
+    private int moveStartBackward(StoreSnapshot source, SearchKey gapStart, int maxRowCount) {
+        try (StoreCursor cursor = source.scan(gapStart.bytes(), pageStart.bytes(), true, false)) {
+            long sizeBytes = 0;
+            for (int rowCount = 0; cursor.next(); rowCount++) {
+                byte[] key = cursor.getKey();
+                sizeBytes += key.length + cursor.getValue().length;
+                if (rowCount == maxRowCount || sizeBytes > PageCache.PAGE_BYTES) {
+                    return rowCount;
+                }
+                pageStart = SearchKey.of(key);
+            }
+        }
+        pageStart = gapStart;
+        return maxRowCount;
+    }
+
     private void readPages(StoreCursor cursor, int maxPageCount, SearchKey maxEnd) {
         while (cursor.next()) {
             var row = new Mutation.Put(cursor.getKey(), cursor.getValue());
