@@ -12,14 +12,17 @@ import org.HdrHistogram.Recorder;
 
 /** One node's counters. Thread-safe, without contention between threads. */
 public final class Counters {
+    private static final long MAX_COMMIT_MICROS = TimeUnit.HOURS.toMicros(1);
+
     private final List<LongAdder> adders =
             Stream.of(Counter.values()).map(_ -> new LongAdder()).toList();
 
-    private final Recorder commitMicros = new Recorder(2);
+    /** The range is fixed, because a histogram that resizes itself does so by catching an exception. */
+    private final Recorder commitMicros = new Recorder(MAX_COMMIT_MICROS, 2);
 
     public void recordCommit(long latencyNanos) {
         increment(Counter.LOCAL_COMMITS);
-        commitMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(Math.max(0, latencyNanos)));
+        commitMicros.recordValue(Math.clamp(TimeUnit.NANOSECONDS.toMicros(latencyNanos), 0, MAX_COMMIT_MICROS));
     }
 
     public Histogram pollCommitLatencies() {

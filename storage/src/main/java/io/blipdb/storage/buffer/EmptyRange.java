@@ -12,7 +12,10 @@ import java.util.TreeMap;
 /** A range that a scan has found empty at one version, and the puts that may have filled it since. Thread-safe. */
 final class EmptyRange {
     private static final int MAX_PUT_COUNT = 64;
-    private static final long MAX_IDLE_VERSION_COUNT = 10_000;
+
+    /** Tracking a range through this many writes costs more than one slow seek saves. */
+    static final long MAX_IDLE_VERSION_COUNT = 500;
+
 
     private static final int MAX_EARLIER_END_COUNT = 256;
 
@@ -66,12 +69,17 @@ final class EmptyRange {
     }
 
     void recordWrite(List<Mutation> mutations, long version) {
-        mutations.stream()
-                .filter(mutation ->
-                        mutation instanceof Mutation.Put && Arrays.compareUnsigned(mutation.key(), start) >= 0)
-                .map(Mutation::key)
-                .min(Arrays::compareUnsigned)
-                .ifPresent(key -> addPut(new LowestPut(version, key)));
+        byte[] lowestKey = null;
+        for (Mutation mutation : mutations) {
+            if (mutation instanceof Mutation.Put put
+                    && (lowestKey == null || Arrays.compareUnsigned(put.key(), lowestKey) < 0)
+                    && Arrays.compareUnsigned(put.key(), start) >= 0) {
+                lowestKey = put.key();
+            }
+        }
+        if (lowestKey != null) {
+            addPut(new LowestPut(version, lowestKey));
+        }
     }
 
     private synchronized void addPut(LowestPut put) {

@@ -28,6 +28,7 @@ final class ScanStartCache {
     private final List<EmptyRange> ranges = new CopyOnWriteArrayList<>();
     private final int[] slowStartHashes = new int[SLOW_SEEK_SLOT_COUNT];
     private final int[] slowSeekCounts = new int[SLOW_SEEK_SLOT_COUNT];
+    private final long[] slowSeekVersions = new long[SLOW_SEEK_SLOT_COUNT];
     private long version;
 
     /** Returns the version that includes {@code mutations}. Must be called before a snapshot includes them. */
@@ -63,11 +64,13 @@ final class ScanStartCache {
         return null;
     }
 
-    /** Tracks {@code start} once its seeks are repeatedly slow, which those delayed by a disk read are not. */
+    /** Tracks {@code start} once its seeks are often slow, which those delayed by a disk read or a cold CPU cache are not. */
     private synchronized void recordSlowSeek(byte[] start) {
         int hash = Arrays.hashCode(start);
         int slot = Math.floorMod(hash, SLOW_SEEK_SLOT_COUNT);
-        slowSeekCounts[slot] = slowStartHashes[slot] == hash ? slowSeekCounts[slot] + 1 : 1;
+        boolean repeated = slowStartHashes[slot] == hash && version - slowSeekVersions[slot] < EmptyRange.MAX_IDLE_VERSION_COUNT;
+        slowSeekVersions[slot] = version;
+        slowSeekCounts[slot] = repeated ? slowSeekCounts[slot] + 1 : 1;
         slowStartHashes[slot] = hash;
         if (slowSeekCounts[slot] >= REQUIRED_SLOW_SEEK_COUNT
                 && ranges.size() < MAX_RANGE_COUNT
