@@ -34,12 +34,8 @@ public final class Keys {
 
     /** Hashes with CRC32C. {@link Arrays#hashCode(byte[])} maps keys made of small integers to few values. */
     public static int hashKey(byte[] key) {
-        return hashPrefix(key, key.length);
-    }
-
-    public static int hashPrefix(byte[] key, int prefixLength) {
         var checksum = new CRC32C();
-        checksum.update(key, 0, prefixLength);
+        checksum.update(key);
         return (int) checksum.getValue();
     }
 

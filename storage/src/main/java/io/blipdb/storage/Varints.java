@@ -8,24 +8,15 @@ public final class Varints {
 
     private Varints() {}
 
-    public static void writeVarint(ByteBuffer output, long value) {
+    /** Returns the offset that follows the varint. */
+    public static int writeVarint(byte[] output, int offset, long value) {
+        int position = offset;
         long remaining = value;
         while ((remaining & ~0x7FL) != 0) {
-            output.put((byte) (remaining | 0x80));
+            output[position++] = (byte) (remaining | 0x80);
             remaining >>>= 7;
         }
-        output.put((byte) remaining);
-    }
-
-    public static long readVarint(ByteBuffer input) {
-        long value = 0;
-        for (int shift = 0; shift < Long.SIZE; shift += 7) {
-            byte next = input.get();
-            value |= (next & 0x7FL) << shift;
-            if (next >= 0) {
-                return value;
-            }
-        }
-        throw new IllegalArgumentException("A varint exceeds " + MAX_VARINT_BYTES + " bytes");
+        output[position] = (byte) remaining;
+        return position + 1;
     }
 }

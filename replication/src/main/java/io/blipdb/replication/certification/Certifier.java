@@ -82,6 +82,7 @@ public final class Certifier {
     }
 
     private Verdict checkAccesses(Writeset writeset) {
+        window.prefetchAccesses(writeset.accesses());
         boolean covered = true;
         for (Access access : writeset.accesses()) {
             if (window.hasConflict(access, writeset.lastSeenSeqno())) {

@@ -68,6 +68,17 @@ final class ChainTable {
         return ConflictWindow.NO_CONFLICT;
     }
 
+    /** Loads the first node of each chain into the CPU cache, and replaces {@code hashes} by meaningless values. */
+    void prefetchChains(int[] hashes, int hashCount) {
+        for (int index = 0; index < hashCount; index++) {
+            hashes[index] = heads.getPlain(getChainIndex(hashes[index]));
+        }
+        long[] words = nodes;
+        for (int index = 0; index < hashCount; index++) {
+            hashes[index] = getNext(words, hashes[index]);
+        }
+    }
+
     /** Returns the chain without the node, copying the nodes before it. */
     private int removeEqualNode(int node, int hash, long interval, Access access, int remainingDepth) {
         long[] words = nodes;

@@ -1,5 +1,6 @@
 package io.blipdb.replication.certification;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
@@ -32,7 +33,7 @@ public final class ConflictWindow {
     private volatile List<WindowSegment> segments;
 
     private volatile Horizon horizon = Horizon.INITIAL;
-    private volatile long certifiedSeqno;
+    private final AtomicLong certifiedSeqno = new AtomicLong();
 
     ConflictWindow(long capacityBytes) {
         this.capacityBytes = capacityBytes;
@@ -41,7 +42,7 @@ public final class ConflictWindow {
 
     /** Returns the seqno up to which every verdict is reflected in the window. */
     public long getCertifiedSeqno() {
-        return certifiedSeqno;
+        return certifiedSeqno.get();
     }
 
     /** Returns whether the window holds every access committed after {@code sinceSeqno}. */
@@ -86,6 +87,10 @@ public final class ConflictWindow {
         return null;
     }
 
+    void prefetchAccesses(List<Access> accesses) {
+        segments.getFirst().getIndex().prefetchChains(accesses);
+    }
+
     void addWriteset(long seqno, List<Access> accesses) {
         List<Access> retained = new ArrayList<>(accesses.size());
         long weightBytes = 0;
@@ -106,18 +111,18 @@ public final class ConflictWindow {
     }
 
     void setCertifiedSeqno(long seqno) {
-        certifiedSeqno = seqno;
+        certifiedSeqno.setRelease(seqno);
     }
 
     void writeTo(BinaryWriter writer) {
-        writer.writeVarint(capacityBytes).writeVarint(certifiedSeqno);
+        writer.writeVarint(capacityBytes).writeVarint(certifiedSeqno.get());
         horizon.writeTo(writer);
         writer.writeList(segments.reversed(), segment -> segment.writeTo(writer));
     }
 
     static ConflictWindow readFrom(BinaryReader reader) {
         var window = new ConflictWindow(reader.readVarint());
-        window.certifiedSeqno = reader.readVarint();
+        window.setCertifiedSeqno(reader.readVarint());
         window.horizon = Horizon.readFrom(reader);
         // Replaying from a segment boundary reproduces the same boundaries, and therefore the same later purges.
         for (byte[] segment : reader.readList(reader::readArray)) {
@@ -143,7 +148,7 @@ public final class ConflictWindow {
         Horizon advanced = horizon;
         while (sumWeights(retained) > capacityBytes) {
             WindowSegment purged = retained.removeLast();
-            advanced = advanced.advanceTo(purged.getLastSeqno(), purged.getKeyspaceIds());
+            advanced = advanced.advanceTo(purged.getLastSeqno(), purged.getIndex().getKeyspaceIds());
         }
         retained.addFirst(createSegment(segments.getFirst()));
         // A reader that misses a purged segment must see the horizon that says so.

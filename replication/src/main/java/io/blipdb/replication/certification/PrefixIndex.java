@@ -1,5 +1,8 @@
 package io.blipdb.replication.certification;
 
+import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import io.blipdb.replication.Keys;
 import io.blipdb.storage.index.SearchKey;
 import java.util.Arrays;
@@ -19,6 +22,8 @@ final class PrefixIndex {
     private static final int KEYSPACE_SLOT_COUNT = 128;
 
     private static final int MAX_INDEXED_LENGTH_COUNT = 3;
+    private static final int MAX_PREFETCH_COUNT = 32;
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     /** The chain of the accesses to exactly one key. */
     private static final int KEY_CHAIN = 0;
@@ -30,6 +35,11 @@ final class PrefixIndex {
     private static final int CONTENTS_CHAIN = 2;
 
     private final ChainTable chains;
+    private final int[] prefetchedHashes = new int[MAX_PREFETCH_COUNT];
+    private final Set<Integer> keyspaceIds = new HashSet<>();
+
+    /** By keyspace slot. It saves most additions to {@code keyspaceIds}. */
+    private final long[] lastKeyspaceIds = new long[KEYSPACE_SLOT_COUNT];
 
     /** By keyspace slot. It ends most searches of tables that are only read, such as the catalog. */
     private final AtomicLongArray lastSeqnos = new AtomicLongArray(KEYSPACE_SLOT_COUNT);
@@ -42,6 +52,7 @@ final class PrefixIndex {
     /** Indexes the lengths that were searched in {@code predecessor}. {@code chainCount} is a power of two. */
     PrefixIndex(int chainCount, @Nullable PrefixIndex predecessor, IntFunction<Access> accessDecoder) {
         chains = new ChainTable(chainCount, predecessor == null ? null : predecessor.chains, accessDecoder);
+        Arrays.fill(lastKeyspaceIds, Long.MIN_VALUE);
         for (int slot = 0; slot < KEYSPACE_SLOT_COUNT; slot++) {
             long lengths = predecessor == null ? 0 : predecessor.searchedLengths.get(slot);
             while (Long.bitCount(lengths) > MAX_INDEXED_LENGTH_COUNT) {
@@ -55,6 +66,7 @@ final class PrefixIndex {
         int slot = getKeyspaceSlot(access);
         int prefixLength = getPrefixLength(access);
         lastSeqnos.setRelease(slot, seqno);
+        addKeyspace(slot, Keys.getKeyspaceId(access.key()));
         if (access.end() == null) {
             int hash = hashChain(KEY_CHAIN, access, access.key().length);
             chains.addSubsumingNode(hash, seqno, ChainTable.FULL_INTERVAL, accessOffset, access);
@@ -95,6 +107,30 @@ final class PrefixIndex {
         return seqno;
     }
 
+    /** Overlaps the CPU cache misses that searching and adding {@code accesses} would take one after another. */
+    void prefetchChains(List<Access> accesses) {
+        int hashCount = 0;
+        for (int index = 0; index < accesses.size() && hashCount < prefetchedHashes.length; index++) {
+            Access access = accesses.get(index);
+            int slot = getKeyspaceSlot(access);
+            if (access.end() == null && lastSeqnos.getPlain(slot) > 0) {
+                prefetchedHashes[hashCount++] = hashChain(KEY_CHAIN, access, access.key().length);
+            }
+        }
+        chains.prefetchChains(prefetchedHashes, hashCount);
+    }
+
+    Set<Integer> getKeyspaceIds() {
+        return keyspaceIds;
+    }
+
+    private void addKeyspace(int slot, int keyspaceId) {
+        if (lastKeyspaceIds[slot] != keyspaceId) {
+            lastKeyspaceIds[slot] = keyspaceId;
+            keyspaceIds.add(keyspaceId);
+        }
+    }
+
     private long searchChain(int chainKind, int prefixLength, Access probe, long sinceSeqno) {
         return chains.findConflict(
                 hashChain(chainKind, probe, prefixLength), computeInterval(probe, prefixLength), probe, sinceSeqno);
@@ -127,8 +163,16 @@ final class PrefixIndex {
         return Math.clamp(length, Keys.KEYSPACE_ID_BYTES, Long.SIZE - 1);
     }
 
+    /** Most prefixes are one or two words, for which the call of a checksum costs more than the arithmetic. */
     private static int hashChain(int chainKind, Access access, int prefixLength) {
-        return Keys.hashPrefix(access.key(), prefixLength) + chainKind;
+        long hash = prefixLength;
+        for (int offset = 0; offset < prefixLength; offset += Long.BYTES) {
+            int excessBits = Byte.SIZE * Math.max(0, offset + Long.BYTES - prefixLength);
+            hash = Long.rotateLeft(hash * HASH_MULTIPLIER, Integer.SIZE)
+                    ^ (SearchKey.readPaddedLong(access.key(), offset) >>> excessBits);
+        }
+        // The heads of the chains of one prefix are adjacent.
+        return (int) (((hash ^ (hash >>> Integer.SIZE)) * HASH_MULTIPLIER) >>> Integer.SIZE) + chainKind;
     }
 
     private static int getKeyspaceSlot(Access access) {

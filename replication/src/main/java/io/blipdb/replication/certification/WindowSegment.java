@@ -1,5 +1,7 @@
 package io.blipdb.replication.certification;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import com.google.common.primitives.Ints;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.codec.BinaryReader;
@@ -23,14 +25,15 @@ final class WindowSegment {
     }
 
     private final PrefixIndex index;
-    private final Set<Integer> keyspaceIds = new HashSet<>();
     private final BinaryWriter writer;
 
     // Each array is published before the count or index node that refers to its contents.
     private volatile byte[] encodedEntries = new byte[0];
     private volatile int[] entryOffsets = new int[0];
-    private volatile int entryCount;
-    private volatile long lastSeqno;
+
+    // Set with release stores, because a volatile store waits for every CPU cache miss of the stores before it.
+    private final AtomicInteger entryCount = new AtomicInteger();
+    private final AtomicLong lastSeqno = new AtomicLong();
     private long weightBytes;
 
     WindowSegment(int chainCount, @Nullable WindowSegment predecessor) {
@@ -41,18 +44,16 @@ final class WindowSegment {
     void addEntry(long seqno, List<Access> accesses, long entryWeightBytes) {
         int[] accessOffsets = appendEntry(seqno, accesses);
         for (int accessIndex = 0; accessIndex < accessOffsets.length; accessIndex++) {
-            Access access = accesses.get(accessIndex);
-            index.addAccess(access, seqno, accessOffsets[accessIndex]);
-            keyspaceIds.add(Keys.getKeyspaceId(access.key()));
+            index.addAccess(accesses.get(accessIndex), seqno, accessOffsets[accessIndex]);
         }
         weightBytes += entryWeightBytes;
-        lastSeqno = seqno;
+        lastSeqno.setRelease(seqno);
     }
 
     /** Returns an access after {@code sinceSeqno} that matches {@code predicate}, by linear search. */
     @Nullable
     Access findAccess(long sinceSeqno, Predicate<Access> predicate) {
-        for (int entryIndex = entryCount - 1; entryIndex >= 0; entryIndex--) {
+        for (int entryIndex = entryCount.get() - 1; entryIndex >= 0; entryIndex--) {
             var reader = new BinaryReader(encodedEntries, entryOffsets[entryIndex]);
             if (reader.readVarint() <= sinceSeqno) {
                 break;
@@ -69,7 +70,7 @@ final class WindowSegment {
 
     /** Writes an array that {@link #decodeEntries} reads. */
     void writeTo(BinaryWriter output) {
-        byte[] header = new BinaryWriter(0).writeVarint(entryCount).toByteArray();
+        byte[] header = new BinaryWriter(0).writeVarint(entryCount.get()).toByteArray();
         output.writeVarint((long) header.length + writer.getSizeBytes())
                 .writeBytes(header, header.length)
                 .writeBytes(encodedEntries, writer.getSizeBytes());
@@ -80,16 +81,12 @@ final class WindowSegment {
         return reader.readList(() -> Entry.readFrom(reader));
     }
 
-    Set<Integer> getKeyspaceIds() {
-        return keyspaceIds;
-    }
-
     PrefixIndex getIndex() {
         return index;
     }
 
     long getLastSeqno() {
-        return lastSeqno;
+        return lastSeqno.get();
     }
 
     long getWeightBytes() {
@@ -98,7 +95,7 @@ final class WindowSegment {
 
     /** Returns the offset of each access. */
     private int[] appendEntry(long seqno, List<Access> accesses) {
-        int entryIndex = entryCount;
+        int entryIndex = entryCount.get();
         int[] offsets = Ints.ensureCapacity(entryOffsets, entryIndex + 1, entryIndex);
         offsets[entryIndex] = writer.getSizeBytes();
         writer.writeVarint(seqno).writeVarint(accesses.size());
@@ -107,9 +104,11 @@ final class WindowSegment {
             accessOffsets[accessIndex] = writer.getSizeBytes();
             accesses.get(accessIndex).writeTo(writer);
         }
-        encodedEntries = writer.getBackingArray();
-        entryOffsets = offsets;
-        entryCount = entryIndex + 1;
+        if (encodedEntries.length < writer.getBackingArray().length || entryOffsets.length < offsets.length) {
+            encodedEntries = writer.getBackingArray();
+            entryOffsets = offsets;
+        }
+        entryCount.setRelease(entryIndex + 1);
         return accessOffsets;
     }
 

@@ -1,5 +1,7 @@
 package io.blipdb.replication.codec;
 
+import java.util.Arrays;
+import java.nio.BufferUnderflowException;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Ints;
@@ -11,17 +13,19 @@ import java.util.function.Supplier;
 
 /**
  * Reads the output of a {@link BinaryWriter}. Malformed input throws {@link IllegalArgumentException} or {@link
- * java.nio.BufferUnderflowException}, and never allocates out of proportion to its length.
+ * BufferUnderflowException}, and never allocates out of proportion to its length.
  */
 public final class BinaryReader {
-    private final ByteBuffer buffer;
+    private final byte[] bytes;
+    private int position;
 
     public BinaryReader(byte[] bytes) {
         this(bytes, 0);
     }
 
     public BinaryReader(byte[] bytes, int offset) {
-        buffer = ByteBuffer.wrap(bytes, offset, bytes.length - offset);
+        this.bytes = bytes;
+        this.position = offset;
     }
 
     /** Reads the version byte that starts the format named {@code formatName}, and rejects any other version. */
@@ -34,19 +38,20 @@ public final class BinaryReader {
     }
 
     public boolean hasRemaining() {
-        return buffer.hasRemaining();
+        return position < bytes.length;
     }
 
     public int readByte() {
-        return Byte.toUnsignedInt(buffer.get());
+        return Byte.toUnsignedInt(bytes[skipBytes(1)]);
     }
 
     public long readLong() {
-        return buffer.getLong();
+        return ByteBuffer.wrap(bytes).getLong(skipBytes(Long.BYTES));
     }
 
     public long readVarint() {
-        return Varints.readVarint(buffer);
+        int first = readByte();
+        return first < 0x80 ? first : readVarintAfter(first);
     }
 
     public int readVarintAsInt() {
@@ -63,21 +68,23 @@ public final class BinaryReader {
     /** Reads a count of bytes or elements, which cannot exceed the remaining input. */
     public int readLength() {
         int length = readVarintAsInt();
-        checkArgument(length >= 0 && length <= buffer.remaining(), "Length %s exceeds the remaining input", length);
+        checkArgument(length >= 0 && length <= bytes.length - position, "Length %s exceeds the remaining input", length);
         return length;
     }
 
     /** Skips {@code length} bytes, and returns the offset of the first. */
     public int skipBytes(int length) {
-        int offset = buffer.position();
-        buffer.position(offset + length);
+        if (length < 0 || length > bytes.length - position) {
+            throw new BufferUnderflowException();
+        }
+        int offset = position;
+        position += length;
         return offset;
     }
 
     public byte[] readArray() {
-        byte[] array = new byte[readLength()];
-        buffer.get(array);
-        return array;
+        int offset = skipBytes(readLength());
+        return Arrays.copyOfRange(bytes, offset, position);
     }
 
     public <T> List<T> readList(Supplier<T> elementReader) {
@@ -87,5 +94,17 @@ public final class BinaryReader {
             elements.add(elementReader.get());
         }
         return elements;
+    }
+
+    private long readVarintAfter(int firstByte) {
+        long value = firstByte & 0x7FL;
+        for (int shift = 7; shift < Long.SIZE; shift += 7) {
+            int next = readByte();
+            value |= (next & 0x7FL) << shift;
+            if (next < 0x80) {
+                return value;
+            }
+        }
+        throw new IllegalArgumentException("A varint exceeds " + Varints.MAX_VARINT_BYTES + " bytes");
     }
 }

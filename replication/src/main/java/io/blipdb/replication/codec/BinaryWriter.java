@@ -10,28 +10,28 @@ import java.util.function.Consumer;
 /** A growable buffer of big-endian integers, varints and length-prefixed arrays. */
 public final class BinaryWriter {
     private byte[] bytes;
-    private ByteBuffer buffer;
+    private int position;
 
     public BinaryWriter(int expectedBytes) {
         bytes = new byte[expectedBytes];
-        buffer = ByteBuffer.wrap(bytes);
     }
 
     @CanIgnoreReturnValue
     public BinaryWriter writeByte(int value) {
-        reserveBytes(1).put((byte) value);
+        reserveBytes(1)[position++] = (byte) value;
         return this;
     }
 
     @CanIgnoreReturnValue
     public BinaryWriter writeLong(long value) {
-        reserveBytes(Long.BYTES).putLong(value);
+        ByteBuffer.wrap(reserveBytes(Long.BYTES)).putLong(position, value);
+        position += Long.BYTES;
         return this;
     }
 
     @CanIgnoreReturnValue
     public BinaryWriter writeVarint(long value) {
-        Varints.writeVarint(reserveBytes(Varints.MAX_VARINT_BYTES), value);
+        position = Varints.writeVarint(reserveBytes(Varints.MAX_VARINT_BYTES), position, value);
         return this;
     }
 
@@ -43,7 +43,8 @@ public final class BinaryWriter {
     /** Writes the first {@code length} bytes of {@code source}, without a length prefix. */
     @CanIgnoreReturnValue
     public BinaryWriter writeBytes(byte[] source, int length) {
-        reserveBytes(length).put(source, 0, length);
+        System.arraycopy(source, 0, reserveBytes(length), position, length);
+        position += length;
         return this;
     }
 
@@ -53,7 +54,7 @@ public final class BinaryWriter {
     }
 
     public int getSizeBytes() {
-        return buffer.position();
+        return position;
     }
 
     /** Returns the current backing array, whose first {@link #getSizeBytes()} bytes never change. */
@@ -62,15 +63,13 @@ public final class BinaryWriter {
     }
 
     public byte[] toByteArray() {
-        return Arrays.copyOf(bytes, buffer.position());
+        return Arrays.copyOf(bytes, position);
     }
 
-    private ByteBuffer reserveBytes(int byteCount) {
-        if (buffer.remaining() < byteCount) {
-            int position = buffer.position();
+    private byte[] reserveBytes(int byteCount) {
+        if (bytes.length - position < byteCount) {
             bytes = Arrays.copyOf(bytes, Math.max(position + byteCount, bytes.length + bytes.length / 2));
-            buffer = ByteBuffer.wrap(bytes).position(position);
         }
-        return buffer;
+        return bytes;
     }
 }

@@ -44,7 +44,8 @@ public record SearchKey(byte[] bytes, long high, long low) {
         return readPaddedLong(bytes, offset) >>> Integer.SIZE;
     }
 
-    private static long readPaddedLong(byte[] bytes, int offset) {
+    /** Returns the 8 bytes at {@code offset}, padded with zeros, in big-endian order. */
+    public static long readPaddedLong(byte[] bytes, int offset) {
         if (offset + Long.BYTES <= bytes.length) {
             return (long) LONG_VIEW.get(bytes, offset);
         }

@@ -38,10 +38,10 @@ final class BatchEncoder {
             sizeBytes += getRecordBytes(mutations.get(nextIndex++));
         }
         byte[] batch = new byte[sizeBytes];
-        ByteBuffer output = ByteBuffer.wrap(batch).order(ByteOrder.LITTLE_ENDIAN);
-        output.putLong(0).putInt(nextIndex - startIndex);
+        ByteBuffer.wrap(batch).order(ByteOrder.LITTLE_ENDIAN).putInt(Long.BYTES, nextIndex - startIndex);
+        int offset = HEADER_BYTES;
         for (int index = startIndex; index < nextIndex; index++) {
-            writeRecord(output, mutations.get(index));
+            offset = writeRecord(batch, offset, mutations.get(index));
         }
         memtableBytes += sizeBytes + (long) MEMTABLE_ENTRY_OVERHEAD_BYTES * (nextIndex - startIndex);
         return batch;
@@ -64,23 +64,29 @@ final class BatchEncoder {
         return Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(length | 1), 7) + length;
     }
 
-    private static void writeRecord(ByteBuffer output, Mutation mutation) {
+    /** Returns the offset that follows the record. */
+    private static int writeRecord(byte[] batch, int offset, Mutation mutation) {
         byte[] key = mutation.key();
-        switch (mutation) {
+        int operandOffset = writeSlice(batch, offset + 1, key, 0, key.length);
+        return switch (mutation) {
             case Mutation.Put put -> {
-                writeSlice(output.put(TYPE_VALUE), key, 0, key.length);
-                writeSlice(output, put.buffer(), put.offset(), put.length());
+                batch[offset] = TYPE_VALUE;
+                yield writeSlice(batch, operandOffset, put.buffer(), put.offset(), put.length());
             }
-            case Mutation.Delete _ -> writeSlice(output.put(TYPE_DELETION), key, 0, key.length);
+            case Mutation.Delete _ -> {
+                batch[offset] = TYPE_DELETION;
+                yield operandOffset;
+            }
             case Mutation.DeleteRange deletion -> {
-                writeSlice(output.put(TYPE_RANGE_DELETION), key, 0, key.length);
-                writeSlice(output, deletion.end(), 0, deletion.end().length);
+                batch[offset] = TYPE_RANGE_DELETION;
+                yield writeSlice(batch, operandOffset, deletion.end(), 0, deletion.end().length);
             }
-        }
+        };
     }
 
-    private static void writeSlice(ByteBuffer output, byte[] source, int offset, int length) {
-        Varints.writeVarint(output, length);
-        output.put(source, offset, length);
+    private static int writeSlice(byte[] batch, int offset, byte[] source, int sourceOffset, int length) {
+        int contentOffset = Varints.writeVarint(batch, offset, length);
+        System.arraycopy(source, sourceOffset, batch, contentOffset, length);
+        return contentOffset + length;
     }
 }
