@@ -1,5 +1,6 @@
 package io.blipdb.storage;
 
+import java.util.Iterator;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -24,6 +25,15 @@ public interface Store extends AutoCloseable {
 
     /** Starts to make all earlier writes durable, atomically with {@code recoveryPoint}, and does not wait. */
     void flush(RecoveryPoint recoveryPoint);
+
+    /**
+     * Writes and flushes {@code batches}, which together hold at most one point mutation per key, in key order. Nothing
+     * may have been written since the last flush.
+     */
+    default void flushSortedBatches(Iterator<List<Mutation>> batches, RecoveryPoint recoveryPoint) {
+        batches.forEachRemaining(this::write);
+        flush(recoveryPoint);
+    }
 
     /** Lets the started flushes, which are otherwise spread over time, run at full speed. Only the writer calls it. */
     default void expediteFlushes() {}

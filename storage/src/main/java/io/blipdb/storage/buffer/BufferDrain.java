@@ -1,5 +1,6 @@
 package io.blipdb.storage.buffer;
 
+import io.blipdb.storage.RecoveryPoint;
 import static io.blipdb.storage.buffer.EntryArena.NO_ADDRESS;
 
 import com.google.common.collect.Sets;
@@ -25,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * range deletion, and holds the last mutation of each key in key order. Usually the first holds almost everything.
  */
 final class BufferDrain {
-    private static final int BATCH_BYTES = 64 << 10;
-
     /** Updating a cached page takes about as long as draining this many bytes. */
     private static final int PAGE_UPDATE_COST_BYTES = 256;
 
@@ -52,12 +51,17 @@ final class BufferDrain {
     }
 
     /** Returns a backing snapshot for each version. The last one inherits the cache of {@code previousBase}. */
-    NavigableMap<Long, CachedSnapshot> writeStages(CachedSnapshot previousBase) {
+    NavigableMap<Long, CachedSnapshot> writeStages(CachedSnapshot previousBase, RecoveryPoint recoveryPoint) {
         NavigableMap<Long, CachedSnapshot> baseByVersion = new TreeMap<>();
         List<ImmutableLongArray.Builder> stages = partitionEntries();
         try {
             for (int index = 0; index < stageEnds.length; index++) {
-                writeEntries(stages.get(index).build());
+                var batches = new EntryBatches(buffer.getArena(), stages.get(index).build(), pacer);
+                if (stageEnds.length == 1) {
+                    backingStore.flushSortedBatches(batches, recoveryPoint);
+                } else {
+                    batches.forEachRemaining(backingStore::write);
+                }
                 if (snapshotVersions.contains(stageEnds[index])) {
                     baseByVersion.put(stageEnds[index], new CachedSnapshot(backingStore.createSnapshot()));
                 }
@@ -65,6 +69,9 @@ final class BufferDrain {
                 if (rangeDeletion != null) {
                     backingStore.write(List.of(rangeDeletion));
                 }
+            }
+            if (stageEnds.length > 1) {
+                backingStore.flush(recoveryPoint);
             }
         } catch (RuntimeException failure) {
             baseByVersion.values().forEach(CachedSnapshot::release);
@@ -89,25 +96,6 @@ final class BufferDrain {
             int stageIndex = searchResult < 0 ? ~searchResult : searchResult + 1;
             stages.get(stageIndex).add(address);
             address = stageIndex == 0 ? NO_ADDRESS : buffer.findVisibleAddress(address, stageEnds[stageIndex - 1]);
-        }
-    }
-
-    private void writeEntries(ImmutableLongArray addresses) {
-        EntryArena arena = buffer.getArena();
-        int endIndex = 0;
-        while (endIndex < addresses.length()) {
-            int startIndex = endIndex;
-            long sizeBytes = 0;
-            // Entries are scattered. This short loop loads many of them into the CPU cache at once.
-            for (; endIndex < addresses.length() && sizeBytes < BATCH_BYTES; endIndex++) {
-                sizeBytes += arena.getEntry(addresses.get(endIndex)).getSizeBytes();
-            }
-            List<Mutation> batch = new ArrayList<>(endIndex - startIndex);
-            for (int index = startIndex; index < endIndex; index++) {
-                batch.add(arena.getEntry(addresses.get(index)).toMutation());
-            }
-            backingStore.write(batch);
-            pacer.addDrainedBytes(sizeBytes);
         }
     }
 

@@ -42,6 +42,7 @@ public final class BufferedStore implements Store {
     private long flushThresholdBytes;
     private DrainPacer latestPacer = new DrainPacer();
     private SnapshotRegistry registry;
+    private volatile long drainedSeqno;
     private CompletableFuture<?> previousDrain = CompletableFuture.allOf();
     private volatile CompletableFuture<?> latestDrain = previousDrain;
 
@@ -110,7 +111,7 @@ public final class BufferedStore implements Store {
         if (drain.isDone()) {
             awaitDrain(drain);
         }
-        return backingStore.getDurableSeqno();
+        return Math.min(drainedSeqno, backingStore.getDurableSeqno());
     }
 
     /** Counts a short range exactly. */
@@ -177,15 +178,17 @@ public final class BufferedStore implements Store {
     }
 
     private SnapshotRegistry createRegistry() {
+        drainedSeqno = backingStore.getDurableSeqno();
         var base = new CachedSnapshot(backingStore.createSnapshot());
         base.enableCache(cacheCapacityBytes, cacheExecutor);
         return new SnapshotRegistry(buffer, base);
     }
 
     private void drainBuffer(WriteBuffer sealed, RecoveryPoint recoveryPoint, DrainPacer pacer) {
+        pacer.delayStartUntil(() -> registry.listOldestBufferVersions().size() == 1);
         var drain = new BufferDrain(sealed, backingStore, registry.listOldestBufferVersions(), pacer);
-        registry.removeOldestBuffer(drain.writeStages(registry.getBase()));
-        backingStore.flush(recoveryPoint);
+        registry.removeOldestBuffer(drain.writeStages(registry.getBase(), recoveryPoint));
+        drainedSeqno = recoveryPoint.seqno();
     }
 
     private static ExecutorService createExecutor(String threadName) {

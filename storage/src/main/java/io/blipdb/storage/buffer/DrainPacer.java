@@ -1,5 +1,6 @@
 package io.blipdb.storage.buffer;
 
+import java.util.function.BooleanSupplier;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -12,6 +13,7 @@ final class DrainPacer {
     private static final long MIN_BYTES_PER_MILLISECOND = 12 << 10;
     private static final int DRAINED_BYTES_PER_WRITTEN_BYTE = 2;
     private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final long MAX_START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     private final long startNanos = System.nanoTime();
     private volatile long nextBufferBytes;
@@ -30,6 +32,13 @@ final class DrainPacer {
     void addDrainedBytes(long sizeBytes) {
         drainedBytes += sizeBytes;
         while (!disabled && drainedBytes > computeAllowedBytes()) {
+            LockSupport.parkNanos(PAUSE_NANOS);
+        }
+    }
+
+    /** Pauses until {@code condition} holds, but only at the start of the drain and only while it is paced. */
+    void delayStartUntil(BooleanSupplier condition) {
+        while (!disabled && System.nanoTime() - startNanos < MAX_START_DELAY_NANOS && !condition.getAsBoolean()) {
             LockSupport.parkNanos(PAUSE_NANOS);
         }
     }

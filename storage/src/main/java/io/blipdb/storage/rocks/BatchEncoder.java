@@ -51,6 +51,10 @@ final class BatchEncoder {
         return memtableBytes;
     }
 
+    static int estimateMemtableBytes(Mutation mutation) {
+        return MEMTABLE_ENTRY_OVERHEAD_BYTES + getRecordBytes(mutation);
+    }
+
     private static int getRecordBytes(Mutation mutation) {
         int operandBytes = switch (mutation) {
             case Mutation.Put put -> getSliceBytes(put.length());

@@ -1,5 +1,7 @@
 package io.blipdb.storage.rocks;
 
+import java.util.List;
+import org.rocksdb.IngestExternalFileOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -134,6 +136,21 @@ final class Database {
         }
     }
 
+    /** Atomically adds a table file that holds the recovery record of {@code seqno}, after all earlier flushes. */
+    void ingestFile(Path file, long seqno) {
+        // Unlike an ingestion, a write waits while compaction is too far behind.
+        writeEmptyBatch();
+        try (var options = new IngestExternalFileOptions().setMoveFiles(true)) {
+            execute(handle -> {
+                handle.ingestExternalFile(List.of(file.toString()), options);
+                return seqno;
+            });
+        }
+        synchronized (this) {
+            flushingSeqnos.add(seqno);
+        }
+    }
+
     /** Each flush seals one memtable, and RocksDB commits sealed memtables to its manifest in order. */
     synchronized long pollDurableSeqno() {
         StorageException found = corruption;
@@ -144,7 +161,8 @@ final class Database {
             return durableSeqno;
         }
         if (execute(handle -> handle.getLongProperty("rocksdb.background-errors")) > 0) {
-            throwBackgroundError();
+            // RocksDB reveals the cause, such as corruption that a compaction found, only by failing a write.
+            writeEmptyBatch();
             throw new StorageException(
                     "A flush or compaction failed; check the free disk space and " + directory.resolve("LOG"),
                     false,
@@ -157,8 +175,7 @@ final class Database {
         return durableSeqno;
     }
 
-    /** RocksDB reveals the cause, such as corruption that a compaction found, only by failing a write. */
-    private void throwBackgroundError() {
+    private void writeEmptyBatch() {
         try (var options = new WriteOptions().setDisableWAL(true);
                 var emptyBatch = new WriteBatch()) {
             execute(handle -> {

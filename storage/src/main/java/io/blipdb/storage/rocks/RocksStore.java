@@ -1,5 +1,6 @@
 package io.blipdb.storage.rocks;
 
+import java.util.Iterator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -96,6 +97,13 @@ public final class RocksStore implements Store {
 
     @Override
     public void write(List<Mutation> mutations) {
+        if (unflushedBytes == 0) {
+            writeBatches(List.of(RecoveryRecord.createInvalidation()));
+        }
+        writeBatches(mutations);
+    }
+
+    private void writeBatches(List<Mutation> mutations) {
         var encoder = new BatchEncoder(mutations);
         unflushedBytes += database.execute(rocks -> {
             while (encoder.hasNextBatch()) {
@@ -125,8 +133,29 @@ public final class RocksStore implements Store {
             return true;
         });
         database.startFlush(recoveryPoint.seqno());
-        write(List.of(RecoveryRecord.createInvalidation()));
         unflushedBytes = 0;
+    }
+
+    /** Bypasses the memtable. */
+    @Override
+    public void flushSortedBatches(Iterator<List<Mutation>> batches, RecoveryPoint recoveryPoint) {
+        Path staging = directory.prepareStagingDirectory();
+        Directories.createDirectories(staging);
+        Path file = staging.resolve("flush.sst");
+        database.execute(rocks -> {
+            try (var writer = new TableFileWriter(file, options)) {
+                writer.openFile();
+                while (batches.hasNext()) {
+                    writer.addMutations(batches.next());
+                }
+                writer.addMutations(RecoveryRecord.encode(recoveryPoint));
+                writer.finishFile();
+                rateLimit.recordFlush(rocks, writer.getWrittenBytes());
+                return file;
+            }
+        });
+        database.ingestFile(file, recoveryPoint.seqno());
+        Directories.deleteRecursively(staging);
     }
 
     @Override

@@ -1,0 +1,78 @@
+package io.blipdb.storage.rocks;
+
+import io.blipdb.storage.Directories;
+import io.blipdb.storage.Mutation;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.List;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
+
+/** Writes point mutations in ascending key order to a table file that a database can ingest. */
+final class TableFileWriter implements AutoCloseable {
+    private static final int BUFFER_BYTES = 128 << 10;
+
+    private final Path file;
+    private final EnvOptions fileOptions = new EnvOptions().setWritableFileMaxBufferSize(BUFFER_BYTES);
+    private final SstFileWriter writer;
+    private final ByteBuffer keyBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+    private final ByteBuffer valueBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+    private long writtenBytes;
+
+    TableFileWriter(Path file, Options options) {
+        this.file = file;
+        this.writer = new SstFileWriter(fileOptions, options);
+    }
+
+    void openFile() throws RocksDBException {
+        writer.open(file.toString());
+    }
+
+    void addMutations(List<Mutation> mutations) throws RocksDBException {
+        for (Mutation mutation : mutations) {
+            switch (mutation) {
+                case Mutation.Put put -> addPut(put);
+                case Mutation.Delete(byte[] key) -> writer.delete(key);
+                case Mutation.DeleteRange _ -> throw new IllegalArgumentException("mutations has a range deletion");
+            }
+            writtenBytes += BatchEncoder.estimateMemtableBytes(mutation);
+        }
+    }
+
+    /** Returns the size that the mutations would have in a memtable. */
+    long getWrittenBytes() {
+        return writtenBytes;
+    }
+
+    /** Syncs the file and reads it back, because RocksDB drops it from the page cache while it is the likeliest read. */
+    void finishFile() throws RocksDBException {
+        writer.finish();
+        Directories.executeUnchecked(() -> {
+            try (FileChannel channel = FileChannel.open(file)) {
+                while (channel.position() < channel.size()) {
+                    channel.read(valueBuffer.clear());
+                }
+                return file;
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        writer.close();
+        fileOptions.close();
+    }
+
+    private void addPut(Mutation.Put put) throws RocksDBException {
+        if (Math.max(put.key().length, put.length()) > BUFFER_BYTES) {
+            writer.put(put.key(), put.copyValue());
+        } else {
+            writer.put(
+                    keyBuffer.clear().put(put.key()).flip(),
+                    valueBuffer.clear().put(put.buffer(), put.offset(), put.length()).flip());
+        }
+    }
+}
