@@ -14,7 +14,6 @@ public final class CachedSnapshot {
     /** Reading this many pages costs about as much as the seek through every sorted run that precedes it. */
     private static final int SCAN_PAGE_COUNT = 4;
 
-    private static final int BACKGROUND_PAGE_COUNT = 8;
     private static final int LONG_SCAN_PAGE_COUNT = 16;
 
     private final StoreSnapshot source;
@@ -99,12 +98,9 @@ public final class CachedSnapshot {
     /** Loads in the background, because the read itself may need no block at all, whereas the page needs several. */
     private void recordPointMiss(SearchKey key) {
         PageCache pages = cache;
-        if (pages != null && AdmissionPolicy.isSampled()) {
-            int pageCount = pages.admitPages(key, BACKGROUND_PAGE_COUNT);
-            if (pageCount > 0) {
-                var loader = new PageLoader(pages, key);
-                pages.startLoad(() -> runIfOpen(() -> loader.loadNeighborhood(source, pageCount)));
-            }
+        if (pages != null && AdmissionPolicy.isSampled() && pages.admitPages(key, 1) > 0) {
+            var loader = new PageLoader(pages, key);
+            pages.startLoad(() -> runIfOpen(() -> loader.loadPages(source, 1, false)));
         }
     }
 

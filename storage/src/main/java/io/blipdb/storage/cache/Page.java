@@ -59,6 +59,14 @@ final class Page {
         return order == 0 ? key.isBefore(end) : order < 0;
     }
 
+    /** Extrapolates from the density of this page's keys how many pages lie between its end and {@code key}. */
+    double estimatePageCountUpTo(SearchKey key) {
+        int offset = computeCommonLength(start, key);
+        double endPosition = readPosition(end, offset);
+        double fillRatio = Math.max((double) slots.length / PageCache.PAGE_ROW_COUNT, (double) data.length / PageCache.PAGE_BYTES);
+        return fillRatio * (readPosition(key, offset) - endPosition) / Math.max(1, endPosition - readPosition(start, offset));
+    }
+
     int getRowCount() {
         return slots.length - 1;
     }
@@ -125,6 +133,10 @@ final class Page {
 
     private static int computeCommonLength(SearchKey start, SearchKey end) {
         return Math.max(0, Arrays.mismatch(start.bytes(), end.bytes()));
+    }
+
+    private static double readPosition(SearchKey key, int offset) {
+        return (double) (SearchKey.readPaddedLong(key.bytes(), offset) >>> Short.SIZE);
     }
 
     private int compareKey(int index, byte[] key) {

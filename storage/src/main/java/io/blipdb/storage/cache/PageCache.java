@@ -66,10 +66,10 @@ final class PageCache {
         return pages.findHigherStart(key);
     }
 
-    /** Returns the end of the last page that starts at or before {@code key}, or the smallest key. */
-    SearchKey findPreviousPageEnd(SearchKey key) {
-        Page page = pages.findFloor(key);
-        return page == null ? SearchKey.EMPTY : page.getEnd();
+    /** Returns the last page that starts at or before {@code key}. */
+    @Nullable
+    Page findPrecedingPage(SearchKey key) {
+        return pages.findFloor(key);
     }
 
     /** Returns the number of pages, at most {@code maxPageCount}, to load after a miss of {@code key}. */

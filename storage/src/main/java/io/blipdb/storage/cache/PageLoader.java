@@ -15,67 +15,59 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies consecutive pages from a snapshot into its cache, with one seek. */
 final class PageLoader {
+    private static final int MAX_GAP_PAGE_COUNT = 6;
+
     private final PageCache cache;
+    private final SearchKey key;
     private final List<Mutation.Put> rows = new ArrayList<>();
     private SearchKey pageStart;
     private int pageBytes;
     private int loadedCount;
-    private @Nullable Page firstPage;
+    private @Nullable Page keyPage;
 
-    PageLoader(PageCache cache, SearchKey start) {
+    PageLoader(PageCache cache, SearchKey key) {
         this.cache = cache;
         // The caller may reuse its array.
-        this.pageStart = SearchKey.of(start.bytes().clone());
+        this.key = SearchKey.of(key.bytes().clone());
+        this.pageStart = this.key;
     }
 
     /**
-     * Returns the first page. Loading ends early at a cached page, at a row that exceeds a page, or at a cache miss,
-     * which is thrown only if nothing was loaded.
+     * Returns the page of the key, if loading reaches it. Loading ends early at a cached page, at a row that exceeds a
+     * page, or at a cache miss, which may be thrown if the key was not reached.
      */
     @CanIgnoreReturnValue
     @Nullable
     Page loadPages(StoreSnapshot source, int maxPageCount, boolean cacheOnly) {
-        SearchKey maxEnd = cache.findNextPageStart(pageStart);
+        int gapPageCount = includePrecedingGap();
+        SearchKey maxEnd = cache.findNextPageStart(key);
         try (StoreCursor cursor = source.scan(pageStart.bytes(), maxEnd.bytes(), false, cacheOnly)) {
-            readPages(cursor, maxPageCount, maxEnd);
+            readPages(cursor, gapPageCount + maxPageCount, maxEnd);
         } catch (CacheMissException miss) {
             if (!rows.isEmpty()) {
                 finishPage(SearchKey.of(Bytes.concat(rows.getLast().key(), new byte[1])));
-            } else if (firstPage == null) {
+            } else if (keyPage == null) {
                 throw miss;
             }
         }
-        return firstPage;
+        return keyPage;
     }
 
     /**
-     * Loads about as many rows before the start as after it. Loading only forward would leave ever smaller gaps between
-     * the pages of a range that is read in random order, each of which costs its own misses and its own seek.
+     * Starts at the end of the preceding page if that seems near, and returns the estimated pages in between. A range
+     * that is read in random order would otherwise fill in ever smaller gaps, each with a seek of its own.
      */
-    void loadNeighborhood(StoreSnapshot source, int maxPageCount) {
-        SearchKey gapStart = cache.findPreviousPageEnd(pageStart);
-        if (!pageStart.isBefore(gapStart)) {
-            int precedingCount = maxPageCount / 2;
-            int rowCount = precedingCount == 0 ? 0 : moveStartBackward(source, gapStart, precedingCount * PageCache.PAGE_ROW_COUNT);
-            loadPages(source, Math.min(maxPageCount, 2 * Math.ceilDiv(rowCount + 1, PageCache.PAGE_ROW_COUNT)), false);
+    private int includePrecedingGap() {
+        Page preceding = cache.findPrecedingPage(key);
+        if (preceding == null || preceding.endsAfter(key)) {
+            return 0;
         }
-    }
-
-    /** Returns the number of rows that fit in the budget. Wide rows use it up at once, since few are read together. */
-    private int moveStartBackward(StoreSnapshot source, SearchKey gapStart, int maxRowCount) {
-        try (StoreCursor cursor = source.scan(gapStart.bytes(), pageStart.bytes(), true, false)) {
-            long sizeBytes = 0;
-            for (int rowCount = 0; cursor.next(); rowCount++) {
-                byte[] key = cursor.getKey();
-                sizeBytes += key.length + cursor.getValue().length;
-                if (rowCount == maxRowCount || sizeBytes > PageCache.PAGE_BYTES) {
-                    return rowCount;
-                }
-                pageStart = SearchKey.of(key);
-            }
+        double pageCount = preceding.estimatePageCountUpTo(key);
+        if (pageCount > MAX_GAP_PAGE_COUNT) {
+            return 0;
         }
-        pageStart = gapStart;
-        return maxRowCount;
+        pageStart = preceding.getEnd();
+        return (int) Math.ceil(pageCount);
     }
 
     private void readPages(StoreCursor cursor, int maxPageCount, SearchKey maxEnd) {
@@ -98,7 +90,9 @@ final class PageLoader {
         if (pageStart.isBefore(end)) {
             Page page = Page.of(pageStart, end, rows, pageBytes);
             cache.addLoadedPage(page);
-            firstPage = requireNonNullElse(firstPage, page);
+            if (keyPage == null && page.endsAfter(key)) {
+                keyPage = page;
+            }
             loadedCount++;
             pageStart = end;
             pageBytes = 0;
