@@ -1,5 +1,7 @@
 package io.blipdb.replication.apply;
 
+import com.google.common.collect.Lists;
+import java.util.Iterator;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ticker;
@@ -62,6 +64,7 @@ public final class Applier {
     private final Queue<DeliveryBatch> receiveQueue = new ConcurrentLinkedQueue<>();
     private final AtomicLong receiveQueueLength = new AtomicLong();
     private final List<LocalVerdict> localVerdicts = new ArrayList<>();
+    private final WritesetDecoder decoder = new WritesetDecoder();
     private Certifier certifier;
     private DeliveryPosition position;
     private MutationBatch mutations = new MutationBatch(this::getCurrentSnapshot);
@@ -175,13 +178,8 @@ public final class Applier {
     /** Returns the size of the payloads in bytes. */
     private long certifyBatch(DeliveryBatch batch, Listener listener) {
         long sizeBytes = 0;
-        for (Delivery delivery : batch.deliveries()) {
-            if (delivery instanceof Delivery.Message message) {
-                certifyMessage(message, listener);
-                sizeBytes += message.payload().length;
-            } else if (delivery instanceof Delivery.ViewChange change) {
-                viewMemberIds = change.view().memberIds();
-            }
+        for (List<Delivery> deliveries : Lists.partition(batch.deliveries(), WritesetDecoder.GROUP_SIZE)) {
+            sizeBytes += certifyDeliveries(deliveries, listener);
         }
         position = batch.position();
         if (position.seqno() > certifier.getWindow().getCertifiedSeqno()) {
@@ -190,14 +188,28 @@ public final class Applier {
         return sizeBytes;
     }
 
-    private void certifyMessage(Delivery.Message message, Listener listener) {
+    private long certifyDeliveries(List<Delivery> deliveries, Listener listener) {
+        long sizeBytes = 0;
+        Iterator<Writeset> writesets = decoder.decodeWritesets(deliveries, certifier.getWindow());
+        for (Delivery delivery : deliveries) {
+            if (delivery instanceof Delivery.Message message) {
+                certifyMessage(message, writesets, listener);
+                sizeBytes += message.payload().length;
+            } else if (delivery instanceof Delivery.ViewChange change) {
+                viewMemberIds = change.view().memberIds();
+            }
+        }
+        return sizeBytes;
+    }
+
+    private void certifyMessage(Delivery.Message message, Iterator<Writeset> writesets, Listener listener) {
         if (Writeset.isMarker(message.payload())) {
             certifier.advanceTo(message.seqno(), mutations);
             writeMutations(listener);
             listener.onMarker(message);
             return;
         }
-        Writeset writeset = Writeset.decode(message.payload());
+        Writeset writeset = writesets.next();
         Verdict verdict = certifier.certifyWriteset(message.seqno(), writeset, mutations);
         if (verdict.outcome() != Verdict.Outcome.TOO_OLD) {
             listener.onTransactionDecided(writeset.transactionId(), message.seqno());

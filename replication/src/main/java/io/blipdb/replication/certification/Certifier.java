@@ -82,7 +82,6 @@ public final class Certifier {
     }
 
     private Verdict checkAccesses(Writeset writeset) {
-        window.prefetchAccesses(writeset.accesses());
         boolean covered = true;
         for (Access access : writeset.accesses()) {
             if (window.hasConflict(access, writeset.lastSeenSeqno())) {

@@ -13,6 +13,8 @@ final class ChainTable {
     static final long FULL_INTERVAL = 0xFFFF_FFFFL;
 
     private static final int MAX_SUBSUMPTION_DEPTH = 3;
+    private static final int MAX_PREFETCH_DEPTH = 8;
+    private static final int MAX_PREFETCH_COUNT = 512;
 
     /** The end of a chain. The first node is unused. */
     private static final int NO_NODE = 0;
@@ -31,6 +33,11 @@ final class ChainTable {
     private volatile long[] nodes;
 
     private int wordCount = WORDS_PER_NODE;
+
+    /** Chain indexes, and during a prefetch the current node of each chain. Only the writer uses it. */
+    private final int[] prefetchQueue = new int[MAX_PREFETCH_COUNT];
+
+    private int prefetchCount;
 
     /** {@code chainCount} is a power of two. {@code accessDecoder} resolves the offsets of added accesses. */
     ChainTable(int chainCount, @Nullable ChainTable predecessor, IntFunction<Access> accessDecoder) {
@@ -68,15 +75,33 @@ final class ChainTable {
         return ConflictWindow.NO_CONFLICT;
     }
 
-    /** Loads the first node of each chain into the CPU cache, and replaces {@code hashes} by meaningless values. */
-    void prefetchChains(int[] hashes, int hashCount) {
-        for (int index = 0; index < hashCount; index++) {
-            hashes[index] = heads.getPlain(getChainIndex(hashes[index]));
+    boolean canQueuePrefetch() {
+        return prefetchCount < prefetchQueue.length;
+    }
+
+    void queuePrefetch(int hash) {
+        if (canQueuePrefetch()) {
+            prefetchQueue[prefetchCount++] = getChainIndex(hash);
+        }
+    }
+
+    /** Walks all queued chains in lockstep and without branches, so that their CPU cache misses overlap. */
+    void prefetchQueuedChains(long sinceSeqno) {
+        int[] queue = prefetchQueue;
+        for (int index = 0; index < prefetchCount; index++) {
+            queue[index] = heads.getPlain(queue[index]);
         }
         long[] words = nodes;
-        for (int index = 0; index < hashCount; index++) {
-            hashes[index] = getNext(words, hashes[index]);
+        for (int depth = 0; depth < MAX_PREFETCH_DEPTH; depth++) {
+            int remainingCount = 0;
+            for (int index = 0; index < prefetchCount; index++) {
+                int node = queue[index];
+                queue[remainingCount] = getNext(words, node);
+                remainingCount += (int) ((sinceSeqno - words[node + SEQNO_WORD]) >>> (Long.SIZE - 1));
+            }
+            prefetchCount = remainingCount;
         }
+        prefetchCount = 0;
     }
 
     /** Returns the chain without the node, copying the nodes before it. */

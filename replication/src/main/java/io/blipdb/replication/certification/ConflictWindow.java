@@ -87,8 +87,18 @@ public final class ConflictWindow {
         return null;
     }
 
-    void prefetchAccesses(List<Access> accesses) {
-        segments.getFirst().getIndex().prefetchChains(accesses);
+    /** Loads into the CPU cache what certifying {@code writesets} reads. Only the certifier's thread may call it. */
+    public void prefetchSearches(List<Writeset> writesets) {
+        long sinceSeqno = Long.MAX_VALUE;
+        for (Writeset writeset : writesets) {
+            sinceSeqno = Math.min(sinceSeqno, writeset.lastSeenSeqno());
+        }
+        for (WindowSegment segment : segments) {
+            if (segment.getLastSeqno() <= sinceSeqno) {
+                break;
+            }
+            segment.getIndex().prefetchChains(writesets, sinceSeqno);
+        }
     }
 
     void addWriteset(long seqno, List<Access> accesses) {

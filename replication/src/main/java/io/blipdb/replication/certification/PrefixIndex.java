@@ -22,7 +22,6 @@ final class PrefixIndex {
     private static final int KEYSPACE_SLOT_COUNT = 128;
 
     private static final int MAX_INDEXED_LENGTH_COUNT = 3;
-    private static final int MAX_PREFETCH_COUNT = 32;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     /** The chain of the accesses to exactly one key. */
@@ -35,7 +34,6 @@ final class PrefixIndex {
     private static final int CONTENTS_CHAIN = 2;
 
     private final ChainTable chains;
-    private final int[] prefetchedHashes = new int[MAX_PREFETCH_COUNT];
     private final Set<Integer> keyspaceIds = new HashSet<>();
 
     /** By keyspace slot. It saves most additions to {@code keyspaceIds}. */
@@ -107,21 +105,30 @@ final class PrefixIndex {
         return seqno;
     }
 
-    /** Overlaps the CPU cache misses that searching and adding {@code accesses} would take one after another. */
-    void prefetchChains(List<Access> accesses) {
-        int hashCount = 0;
-        for (int index = 0; index < accesses.size() && hashCount < prefetchedHashes.length; index++) {
-            Access access = accesses.get(index);
-            int slot = getKeyspaceSlot(access);
-            if (access.end() == null && lastSeqnos.getPlain(slot) > 0) {
-                prefetchedHashes[hashCount++] = hashChain(KEY_CHAIN, access, access.key().length);
+    void prefetchChains(List<Writeset> writesets, long sinceSeqno) {
+        for (Writeset writeset : writesets) {
+            List<Access> accesses = writeset.accesses();
+            for (int index = 0; index < accesses.size() && chains.canQueuePrefetch(); index++) {
+                queuePrefetches(accesses.get(index), sinceSeqno);
             }
         }
-        chains.prefetchChains(prefetchedHashes, hashCount);
+        chains.prefetchQueuedChains(sinceSeqno);
     }
 
     Set<Integer> getKeyspaceIds() {
         return keyspaceIds;
+    }
+
+    private void queuePrefetches(Access probe, long sinceSeqno) {
+        int slot = getKeyspaceSlot(probe);
+        if (lastSeqnos.getPlain(slot) <= sinceSeqno) {
+            return;
+        }
+        int length = getPrefixLength(probe);
+        chains.queuePrefetch(probe.end() == null ? hashChain(KEY_CHAIN, probe, probe.key().length) : hashChain(CONTENTS_CHAIN, probe, length));
+        for (long lengths = limitLengths(rangeLengths.getPlain(slot), length); lengths != 0; lengths &= lengths - 1) {
+            chains.queuePrefetch(hashChain(RANGE_CHAIN, probe, Long.numberOfTrailingZeros(lengths)));
+        }
     }
 
     private void addKeyspace(int slot, int keyspaceId) {

@@ -1,5 +1,6 @@
 package io.blipdb.replication.node;
 
+import java.io.UncheckedIOException;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.blipdb.storage.Directories;
@@ -36,8 +37,12 @@ final class ResourceMeter {
     private static Map<String, Long> readCpuNanosByThreadName() {
         Map<String, Long> nanosByName = new TreeMap<>();
         for (Path task : Directories.listEntries(Path.of("/proc/self/task"))) {
+            try {
             String name = CharMatcher.anyOf("0123456789#").removeFrom(readField(task.resolve("comm"), 0));
             nanosByName.merge(name, Long.parseLong(readField(task.resolve("schedstat"), 0)), Long::sum);
+} catch (UncheckedIOException _) {
+// The thread has ended; the total still counts it.
+}
         }
         return nanosByName;
     }

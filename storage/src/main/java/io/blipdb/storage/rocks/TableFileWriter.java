@@ -1,5 +1,6 @@
 package io.blipdb.storage.rocks;
 
+import java.lang.foreign.Arena;
 import io.blipdb.storage.Directories;
 import io.blipdb.storage.Mutation;
 import java.nio.ByteBuffer;
@@ -51,10 +52,8 @@ final class TableFileWriter implements AutoCloseable {
     void finishFile() throws RocksDBException {
         writer.finish();
         Directories.executeUnchecked(() -> {
-            try (FileChannel channel = FileChannel.open(file)) {
-                while (channel.position() < channel.size()) {
-                    channel.read(valueBuffer.clear());
-                }
+            try (FileChannel channel = FileChannel.open(file); Arena arena = Arena.ofConfined()) {
+                if (!Boolean.getBoolean("noread")) channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).load();
                 return file;
             }
         });
