@@ -14,7 +14,7 @@ public final class CachedSnapshot {
     /** Reading this many pages costs about as much as the seek through every sorted run that precedes it. */
     private static final int SCAN_PAGE_COUNT = 4;
 
-    private static final int LONG_SCAN_PAGE_COUNT = 16;
+    private static final int MAX_DOUBLING_COUNT = 7;
 
     private final StoreSnapshot source;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
@@ -76,7 +76,7 @@ public final class CachedSnapshot {
         return pages == null ? null : pages.findPage(key);
     }
 
-    /** Returns a new page that starts at {@code key}, if the cache admits one. */
+    /** Returns a new page that contains {@code key}, if the cache admits one. */
     @Nullable
     Page loadPageForScan(SearchKey key, boolean cacheOnly) {
         PageCache pages = cache;
@@ -86,12 +86,17 @@ public final class CachedSnapshot {
                 : new PageLoader(pages, key).loadPages(source, pageCount, cacheOnly);
     }
 
-    /** Returns a new page that starts at {@code key}, if the cache has spare capacity. It may read the disk. */
+    /**
+     * Returns a new page that contains {@code key}, if the cache has spare capacity. It may read the disk. The loads of a
+     * scan double with their {@code loadNumber}, so that it needs few seeks and still reads little that it does not use.
+     */
     @Nullable
-    Page loadPageIntoSpareCapacity(SearchKey key) {
+    Page loadPageIntoSpareCapacity(SearchKey key, int loadNumber) {
         PageCache pages = cache;
-        return pages != null && pages.hasSpareCapacity(LONG_SCAN_PAGE_COUNT)
-                ? new PageLoader(pages, key).loadPages(source, LONG_SCAN_PAGE_COUNT, false)
+        int maxPageCount = SCAN_PAGE_COUNT << Math.min(loadNumber - 1, MAX_DOUBLING_COUNT);
+        int pageCount = pages == null ? 0 : Math.clamp(pages.getSparePageCount(), 0, maxPageCount);
+        return pages != null && pageCount > SCAN_PAGE_COUNT
+                ? new PageLoader(pages, key).loadPages(source, pageCount, false)
                 : null;
     }
 

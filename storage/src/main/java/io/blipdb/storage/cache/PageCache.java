@@ -77,9 +77,9 @@ final class PageCache {
         return acceptingPages ? admissionPolicy.admitPages(key, maxPageCount) : 0;
     }
 
-    /** Returns whether {@code pageCount} more pages fit in the part of the capacity that an eviction retains. */
-    synchronized boolean hasSpareCapacity(int pageCount) {
-        return acceptingPages && sizeBytes + (long) pageCount * PAGE_BYTES <= getRetainedCapacityBytes();
+    /** Returns how many more pages fit in the part of the capacity that an eviction retains. */
+    synchronized long getSparePageCount() {
+        return acceptingPages ? (getRetainedCapacityBytes() - sizeBytes) / PAGE_BYTES : 0;
     }
 
     /** Runs {@code load} on the executor, unless another load is pending. */

@@ -69,7 +69,7 @@ final class PageCursor implements StoreCursor {
             if (next == null && loadCount++ < MAX_LOAD_COUNT) {
                 next = snapshot.loadPageForScan(from, cacheOnly);
             } else if (next == null && !cacheOnly) {
-                next = snapshot.loadPageIntoSpareCapacity(from);
+                next = snapshot.loadPageIntoSpareCapacity(from, loadCount);
             }
             if (next == null) {
                 sourceCursor = source.scan(from.bytes(), to.bytes(), false, cacheOnly);
