@@ -1,7 +1,7 @@
 package io.blipdb.storage;
 
-import java.util.Iterator;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
 
 /**

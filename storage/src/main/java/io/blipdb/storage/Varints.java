@@ -1,7 +1,5 @@
 package io.blipdb.storage;
 
-import java.nio.ByteBuffer;
-
 /** Unsigned LEB128 integers: seven bits per byte, least significant first. */
 public final class Varints {
     public static final int MAX_VARINT_BYTES = 10;

@@ -104,6 +104,49 @@ class StoreTest {
     }
 
     @Test
+    void flushesWithAndWithoutOlderReadersBecomeDurableInOrder() {
+        byte[] key = Ints.toByteArray(0);
+        try (Store store = openStore("store")) {
+            List<StoreSnapshot> readers = new ArrayList<>();
+            for (int seqno = 1; seqno <= 8; seqno++) {
+                if (seqno % 3 == 1) {
+                    readers.add(store.createSnapshot());
+                }
+                store.write(List.of(new Mutation.Put(key, new byte[100_000 * seqno])));
+                store.flush(new RecoveryPoint(seqno, createState(seqno)));
+            }
+            flushAndWait(store, 9);
+            assertThat(readers.getFirst().get(key, false)).isNull();
+            assertThat(readers.getLast().get(key, false)).hasSize(600_000);
+            readers.forEach(StoreSnapshot::close);
+        }
+        try (Store store = openStore("store");
+                StoreSnapshot snapshot = store.createSnapshot()) {
+            assertThat(store.readRecoveryPoint().state()).isEqualTo(createState(9));
+            assertThat(snapshot.get(key, false)).hasSize(800_000);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void scanThatExceedsTheBlockCacheReturnsEveryRowOnce(boolean reverse) {
+        try (Store store = openStore("store")) {
+            IntStream.range(0, KEY_COUNT)
+                    .forEach(id -> store.write(List.of(new Mutation.Put(Ints.toByteArray(id), new byte[3 * id]))));
+            flushAndWait(store, 1);
+            List<Integer> ids = new ArrayList<>();
+            try (StoreSnapshot snapshot = store.createSnapshot();
+                    StoreCursor cursor = snapshot.scan(new byte[4], Ints.toByteArray(KEY_COUNT), reverse, false)) {
+                while (cursor.next()) {
+                    ids.add(cursor.getValue().length / 3);
+                }
+            }
+            assertThat(reverse ? ids.reversed() : ids)
+                    .isEqualTo(IntStream.range(0, KEY_COUNT).boxed().toList());
+        }
+    }
+
+    @Test
     void cacheOnlyReadReportsAMissInsteadOfAnAbsentKey() {
         openFilledStore("store").close();
         try (Store store = RocksStore.open(directory.resolve("store"), SETTINGS);

@@ -1,10 +1,9 @@
 package io.blipdb.replication.apply;
 
-import com.google.common.collect.Lists;
-import java.util.Iterator;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.group.Delivery;
 import io.blipdb.group.DeliveryBatch;
@@ -24,6 +23,7 @@ import io.blipdb.storage.Store;
 import io.blipdb.storage.StoreSnapshot;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,5 @@
 package io.blipdb.replication.certification;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -158,7 +158,8 @@ public final class ConflictWindow {
         Horizon advanced = horizon;
         while (sumWeights(retained) > capacityBytes) {
             WindowSegment purged = retained.removeLast();
-            advanced = advanced.advanceTo(purged.getLastSeqno(), purged.getIndex().getKeyspaceIds());
+            advanced =
+                    advanced.advanceTo(purged.getLastSeqno(), purged.getIndex().getKeyspaceIds());
         }
         retained.addFirst(createSegment(segments.getFirst()));
         // A reader that misses a purged segment must see the horizon that says so.

@@ -1,11 +1,11 @@
 package io.blipdb.replication.certification;
 
-import java.util.List;
-import java.util.HashSet;
-import java.util.Set;
 import io.blipdb.replication.Keys;
 import io.blipdb.storage.index.SearchKey;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,6 @@ final class PrefixIndex {
     private static final int KEYSPACE_SLOT_COUNT = 128;
 
     private static final int MAX_INDEXED_LENGTH_COUNT = 3;
-    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     /** The chain of the accesses to exactly one key. */
     private static final int KEY_CHAIN = 0;
@@ -125,7 +124,10 @@ final class PrefixIndex {
             return;
         }
         int length = getPrefixLength(probe);
-        chains.queuePrefetch(probe.end() == null ? hashChain(KEY_CHAIN, probe, probe.key().length) : hashChain(CONTENTS_CHAIN, probe, length));
+        chains.queuePrefetch(
+                probe.end() == null
+                        ? hashChain(KEY_CHAIN, probe, probe.key().length)
+                        : hashChain(CONTENTS_CHAIN, probe, length));
         for (long lengths = limitLengths(rangeLengths.getPlain(slot), length); lengths != 0; lengths &= lengths - 1) {
             chains.queuePrefetch(hashChain(RANGE_CHAIN, probe, Long.numberOfTrailingZeros(lengths)));
         }
@@ -170,16 +172,9 @@ final class PrefixIndex {
         return Math.clamp(length, Keys.KEYSPACE_ID_BYTES, Long.SIZE - 1);
     }
 
-    /** Most prefixes are one or two words, for which the call of a checksum costs more than the arithmetic. */
+    /** The heads of the chains of one prefix are adjacent. */
     private static int hashChain(int chainKind, Access access, int prefixLength) {
-        long hash = prefixLength;
-        for (int offset = 0; offset < prefixLength; offset += Long.BYTES) {
-            int excessBits = Byte.SIZE * Math.max(0, offset + Long.BYTES - prefixLength);
-            hash = Long.rotateLeft(hash * HASH_MULTIPLIER, Integer.SIZE)
-                    ^ (SearchKey.readPaddedLong(access.key(), offset) >>> excessBits);
-        }
-        // The heads of the chains of one prefix are adjacent.
-        return (int) (((hash ^ (hash >>> Integer.SIZE)) * HASH_MULTIPLIER) >>> Integer.SIZE) + chainKind;
+        return (int) SearchKey.hashPrefix(access.key(), prefixLength) + chainKind;
     }
 
     private static int getKeyspaceSlot(Access access) {

@@ -1,13 +1,13 @@
 package io.blipdb.replication.codec;
 
-import java.util.Arrays;
-import java.nio.BufferUnderflowException;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Ints;
 import io.blipdb.storage.Varints;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -68,7 +68,8 @@ public final class BinaryReader {
     /** Reads a count of bytes or elements, which cannot exceed the remaining input. */
     public int readLength() {
         int length = readVarintAsInt();
-        checkArgument(length >= 0 && length <= bytes.length - position, "Length %s exceeds the remaining input", length);
+        checkArgument(
+                length >= 0 && length <= bytes.length - position, "Length %s exceeds the remaining input", length);
         return length;
     }
 

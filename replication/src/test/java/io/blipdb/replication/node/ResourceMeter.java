@@ -1,9 +1,9 @@
 package io.blipdb.replication.node;
 
-import java.io.UncheckedIOException;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.blipdb.storage.Directories;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -38,11 +38,11 @@ final class ResourceMeter {
         Map<String, Long> nanosByName = new TreeMap<>();
         for (Path task : Directories.listEntries(Path.of("/proc/self/task"))) {
             try {
-            String name = CharMatcher.anyOf("0123456789#").removeFrom(readField(task.resolve("comm"), 0));
-            nanosByName.merge(name, Long.parseLong(readField(task.resolve("schedstat"), 0)), Long::sum);
-} catch (UncheckedIOException _) {
-// The thread has ended; the total still counts it.
-}
+                String name = CharMatcher.anyOf("0123456789#").removeFrom(readField(task.resolve("comm"), 0));
+                nanosByName.merge(name, Long.parseLong(readField(task.resolve("schedstat"), 0)), Long::sum);
+            } catch (UncheckedIOException _) {
+                // The thread has ended; the total still counts it.
+            }
         }
         return nanosByName;
     }

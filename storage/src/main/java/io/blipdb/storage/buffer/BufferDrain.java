@@ -1,11 +1,11 @@
 package io.blipdb.storage.buffer;
 
-import io.blipdb.storage.RecoveryPoint;
 import static io.blipdb.storage.buffer.EntryArena.NO_ADDRESS;
 
 import com.google.common.collect.Sets;
 import com.google.common.primitives.ImmutableLongArray;
 import io.blipdb.storage.Mutation;
+import io.blipdb.storage.RecoveryPoint;
 import io.blipdb.storage.Store;
 import io.blipdb.storage.cache.CachedSnapshot;
 import io.blipdb.storage.index.SearchKey;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a sealed buffer to the backing store, in stages. A stage ends at each version that a snapshot reads and at each
- * range deletion, and holds the last mutation of each key in key order. Usually the first holds almost everything.
+ * range deletion, and holds the last mutation of each key in key order. Usually there is only one.
  */
 final class BufferDrain {
     /** Updating a cached page takes about as long as draining this many bytes. */
@@ -50,13 +50,14 @@ final class BufferDrain {
                 .toArray();
     }
 
-    /** Returns a backing snapshot for each version. The last one inherits the cache of {@code previousBase}. */
+    /** Flushes, and returns a backing snapshot for each version. The last inherits the cache of {@code previousBase}. */
     NavigableMap<Long, CachedSnapshot> writeStages(CachedSnapshot previousBase, RecoveryPoint recoveryPoint) {
         NavigableMap<Long, CachedSnapshot> baseByVersion = new TreeMap<>();
         List<ImmutableLongArray.Builder> stages = partitionEntries();
         try {
             for (int index = 0; index < stageEnds.length; index++) {
-                var batches = new EntryBatches(buffer.getArena(), stages.get(index).build(), pacer);
+                var batches =
+                        new EntryBatches(buffer.getArena(), stages.get(index).build(), pacer);
                 if (stageEnds.length == 1) {
                     backingStore.flushSortedBatches(batches, recoveryPoint);
                 } else {

@@ -1,8 +1,8 @@
 package io.blipdb.storage.buffer;
 
-import java.util.function.BooleanSupplier;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /**
  * Spreads one drain over time, so that it does not take a whole core from requests. The drain advances at a minimum

@@ -16,7 +16,6 @@ final class EmptyRange {
     /** Tracking a range through this many writes costs more than one slow seek saves. */
     static final long MAX_IDLE_VERSION_COUNT = 500;
 
-
     private static final int MAX_EARLIER_END_COUNT = 256;
 
     private record LowestPut(long version, byte[] key) {}

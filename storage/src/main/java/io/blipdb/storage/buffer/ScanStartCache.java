@@ -68,7 +68,8 @@ final class ScanStartCache {
     private synchronized void recordSlowSeek(byte[] start) {
         int hash = Arrays.hashCode(start);
         int slot = Math.floorMod(hash, SLOW_SEEK_SLOT_COUNT);
-        boolean repeated = slowStartHashes[slot] == hash && version - slowSeekVersions[slot] < EmptyRange.MAX_IDLE_VERSION_COUNT;
+        boolean repeated =
+                slowStartHashes[slot] == hash && version - slowSeekVersions[slot] < EmptyRange.MAX_IDLE_VERSION_COUNT;
         slowSeekVersions[slot] = version;
         slowSeekCounts[slot] = repeated ? slowSeekCounts[slot] + 1 : 1;
         slowStartHashes[slot] = hash;

@@ -63,8 +63,11 @@ final class Page {
     double estimatePageCountUpTo(SearchKey key) {
         int offset = computeCommonLength(start, key);
         double endPosition = readPosition(end, offset);
-        double fillRatio = Math.max((double) slots.length / PageCache.PAGE_ROW_COUNT, (double) data.length / PageCache.PAGE_BYTES);
-        return fillRatio * (readPosition(key, offset) - endPosition) / Math.max(1, endPosition - readPosition(start, offset));
+        double fillRatio =
+                Math.max((double) slots.length / PageCache.PAGE_ROW_COUNT, (double) data.length / PageCache.PAGE_BYTES);
+        return fillRatio
+                * (readPosition(key, offset) - endPosition)
+                / Math.max(1, endPosition - readPosition(start, offset));
     }
 
     int getRowCount() {

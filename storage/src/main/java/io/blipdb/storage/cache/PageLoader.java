@@ -1,7 +1,5 @@
 package io.blipdb.storage.cache;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.primitives.Bytes;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.storage.CacheMissException;

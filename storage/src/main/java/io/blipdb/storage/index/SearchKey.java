@@ -16,6 +16,7 @@ public record SearchKey(byte[] bytes, long high, long low) {
 
     private static final int PREFIX_BYTES = 15;
     private static final int LENGTH_MASK = 0x3F;
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     public static SearchKey of(byte[] bytes) {
@@ -42,6 +43,17 @@ public record SearchKey(byte[] bytes, long high, long low) {
     /** Returns the 4 bytes at {@code offset}, padded with zeros, as an unsigned number that preserves their order. */
     public static long readFragment(byte[] bytes, int offset) {
         return readPaddedLong(bytes, offset) >>> Integer.SIZE;
+    }
+
+    /** Hashes the first {@code length} bytes. Most keys are two words, for which a call of a checksum costs more. */
+    public static long hashPrefix(byte[] bytes, int length) {
+        long hash = length * HASH_MULTIPLIER;
+        for (int offset = 0; offset < length; offset += Long.BYTES) {
+            int excessBits = Byte.SIZE * Math.max(0, offset + Long.BYTES - length);
+            long mixed = hash ^ (readPaddedLong(bytes, offset) >>> excessBits);
+            hash = (mixed * HASH_MULTIPLIER) ^ Math.multiplyHigh(mixed, HASH_MULTIPLIER);
+        }
+        return hash ^ (hash >>> Integer.SIZE);
     }
 
     /** Returns the 8 bytes at {@code offset}, padded with zeros, in big-endian order. */

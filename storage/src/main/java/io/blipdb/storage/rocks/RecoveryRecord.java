@@ -13,8 +13,8 @@ import org.rocksdb.RocksDBException;
 
 /**
  * Stores a {@link RecoveryPoint} under reserved keys: a header, and the state in block-sized parts, so that no data
- * block shares its space with megabytes of state. The header is deleted after each flush, so a flush that RocksDB
- * starts by itself, at an inconsistent position, is recognized at the next start.
+ * block shares its space with megabytes of state. The first write to a memtable deletes the header, so a flush that
+ * RocksDB starts by itself, at an inconsistent position, is recognized at the next start.
  */
 final class RecoveryRecord {
     private static final int FORMAT_VERSION = 1;

@@ -12,9 +12,6 @@ import org.rocksdb.Slice;
 
 /** A RocksDB iterator. Native bounds stop it at the end of the range instead of skipping the tombstones beyond it. */
 final class RocksCursor implements StoreCursor {
-    /** A longer scan adds no more blocks to the cache, where they would displace those of short statements. */
-    private static final long MAX_CACHED_BYTES = 256 << 10;
-
     private static final int INITIAL_BUFFER_BYTES = 256;
     private static final int MAX_BUFFER_BYTES = 16 << 10;
 
@@ -29,19 +26,31 @@ final class RocksCursor implements StoreCursor {
     /** Copying twice is faster than letting native code allocate the array. */
     private byte[] copyBuffer = new byte[INITIAL_BUFFER_BYTES];
 
-    private long remainingCachedBytes = MAX_CACHED_BYTES;
+    private long remainingCachedBytes;
     private boolean started;
     private boolean exhausted;
 
-    /** {@code template} names a snapshot of {@code rocks}, the retained handle of {@code database}. */
-    RocksCursor(Database database, RocksDB rocks, ReadOptions template, byte[] from, byte[] to, boolean reverse) {
+    /**
+     * {@code template} names a snapshot of {@code rocks}, the retained handle of {@code database}. After {@code
+     * maxCachedBytes} the scan adds no more blocks to the cache, so that it does not displace all others.
+     */
+    RocksCursor(
+            Database database,
+            RocksDB rocks,
+            ReadOptions template,
+            byte[] from,
+            byte[] to,
+            boolean reverse,
+            long maxCachedBytes) {
+        this.remainingCachedBytes = maxCachedBytes;
         this.database = database;
         this.rocks = rocks;
         this.reverse = reverse;
         this.exhausted = Arrays.compareUnsigned(from, to) >= 0;
         this.lowerBound = new Slice(from);
         this.upperBound = new Slice(to);
-        this.options = new ReadOptions(template).setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound);
+        this.options =
+                new ReadOptions(template).setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound);
         this.iterator = rocks.newIterator(options);
     }
 

@@ -1,30 +1,27 @@
 package io.blipdb.storage.rocks;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.StoreCursor;
 import io.blipdb.storage.StoreSnapshot;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 
 /** A RocksDB snapshot with its read options, which all readers of the snapshot share. */
 final class RocksSnapshot implements StoreSnapshot {
 
     private final Database database;
+    private final long maxCachedScanBytes;
     private final RocksDB rocks;
     private final Snapshot snapshot;
     private final ReadOptions blockingOptions;
     private final ReadOptions cacheOnlyOptions;
 
-    RocksSnapshot(Database database) {
+    RocksSnapshot(Database database, long maxCachedScanBytes) {
+        this.maxCachedScanBytes = maxCachedScanBytes;
         this.database = database;
         this.rocks = database.retain();
         this.snapshot = rocks.getSnapshot();
@@ -48,7 +45,8 @@ final class RocksSnapshot implements StoreSnapshot {
 
     @Override
     public StoreCursor scan(byte[] from, byte[] to, boolean reverse, boolean cacheOnly) {
-        return new RocksCursor(database, rocks, cacheOnly ? cacheOnlyOptions : blockingOptions, from, to, reverse);
+        return new RocksCursor(
+                database, rocks, cacheOnly ? cacheOnlyOptions : blockingOptions, from, to, reverse, maxCachedScanBytes);
     }
 
     @Override
@@ -58,5 +56,4 @@ final class RocksSnapshot implements StoreSnapshot {
         rocks.releaseSnapshot(snapshot);
         database.release();
     }
-
 }

@@ -1,6 +1,5 @@
 package io.blipdb.storage.rocks;
 
-import java.util.Iterator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -14,6 +13,7 @@ import io.blipdb.storage.Store;
 import io.blipdb.storage.StoreSnapshot;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.rocksdb.Options;
@@ -117,7 +117,7 @@ public final class RocksStore implements Store {
 
     @Override
     public StoreSnapshot createSnapshot() {
-        return new RocksSnapshot(database);
+        return new RocksSnapshot(database, settings.getBlockCacheBytes() / 2);
     }
 
     @Override

@@ -1,8 +1,8 @@
 package io.blipdb.storage.rocks;
 
-import java.lang.foreign.Arena;
 import io.blipdb.storage.Directories;
 import io.blipdb.storage.Mutation;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -52,8 +52,10 @@ final class TableFileWriter implements AutoCloseable {
     void finishFile() throws RocksDBException {
         writer.finish();
         Directories.executeUnchecked(() -> {
-            try (FileChannel channel = FileChannel.open(file); Arena arena = Arena.ofConfined()) {
-                if (!Boolean.getBoolean("noread")) channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).load();
+            try (FileChannel channel = FileChannel.open(file);
+                    Arena arena = Arena.ofConfined()) {
+                channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)
+                        .load();
                 return file;
             }
         });
@@ -71,7 +73,10 @@ final class TableFileWriter implements AutoCloseable {
         } else {
             writer.put(
                     keyBuffer.clear().put(put.key()).flip(),
-                    valueBuffer.clear().put(put.buffer(), put.offset(), put.length()).flip());
+                    valueBuffer
+                            .clear()
+                            .put(put.buffer(), put.offset(), put.length())
+                            .flip());
         }
     }
 }

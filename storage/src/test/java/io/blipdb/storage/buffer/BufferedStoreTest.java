@@ -92,6 +92,18 @@ class BufferedStoreTest {
     }
 
     @Test
+    void missNearACachedPageAlsoLoadsTheRowsBetweenThem() {
+        writeRows(0, 2000, 10);
+        flushAndWait(1);
+        assertThat(listValueLengths(0, 1)).hasSize(1);
+        assertThat(listValueLengths(500, 501)).hasSize(1);
+        backingStore.readCount.set(0);
+
+        assertThat(listValueLengths(0, 600)).hasSize(600);
+        assertThat(backingStore.readCount).hasValue(0);
+    }
+
+    @Test
     void scanThatExceedsTheCacheEvictsNoPage() {
         writeRows(0, 5000, 1000);
         flushAndWait(1);

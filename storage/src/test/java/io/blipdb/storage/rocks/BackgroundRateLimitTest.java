@@ -12,13 +12,16 @@ import org.junit.jupiter.api.Test;
 class BackgroundRateLimitTest {
     @Test
     void limitFollowsTheWriteRateAndGrowsWithTheBacklog() {
-        assertThat(computeBytesPerSecond(80_000_000, SECONDS.toNanos(2), LEVEL0_COMPACTION_FILE_COUNT)).isEqualTo(60_000_000);
-        assertThat(computeBytesPerSecond(80_000_000, SECONDS.toNanos(2), LEVEL0_COMPACTION_FILE_COUNT + 12)).isEqualTo(480_000_000);
+        assertThat(computeBytesPerSecond(80_000_000, SECONDS.toNanos(2), LEVEL0_COMPACTION_FILE_COUNT))
+                .isEqualTo(60_000_000);
+        assertThat(computeBytesPerSecond(80_000_000, SECONDS.toNanos(2), LEVEL0_COMPACTION_FILE_COUNT + 12))
+                .isEqualTo(480_000_000);
     }
 
     @Test
     void backlogIsCompactedOnAnAlmostIdleStore() {
         assertThat(computeBytesPerSecond(100, DAYS.toNanos(1), 0)).isEqualTo(MIN_BYTES_PER_SECOND);
-        assertThat(computeBytesPerSecond(100, DAYS.toNanos(1), LEVEL0_COMPACTION_FILE_COUNT + 16)).isEqualTo(16 * MIN_BYTES_PER_SECOND);
+        assertThat(computeBytesPerSecond(100, DAYS.toNanos(1), LEVEL0_COMPACTION_FILE_COUNT + 16))
+                .isEqualTo(16 * MIN_BYTES_PER_SECOND);
     }
 }
