@@ -4,25 +4,32 @@ import org.rocksdb.CompressionType;
 
 /** The compression of newly written table files. A store reads both, so the choice can change at any restart. */
 public enum Compression {
-    /** 32767 selects the library's default level. Level 1 took twice the CPU for files of the same size. */
-    LZ4(CompressionType.LZ4_COMPRESSION, 32_767),
+    /** A negative level is an acceleration, and 32767 the default. Level 1 took twice the CPU for the same size. */
+    LZ4(CompressionType.LZ4_COMPRESSION, -8, 32_767),
 
     /**
      * Takes a quarter less disk, for a third more CPU in flushes and compactions. It is not the default because a node
      * at peak load is short of CPU; choose it where disk space is scarcer. See {@code journal/store-compaction.md}.
      */
-    ZSTD(CompressionType.ZSTD_COMPRESSION, 1);
+    ZSTD(CompressionType.ZSTD_COMPRESSION, 1, 1);
 
     private final CompressionType rocksType;
-    private final int level;
+    private final int fastLevel;
+    private final int thoroughLevel;
 
-    Compression(CompressionType rocksType, int level) {
+    Compression(CompressionType rocksType, int fastLevel, int thoroughLevel) {
         this.rocksType = rocksType;
-        this.level = level;
+        this.fastLevel = fastLevel;
+this.thoroughLevel = thoroughLevel;
     }
 
-    int getLevel() {
-        return level;
+    /** Returns the compression level of files that will soon be compacted again. */
+    int getFastLevel() {
+        return fastLevel;
+    }
+
+    int getThoroughLevel() {
+        return thoroughLevel;
     }
 
     CompressionType getRocksType() {

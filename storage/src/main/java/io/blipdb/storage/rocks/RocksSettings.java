@@ -43,24 +43,27 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
         return memoryBytes - WRITE_BUFFER_COUNT * getWriteBufferBytes();
     }
 
+    /**
+     * Returns the options of the files that a flush ingests. Their index and filter are not partitioned, because those
+     * of level 0 stay in memory anyway, and a read searches every file of that level.
+     */
+    Options createFlushOptions() {
+        return createTableOptions(new BlockBasedTableConfig().setNoBlockCache(true));
+    }
+
     Options createOptions() {
         // The options keep their own native references to the cache and the filter.
         try (var blockCache = new HyperClockCache(getBlockCacheBytes(), 0, -1, false);
-                var compressionOptions = new CompressionOptions().setLevel(compression.getLevel());
-                var filter = new BloomFilter(10)) {
+                var lastLevelCompression = new CompressionOptions().setLevel(compression.getThoroughLevel()).setEnabled(true)) {
             var tableConfig = new BlockBasedTableConfig()
                     .setBlockCache(blockCache)
-                    .setBlockSize(8192)
-                    .setFilterPolicy(filter)
                     // Partitioned and cached, so that memory does not grow with the data.
                     .setIndexType(IndexType.kTwoLevelIndexSearch)
                     .setPartitionFilters(true)
                     .setCacheIndexAndFilterBlocks(true)
                     .setPinL0FilterAndIndexBlocksInCache(true);
-            return new Options()
-                    .setTableFormatConfig(tableConfig)
-                    .setCompressionType(compression.getRocksType())
-                    .setCompressionOptions(compressionOptions)
+            return createTableOptions(tableConfig)
+                    .setBottommostCompressionOptions(lastLevelCompression)
                     .setWriteBufferSize(AUTOMATIC_FLUSH_BYTES)
                     .setArenaBlockSize(MIB)
                     .setMaxWriteBufferNumber(WRITE_BUFFER_COUNT)
@@ -86,6 +89,16 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
                     .setStatsDumpPeriodSec(0)
                     .setMaxLogFileSize(16 * MIB)
                     .setKeepLogFileNum(4);
+        }
+    }
+
+    private Options createTableOptions(BlockBasedTableConfig tableConfig) {
+        try (var compressionOptions = new CompressionOptions().setLevel(compression.getFastLevel());
+                var filter = new BloomFilter(10)) {
+            return new Options()
+                    .setTableFormatConfig(tableConfig.setBlockSize(8192).setFilterPolicy(filter))
+                    .setCompressionType(compression.getRocksType())
+                    .setCompressionOptions(compressionOptions);
         }
     }
 }
