@@ -38,7 +38,7 @@ public final class BufferedStore implements Store {
     private final long cacheCapacityBytes;
     private final ExecutorService drainExecutor = createExecutor("store-drain");
     private final ExecutorService cacheExecutor = createExecutor("store-cache");
-    private WriteBuffer buffer = new WriteBuffer();
+    private WriteBuffer buffer;
     private long flushThresholdBytes;
     private DrainPacer latestPacer = new DrainPacer();
     private SnapshotRegistry registry;
@@ -56,6 +56,7 @@ public final class BufferedStore implements Store {
         this.bufferCapacityBytes = Math.min(heapBytes / 6, MAX_BUFFER_BYTES);
         this.cacheCapacityBytes = heapBytes / 4;
         this.flushThresholdBytes = chooseFlushThresholdBytes();
+        this.buffer = new WriteBuffer(bufferCapacityBytes);
         this.registry = createRegistry();
     }
 
@@ -91,7 +92,7 @@ public final class BufferedStore implements Store {
         latestPacer = pacer;
         flushThresholdBytes = chooseFlushThresholdBytes();
         WriteBuffer sealed = buffer;
-        buffer = new WriteBuffer();
+        buffer = new WriteBuffer(bufferCapacityBytes);
         registry.addBuffer(buffer);
         previousDrain = latestDrain;
         // After a failed drain no later one runs, because its recovery point would cover the lost writes.
@@ -150,7 +151,7 @@ public final class BufferedStore implements Store {
         awaitDrain(latestDrain);
         backingStore.installCheckpoint(directory);
         SnapshotRegistry previous = registry;
-        buffer = new WriteBuffer();
+        buffer = new WriteBuffer(bufferCapacityBytes);
         synchronized (this) {
             registry = createRegistry();
         }
@@ -185,6 +186,7 @@ public final class BufferedStore implements Store {
     }
 
     private void drainBuffer(WriteBuffer sealed, RecoveryPoint recoveryPoint, DrainPacer pacer) {
+        // A drain is cheapest once the short transactions that read earlier versions of the buffer have ended.
         pacer.delayStartUntil(() -> registry.listOldestBufferVersions().size() == 1);
         var drain = new BufferDrain(sealed, backingStore, registry.listOldestBufferVersions(), pacer);
         registry.removeOldestBuffer(drain.writeStages(registry.getBase(), recoveryPoint));

@@ -29,7 +29,12 @@ final class WriteBuffer {
 
     private final EntryArena arena = new EntryArena();
     private final KeyTree latestAddresses = new KeyTree(arena);
+    private final KeyFilter keyFilter;
     private volatile ImmutableList<RangeTombstone> rangeTombstones = ImmutableList.of();
+
+    WriteBuffer(long capacityBytes) {
+        keyFilter = new KeyFilter(capacityBytes);
+    }
 
     EntryArena getArena() {
         return arena;
@@ -67,7 +72,9 @@ final class WriteBuffer {
 
     /** Returns the address of the entry of {@code key} at {@code version}, or {@code NO_ADDRESS}. */
     long findAddress(SearchKey key, long version) {
-        return findVisibleAddress(latestAddresses.findReference(key), version);
+        return keyFilter.mayContainKey(key.bytes())
+                ? findVisibleAddress(latestAddresses.findReference(key), version)
+                : NO_ADDRESS;
     }
 
     /** Returns the address of the entry of the next key that exists at {@code version}, or {@code NO_ADDRESS}. */
@@ -111,6 +118,9 @@ final class WriteBuffer {
     }
 
     private void addVersions(List<Mutation> mutations) {
+        for (Mutation mutation : mutations) {
+            keyFilter.addKey(mutation.key());
+        }
         latestAddresses.putKeys(
                 mutations.size(),
                 index -> mutations.get(index).key(),

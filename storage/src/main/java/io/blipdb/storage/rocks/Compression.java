@@ -20,7 +20,7 @@ public enum Compression {
     Compression(CompressionType rocksType, int fastLevel, int thoroughLevel) {
         this.rocksType = rocksType;
         this.fastLevel = fastLevel;
-this.thoroughLevel = thoroughLevel;
+        this.thoroughLevel = thoroughLevel;
     }
 
     /** Returns the compression level of files that will soon be compacted again. */

@@ -54,7 +54,9 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
     Options createOptions() {
         // The options keep their own native references to the cache and the filter.
         try (var blockCache = new HyperClockCache(getBlockCacheBytes(), 0, -1, false);
-                var lastLevelCompression = new CompressionOptions().setLevel(compression.getThoroughLevel()).setEnabled(true)) {
+                var lastLevelCompression = new CompressionOptions()
+                        .setLevel(compression.getThoroughLevel())
+                        .setEnabled(true)) {
             var tableConfig = new BlockBasedTableConfig()
                     .setBlockCache(blockCache)
                     // Partitioned and cached, so that memory does not grow with the data.

@@ -143,7 +143,8 @@ public final class RocksStore implements Store {
         Directories.createDirectories(staging);
         Path file = staging.resolve("flush.sst");
         database.execute(rocks -> {
-            try (Options flushOptions = settings.createFlushOptions(); var writer = new TableFileWriter(file, flushOptions)) {
+            try (Options flushOptions = settings.createFlushOptions();
+                    var writer = new TableFileWriter(file, flushOptions)) {
                 writer.openFile();
                 while (batches.hasNext()) {
                     writer.addMutations(batches.next());
