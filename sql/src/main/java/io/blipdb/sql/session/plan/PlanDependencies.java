@@ -7,6 +7,7 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.session.lock.SessionLocks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The parts of a catalog from which a statement on base tables was planned. While they are unchanged, the plan serves
@@ -38,7 +39,7 @@ final class PlanDependencies {
                 return List.of(catalog.getVersion());
             }
             definitions.add(table);
-            definitions.add(catalog.getDatabase(table.getDatabaseName()));
+            definitions.add(Optional.ofNullable(catalog.findDatabase(table.getDatabaseName())));
             definitions.add(catalog.getOutgoingForeignKeys(table));
             definitions.add(catalog.getIncomingForeignKeys(table));
             definitions.add(catalog.getTableLocks().containsKey(SessionLocks.normalizeName(name.toString())));
