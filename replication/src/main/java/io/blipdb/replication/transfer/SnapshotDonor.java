@@ -1,5 +1,7 @@
 package io.blipdb.replication.transfer;
 
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.storage.Directories;
@@ -22,11 +24,13 @@ final class SnapshotDonor {
 
     private final TransferContext context;
     private final Path directory;
+    private final Supplier<FileStore> volume;
     private final Map<Integer, DonorSession> sessions = new TreeMap<>();
 
     SnapshotDonor(TransferContext context) {
         this.context = context;
         this.directory = context.directory().resolve("outgoing");
+        this.volume = Suppliers.memoize(() -> Directories.executeUnchecked(() -> Files.getFileStore(Files.createDirectories(directory))));
         Directories.deleteRecursively(directory);
     }
 
@@ -83,10 +87,7 @@ final class SnapshotDonor {
     }
 
     private boolean isDiskNearlyFull() {
-        return Directories.executeUnchecked(() -> {
-            FileStore volume = Files.getFileStore(Files.createDirectories(directory));
-            return volume.getUsableSpace() < Math.min(MIN_FREE_BYTES, volume.getTotalSpace() / 20);
-        });
+        return Directories.executeUnchecked(() -> volume.get().getUsableSpace() < Math.min(MIN_FREE_BYTES, volume.get().getTotalSpace() / 20));
     }
 
     private void closeSession(int joinerId) {
