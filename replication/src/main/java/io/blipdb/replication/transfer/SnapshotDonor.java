@@ -1,9 +1,8 @@
 package io.blipdb.replication.transfer;
 
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import io.blipdb.storage.Directories;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +30,8 @@ final class SnapshotDonor {
     SnapshotDonor(TransferContext context) {
         this.context = context;
         this.directory = context.directory().resolve("outgoing");
-        this.volume = Suppliers.memoize(() -> Directories.executeUnchecked(() -> Files.getFileStore(Files.createDirectories(directory))));
+        this.volume = Suppliers.memoize(
+                () -> Directories.executeUnchecked(() -> Files.getFileStore(Files.createDirectories(directory))));
         Directories.deleteRecursively(directory);
     }
 
@@ -87,7 +88,8 @@ final class SnapshotDonor {
     }
 
     private boolean isDiskNearlyFull() {
-        return Directories.executeUnchecked(() -> volume.get().getUsableSpace() < Math.min(MIN_FREE_BYTES, volume.get().getTotalSpace() / 20));
+        return Directories.executeUnchecked(() -> volume.get().getUsableSpace()
+                < Math.min(MIN_FREE_BYTES, volume.get().getTotalSpace() / 20));
     }
 
     private void closeSession(int joinerId) {
