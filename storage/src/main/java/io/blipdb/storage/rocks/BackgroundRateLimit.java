@@ -1,5 +1,8 @@
 package io.blipdb.storage.rocks;
 
+import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
@@ -7,57 +10,71 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /**
- * Spreads flushes and compactions over time. At full speed they take whole cores for many seconds, and their writes
- * delay the fsync of the group log. The limit follows the recent write rate, and grows exponentially with the files that
- * wait in level 0, so it settles at the lowest rate that keeps up. See {@code journal/store-compaction.md}.
+ * Holds compaction to its {@link BackgroundBudget}. At full speed it takes whole cores for many seconds, and its writes
+ * delay the fsync of the group log. RocksDB can limit only bytes, and a byte of index entries costs ten times the CPU of
+ * a byte of wide rows, so the limit is adjusted to the measured CPU time. See {@code journal/store-compaction.md}.
  */
 final class BackgroundRateLimit implements AutoCloseable {
-    static final long MIN_BYTES_PER_SECOND = 8 << 20;
-    static final long MAX_BYTES_PER_SECOND = 16L << 30;
-
-    /** Somewhat below the write amplification. */
-    private static final double WRITE_RATE_FACTOR = 1.5;
-
-    private static final double FILES_PER_DOUBLING = 4;
-
-    /** An idle period before a flush says nothing about the current write rate. */
-    private static final long MAX_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
-
     private static final long REFILL_PERIOD_MICROS = 5_000;
+    private static final long ADJUSTMENT_INTERVAL_MILLIS = 100;
 
-    private final RateLimiter limiter = new RateLimiter(MAX_BYTES_PER_SECOND, REFILL_PERIOD_MICROS);
+    private final RateLimiter limiter =
+            new RateLimiter(BackgroundBudget.UNLIMITED.bytesPerSecond(), REFILL_PERIOD_MICROS);
+    private final CompactionCpuMeter cpuMeter = new CompactionCpuMeter(Path.of("/proc/self/task"));
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("store-pacer").factory());
+    private BackgroundBudget budget = BackgroundBudget.UNLIMITED;
     private long lastFlushNanos = System.nanoTime();
-
-    static long computeBytesPerSecond(long flushedBytes, long intervalNanos, int level0FileCount) {
-        double writeRate = 1e9 * flushedBytes / Math.clamp(intervalNanos, 1, MAX_INTERVAL_NANOS);
-        int waitingFileCount = Math.max(0, level0FileCount - RocksSettings.LEVEL0_COMPACTION_FILE_COUNT);
-        double baseRate = Math.max(MIN_BYTES_PER_SECOND, WRITE_RATE_FACTOR * writeRate);
-        return (long) Math.min(MAX_BYTES_PER_SECOND, baseRate * Math.pow(2, waitingFileCount / FILES_PER_DOUBLING));
-    }
+    private long lastAdjustmentNanos = lastFlushNanos;
+    private long lastWrittenBytes;
+    private boolean timerStarted;
 
     Options applyTo(Options options) {
         return options.setRateLimiter(limiter);
     }
 
-    /** Sets the limit that holds until the next flush. There is none if the previous flush is still running. */
+    /** Sets the budget that holds until the next flush. There is no limit if the previous flush is still running. */
     void recordFlush(RocksDB rocks, long flushedBytes) throws RocksDBException {
-        long nowNanos = System.nanoTime();
-        int level0FileCount = Integer.parseInt(rocks.getProperty("rocksdb.num-files-at-level0"));
-        limiter.setBytesPerSecond(
-                rocks.getLongProperty("rocksdb.num-immutable-mem-table") > 0
-                        ? MAX_BYTES_PER_SECOND
-                        : computeBytesPerSecond(flushedBytes, nowNanos - lastFlushNanos, level0FileCount));
-        lastFlushNanos = nowNanos;
+        long intervalNanos = System.nanoTime() - lastFlushNanos;
+        lastFlushNanos += intervalNanos;
+        if (rocks.getLongProperty("rocksdb.num-immutable-mem-table") > 0) {
+            removeLimit();
+        } else {
+            int level0FileCount = Integer.parseInt(rocks.getProperty("rocksdb.num-files-at-level0"));
+            setBudget(BackgroundBudget.of(flushedBytes, intervalNanos, level0FileCount));
+        }
     }
 
-    void removeLimit() {
-        limiter.setBytesPerSecond(MAX_BYTES_PER_SECOND);
+    synchronized void removeLimit() {
+        budget = BackgroundBudget.UNLIMITED;
+        limiter.setBytesPerSecond(budget.bytesPerSecond());
     }
 
     /** Removes the limit first, because closing a database waits for its running flush. */
     @Override
     public void close() {
+        timer.close();
         removeLimit();
         limiter.close();
+    }
+
+    private synchronized void setBudget(BackgroundBudget nextBudget) {
+        budget = nextBudget;
+        limiter.setBytesPerSecond(Math.min(limiter.getBytesPerSecond(), budget.bytesPerSecond()));
+        if (!timerStarted) {
+            timerStarted = true;
+            var _ = timer.scheduleWithFixedDelay(this::adjustLimit, 0, ADJUSTMENT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private synchronized void adjustLimit() {
+        long intervalNanos = Math.max(1, System.nanoTime() - lastAdjustmentNanos);
+        lastAdjustmentNanos += intervalNanos;
+        long writtenBytes = limiter.getTotalBytesThrough();
+        if (writtenBytes != lastWrittenBytes) {
+            lastWrittenBytes = writtenBytes;
+            double usedCoreCount = (double) cpuMeter.pollCpuNanos() / intervalNanos;
+            limiter.setBytesPerSecond(budget.adjustLimit(limiter.getBytesPerSecond(), usedCoreCount));
+        }
     }
 }

@@ -20,6 +20,8 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
     /** Each compaction of level 0 rewrites the whole next level, so it waits for many files. */
     static final int LEVEL0_COMPACTION_FILE_COUNT = 16;
 
+    static final int LEVEL0_SLOWDOWN_FILE_COUNT = 40;
+
     private static final long MIB = 1 << 20;
     private static final int WRITE_BUFFER_COUNT = 4;
 
@@ -78,8 +80,8 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
                     .setMaxSubcompactions(Math.clamp(coreCount / 4, 1, 4))
                     .setMaxBytesForLevelBase(16 * getWriteBufferBytes())
                     .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILE_COUNT)
-                    .setLevel0SlowdownWritesTrigger(36)
-                    .setLevel0StopWritesTrigger(44)
+                    .setLevel0SlowdownWritesTrigger(LEVEL0_SLOWDOWN_FILE_COUNT)
+                    .setLevel0StopWritesTrigger(LEVEL0_SLOWDOWN_FILE_COUNT + 4)
                     .setDelayedWriteRate(64 * MIB)
                     // Larger merges within level 0 would let it, and the space to compact it, grow without a bound.
                     .setMaxCompactionBytes(256 * MIB)
