@@ -33,7 +33,7 @@ record BackgroundBudget(long bytesPerSecond, double coreCount) {
         double growth = Math.pow(2, Math.pow(waitingFileCount / FILES_PER_FIRST_DOUBLING, 3));
         double demand = growth * Math.max(MIN_WRITE_BYTES_PER_SECOND, writeRate);
         return new BackgroundBudget(
-                (long) Math.min(UNLIMITED.bytesPerSecond, WRITE_RATE_FACTOR * demand),
+                (long) Math.min((double) UNLIMITED.bytesPerSecond, WRITE_RATE_FACTOR * demand),
                 demand / WRITE_BYTES_PER_CORE_SECOND);
     }
 

@@ -63,7 +63,8 @@ final class BackgroundRateLimit implements AutoCloseable {
         limiter.setBytesPerSecond(Math.min(limiter.getBytesPerSecond(), budget.bytesPerSecond()));
         if (!timerStarted) {
             timerStarted = true;
-            var _ = timer.scheduleWithFixedDelay(this::adjustLimit, 0, ADJUSTMENT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            var _ = timer.scheduleWithFixedDelay(
+                    this::adjustLimit, 0, ADJUSTMENT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 

@@ -1,10 +1,7 @@
 package io.blipdb.storage.rocks;
 
-import io.blipdb.storage.Directories;
 import io.blipdb.storage.Mutation;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 import org.rocksdb.EnvOptions;
@@ -48,17 +45,9 @@ final class TableFileWriter implements AutoCloseable {
         return writtenBytes;
     }
 
-    /** Syncs the file and reads it back, because RocksDB drops it from the page cache while it is the likeliest read. */
+    /** Makes the file durable. RocksDB also drops it from the page cache. */
     void finishFile() throws RocksDBException {
         writer.finish();
-        Directories.executeUnchecked(() -> {
-            try (FileChannel channel = FileChannel.open(file);
-                    Arena arena = Arena.ofConfined()) {
-                channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)
-                        .load();
-                return file;
-            }
-        });
     }
 
     @Override

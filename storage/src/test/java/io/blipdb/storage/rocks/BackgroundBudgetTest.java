@@ -27,7 +27,9 @@ class BackgroundBudgetTest {
     @Test
     void budgetOfAnAlmostIdleStoreReachesManyCoresBeforeWritesAreSlowed() {
         assertThat(BackgroundBudget.of(100, DAYS.toNanos(1), 0).coreCount()).isBetween(0.05, 0.1);
-        assertThat(BackgroundBudget.of(100, DAYS.toNanos(1), LEVEL0_SLOWDOWN_FILE_COUNT).coreCount()).isGreaterThan(16);
+        assertThat(BackgroundBudget.of(100, DAYS.toNanos(1), LEVEL0_SLOWDOWN_FILE_COUNT)
+                        .coreCount())
+                .isGreaterThan(16);
     }
 
     @Test
@@ -41,7 +43,8 @@ class BackgroundBudgetTest {
         Files.delete(tasks.resolve("1/schedstat"));
 
         assertThat(meter.pollCpuNanos()).isZero();
-        assertThat(new CompactionCpuMeter(tasks.resolve("absent")).pollCpuNanos()).isZero();
+        assertThat(new CompactionCpuMeter(tasks.resolve("absent")).pollCpuNanos())
+                .isZero();
     }
 
     private static long simulateAdjustments(long initialLimit, double bytesPerCoreSecond) {
