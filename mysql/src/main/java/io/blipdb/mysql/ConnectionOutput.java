@@ -184,7 +184,7 @@ final class ConnectionOutput implements Client {
     private void sendResponse() {
         isResponsePending = false;
         sendPackets();
-        packets.trimCapacity();
+        packets.releaseBuffer();
         connection.expectCommand();
     }
 

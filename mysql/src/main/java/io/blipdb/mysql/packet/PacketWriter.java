@@ -6,7 +6,10 @@ import com.google.common.primitives.Ints;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.netty.buffer.ByteBuf;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -17,12 +20,13 @@ public final class PacketWriter {
     public static final int HEADER_BYTES = 4;
     public static final int MAX_PAYLOAD_BYTES = 0xFF_FFFF;
 
-    private static final int INITIAL_CAPACITY_BYTES = 256;
+    private static final VarHandle LITTLE_ENDIAN_INT =
+            MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final byte[] NO_BUFFER = {};
     private static final int MAX_CAPACITY_BYTES =
             (int) Math.min(Runtime.getRuntime().maxMemory() / 6, 1 << 30);
-    private static final int RETAINED_CAPACITY_BYTES = 16 * 1024;
 
-    private byte[] buffer = new byte[INITIAL_CAPACITY_BYTES];
+    private byte[] buffer = NO_BUFFER;
     private int sizeBytes;
     private int packetOffset;
     private int sequenceId;
@@ -148,10 +152,11 @@ public final class PacketWriter {
         System.arraycopy(buffer, byteCount, buffer, 0, sizeBytes);
     }
 
-    /** Releases the array of an empty writer if it is large, so that idle connections hold little memory. */
-    public void trimCapacity() {
-        if (sizeBytes == 0 && buffer.length > RETAINED_CAPACITY_BYTES) {
-            buffer = new byte[RETAINED_CAPACITY_BYTES];
+    /** Returns the array of an empty writer to the pool, so that idle connections hold none. */
+    public void releaseBuffer() {
+        if (sizeBytes == 0 && buffer.length > 0) {
+            ArrayPool.releaseArray(buffer);
+            buffer = NO_BUFFER;
         }
     }
 
@@ -169,8 +174,7 @@ public final class PacketWriter {
     }
 
     private void setHeader(int offset, int payloadBytes, int packetSequenceId) {
-        setInteger(offset, payloadBytes, 3);
-        buffer[offset + 3] = (byte) packetSequenceId;
+        LITTLE_ENDIAN_INT.set(buffer, offset, (packetSequenceId << 24) | payloadBytes);
     }
 
     private void setInteger(int offset, long value, int byteCount) {
@@ -181,15 +185,22 @@ public final class PacketWriter {
 
     private int reserveBytes(int byteCount) {
         int offset = sizeBytes;
-        if (byteCount > MAX_CAPACITY_BYTES - offset) {
+        if (byteCount > buffer.length - offset) {
+            growBuffer((long) offset + byteCount);
+        }
+        sizeBytes = offset + byteCount;
+        return offset;
+    }
+
+    private void growBuffer(long requiredBytes) {
+        if (requiredBytes > MAX_CAPACITY_BYTES) {
             throw new SqlException(ErrorCode.OUT_OF_RESOURCES, "a result row exceeds " + MAX_CAPACITY_BYTES + " bytes");
         }
-        int newSizeBytes = offset + byteCount;
-        if (newSizeBytes > buffer.length) {
-            buffer = Arrays.copyOf(
-                    buffer, Math.clamp(newSizeBytes + newSizeBytes / 2L, newSizeBytes, MAX_CAPACITY_BYTES));
+        if (buffer.length == 0) {
+            buffer = ArrayPool.acquireArray();
         }
-        sizeBytes = newSizeBytes;
-        return offset;
+        if (requiredBytes > buffer.length) {
+            buffer = Arrays.copyOf(buffer, (int) Math.min(requiredBytes + requiredBytes / 2, MAX_CAPACITY_BYTES));
+        }
     }
 }
