@@ -23,11 +23,13 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Implements the life cycle of a {@link Transaction}, and maps its operations to kinds of access. */
 public final class ReplicatedTransaction implements Transaction, CommitRequest {
     private static final long MAX_INLINE_ENCODING_BYTES = 256 << 10;
+    private static final Duration DEFAULT_LOCK_WAIT_TIMEOUT = Duration.ofSeconds(50);
     private static final MergingCursor.Range CATALOG_RANGE = new MergingCursor.Range(
             Keys.getKeyspaceStart(Keys.CATALOG_KEYSPACE_ID), Keys.getKeyspaceEnd(Keys.CATALOG_KEYSPACE_ID), false);
 
@@ -38,7 +40,11 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     private final IsolationLevel isolationLevel;
     private final Executor executor;
     private final TransactionSnapshot snapshot;
-    private final TransactionData data;
+
+    /** Created on demand: a point query needs none, and other statements need none while they wait for a barrier. */
+    private @Nullable TransactionData data;
+
+    private Duration lockWaitTimeout = DEFAULT_LOCK_WAIT_TIMEOUT;
     private boolean localRead;
     private boolean singleQuery;
     private boolean ended;
@@ -48,7 +54,6 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         this.isolationLevel = isolationLevel;
         this.executor = executor;
         this.snapshot = new TransactionSnapshot(services, executor);
-        this.data = new TransactionData(services, snapshot, executor);
     }
 
     /** See {@link TransactionManager#beginLocalRead()}. */
@@ -68,32 +73,38 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     public CompletableFuture<@Nullable Void> beginStatement() {
         checkState(!ended, "The transaction has ended");
         cancelStatement();
-        data.endStatement();
-        data.getLocks().beginStatement();
+        if (snapshot.isPresent()) {
+            getData().endStatement();
+            getData().getLocks().beginStatement();
+        }
         if (!localRead && !services.appliedState().isPrimary()) {
             return createNotPrimaryFuture();
         }
         if (localRead || (snapshot.isPresent() && isolationLevel != IsolationLevel.READ_COMMITTED)) {
             return COMPLETED;
         }
-        return snapshot.advanceAfter(
-                services.barrier().awaitBarrier(executor), data.getAccessLog().getAccessSet());
+        CompletableFuture<@Nullable Void> barrier = services.barrier().awaitBarrier(executor);
+        return snapshot.isPresent()
+                ? snapshot.advanceAfter(barrier, getData().getAccessLog().getAccessSet())
+                : snapshot.takeLatestAfter(barrier);
     }
 
     @Override
     public void restartStatement() {
-        data.discardStatement();
+        getData().discardStatement();
     }
 
     @Override
     public void cancelStatement() {
         snapshot.cancelAdvance();
-        data.getLocks().cancelWait();
+        if (data != null) {
+            data.getLocks().cancelWait();
+        }
     }
 
     @Override
     public void disableStatementRestart() {
-        data.getLocks().disableRestart();
+        getData().getLocks().disableRestart();
     }
 
     @Override
@@ -108,7 +119,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public void setLockWaitTimeout(Duration timeout) {
-        data.getLocks().setTimeout(timeout);
+        lockWaitTimeout = timeout;
     }
 
     @Override
@@ -123,104 +134,106 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public Cursor scanCatalog() {
-        return data.openCursor(CATALOG_RANGE, WriteBuffer.EMPTY, 0, null);
+        return getData().openCursor(CATALOG_RANGE, WriteBuffer.EMPTY, 0, null);
     }
 
     @Override
     public byte @Nullable [] get(byte[] key, long columnMask, LockMode mode, LockWaitPolicy waitPolicy) {
         AccessKind kind = getAccessKind(mode);
         if (kind != null && kind.isColumnRead()) {
-            data.recordRead(Access.ofKey(kind, key, columnMask | ColumnMask.EXISTENCE));
-        } else if (kind != null && !data.lockAndRecord(kind, key, waitPolicy)) {
+            getData().recordRead(Access.ofKey(kind, key, columnMask | ColumnMask.EXISTENCE));
+        } else if (kind != null && !getData().lockAndRecord(kind, key, waitPolicy)) {
             return null;
         }
-        return data.readValue(key, columnMask);
+        return data == null ? snapshot.readValue(key) : data.readValue(key, columnMask);
     }
 
     @Override
     public byte @Nullable [] getUncertified(byte[] key) {
-        return data.readValue(key, ColumnMask.ALL);
+        return getData().readValue(key, ColumnMask.ALL);
     }
 
     @Override
     public Cursor scan(
             byte[] from, byte[] to, boolean reverse, long columnMask, LockMode mode, LockWaitPolicy waitPolicy) {
         AccessKind kind = waitPolicy == LockWaitPolicy.SKIP_LOCKED ? null : getAccessKind(mode);
-        return data.openCursor(new MergingCursor.Range(from, to, reverse), data.getWrites(), columnMask, kind);
+        return getData()
+                .openCursor(
+                        new MergingCursor.Range(from, to, reverse), getData().getWrites(), columnMask, kind);
     }
 
     @Override
     public boolean lockRow(byte[] key, LockMode mode, LockWaitPolicy waitPolicy) {
-        return data.lockAndRecord(getLockingKind(mode), key, waitPolicy);
+        return getData().lockAndRecord(getLockingKind(mode), key, waitPolicy);
     }
 
     @Override
     public RowReservation beginReservation(long rowCount, LockMode mode) {
-        return data.getLocks().beginReservation(rowCount, getLockingKind(mode));
+        return getData().getLocks().beginReservation(rowCount, getLockingKind(mode));
     }
 
     @Override
     public void requireUnchanged(byte[] key, long columnMask) {
-        data.recordRead(Access.ofKey(AccessKind.READ, key, columnMask | ColumnMask.EXISTENCE));
+        getData().recordRead(Access.ofKey(AccessKind.READ, key, columnMask | ColumnMask.EXISTENCE));
     }
 
     @Override
     public void put(byte[] key, byte[] value, long changedColumnMask) {
-        data.addWrite(lockForWrite(key, changedColumnMask), value, null);
+        getData().addWrite(lockForWrite(key, changedColumnMask), value, null);
     }
 
     @Override
     public void putUncertified(byte[] key, byte[] value) {
-        data.addWrite(Access.ofKey(AccessKind.UNCERTIFIED_WRITE, key, ColumnMask.ALL), value, null);
+        getData().addWrite(Access.ofKey(AccessKind.UNCERTIFIED_WRITE, key, ColumnMask.ALL), value, null);
     }
 
     @Override
     public boolean insert(byte[] key, byte[] value) {
         Access access = lockForWrite(key, ColumnMask.ALL);
-        if (data.readValue(key, ColumnMask.EXISTENCE) != null) {
+        if (getData().readValue(key, ColumnMask.EXISTENCE) != null) {
             requireUnchanged(key, ColumnMask.EXISTENCE);
             return false;
         }
-        data.addWrite(access, value, null);
+        getData().addWrite(access, value, null);
         return true;
     }
 
     @Override
     public void delete(byte[] key) {
-        data.addWrite(lockForWrite(key, ColumnMask.ALL), null, null);
+        getData().addWrite(lockForWrite(key, ColumnMask.ALL), null, null);
     }
 
     @Override
     public void writeIndexEntry(byte[] key, byte @Nullable [] value) {
-        data.addWrite(Access.ofKey(AccessKind.WRITE, key, ColumnMask.ALL), value, null);
+        getData().addWrite(Access.ofKey(AccessKind.WRITE, key, ColumnMask.ALL), value, null);
     }
 
     @Override
     public void deleteRange(byte[] from, byte[] to) {
         if (Arrays.compareUnsigned(from, to) < 0) {
-            data.addWrite(new Access(AccessKind.WRITE, from, to, ColumnMask.ALL), null, null);
+            getData().addWrite(new Access(AccessKind.WRITE, from, to, ColumnMask.ALL), null, null);
         }
     }
 
     @Override
     public boolean addDelta(byte[] key, byte[] delta, long columnMask) {
-        return data.addDelta(key, delta, columnMask);
+        return getData().addDelta(key, delta, columnMask);
     }
 
     @Override
     public boolean hasWrites() {
-        return data.getWrites().getWriteCount() > 0;
+        return getWriteCount() > 0;
     }
 
     @Override
     public Savepoint createSavepoint() {
-        return new Savepoint(data.getWrites().getWriteCount());
+        return new Savepoint(getWriteCount());
     }
 
     @Override
     public void rollbackTo(Savepoint savepoint) {
         if (!ended) {
-            data.rollbackTo(savepoint.writeCount());
+            getData().rollbackTo(savepoint.writeCount());
         }
     }
 
@@ -235,7 +248,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         checkState(!localRead && !singleQuery, "A read-only transaction has writes");
         ended = true;
         cancelStatement();
-        data.endStatement();
+        getData().endStatement();
         return services.committer().submitCommit(this, requireNonNull(snapshot.detach()), executor);
     }
 
@@ -245,7 +258,9 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
             return;
         }
         ended = true;
-        data.closeCursors();
+        if (data != null) {
+            data.closeCursors();
+        }
         try (SharedSnapshot _ = snapshot.detach();
                 var completions = new CompletionBatch()) {
             releaseResources(0, completions);
@@ -254,22 +269,38 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public boolean isLarge() {
-        return data.getWrites().getEncodedBytes() + data.getAccessLog().getWeightBytes() > MAX_INLINE_ENCODING_BYTES;
+        return getData().getWrites().getEncodedBytes()
+                        + getData().getAccessLog().getWeightBytes()
+                > MAX_INLINE_ENCODING_BYTES;
     }
 
     @Override
     public Encoded encodeWriteset() {
-        return data.takeWriteset();
+        return getData().takeWriteset();
     }
 
     @Override
     public void releaseResources(long commitSeqno, CompletionBatch completions) {
-        data.releaseResources(commitSeqno, completions);
+        if (data != null) {
+            data.releaseResources(commitSeqno, completions);
+        }
+    }
+
+    private TransactionData getData() {
+        if (data == null) {
+            data = new TransactionData(
+                    services, snapshot, executor, () -> TimeUnit.NANOSECONDS.convert(lockWaitTimeout));
+        }
+        return data;
+    }
+
+    private int getWriteCount() {
+        return data == null ? 0 : data.getWrites().getWriteCount();
     }
 
     private Access lockForWrite(byte[] key, long changedColumnMask) {
         Access access = Access.ofKey(AccessKind.WRITE, key, changedColumnMask);
-        data.getLocks().lockKey(access, LockWaitPolicy.WAIT);
+        getData().getLocks().lockKey(access, LockWaitPolicy.WAIT);
         return access;
     }
 

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The reads and writes of one transaction over its snapshot, and what each of them records for certification. */
@@ -34,11 +35,15 @@ final class TransactionData {
     private WriteBuffer writes = WriteBuffer.EMPTY;
     private long reservedBytes;
 
-    TransactionData(TransactionServices services, TransactionSnapshot snapshot, Executor executor) {
+    TransactionData(
+            TransactionServices services,
+            TransactionSnapshot snapshot,
+            Executor executor,
+            LongSupplier lockTimeoutNanos) {
         this.services = services;
         this.snapshot = snapshot;
         this.executor = executor;
-        this.locks = new TransactionLocks(services, snapshot, executor, this::restartAtSeqno);
+        this.locks = new TransactionLocks(services, snapshot, executor, lockTimeoutNanos, this::restartAtSeqno);
     }
 
     TransactionLocks getLocks() {

@@ -15,10 +15,9 @@ import io.blipdb.replication.lock.RowLockMode;
 import io.blipdb.replication.metrics.Counter;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
-import java.time.Duration;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +32,9 @@ final class TransactionLocks {
     private final TransactionSnapshot snapshot;
     private final LongFunction<RestartStatementException> restartAtSeqno;
     private final Executor executor;
+    private final LongSupplier timeoutNanos;
     private @Nullable LockOwner owner;
-    private long timeoutNanos = TimeUnit.SECONDS.toNanos(50);
+
     private boolean restartAllowed = true;
     private boolean restarted;
     private int advanceCount;
@@ -45,19 +45,17 @@ final class TransactionLocks {
             TransactionServices services,
             TransactionSnapshot snapshot,
             Executor executor,
+            LongSupplier timeoutNanos,
             LongFunction<RestartStatementException> restartAtSeqno) {
         this.services = services;
         this.snapshot = snapshot;
         this.restartAtSeqno = restartAtSeqno;
         this.executor = executor;
+        this.timeoutNanos = timeoutNanos;
     }
 
     long getTransactionId() {
         return getOwner().getId();
-    }
-
-    void setTimeout(Duration timeout) {
-        timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
     }
 
     void disableRestart() {
@@ -165,7 +163,7 @@ final class TransactionLocks {
 
     private LockOwner getOwner() {
         if (owner == null) {
-            owner = new LockOwner(services.transactionIds().getAsLong(), executor, () -> timeoutNanos);
+            owner = new LockOwner(services.transactionIds().getAsLong(), executor, timeoutNanos);
         }
         return owner;
     }

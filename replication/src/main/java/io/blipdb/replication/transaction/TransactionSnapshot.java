@@ -11,6 +11,7 @@ import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.StorageException;
 import io.blipdb.storage.StoreCursor;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * changed, so that the transaction is as if it had run on the newer snapshot from its start.
  */
 final class TransactionSnapshot {
+    private static final AccessSet NO_ACCESSES = new AccessSet(List.of());
+
     private final TransactionServices services;
     private final Executor executor;
     private @Nullable SharedSnapshot current;
@@ -73,6 +76,11 @@ final class TransactionSnapshot {
     /** Takes the latest local snapshot as the first one. */
     void takeLatest() {
         current = services.appliedState().acquireSnapshot();
+    }
+
+    /** After {@code prerequisite}, takes the latest local snapshot as the first one. */
+    CompletableFuture<@Nullable Void> takeLatestAfter(CompletableFuture<@Nullable Void> prerequisite) {
+        return advanceAfter(prerequisite, NO_ACCESSES);
     }
 
     /** After {@code prerequisite}, moves to the latest snapshot, or fails if that conflicts with {@code accesses}. */

@@ -137,6 +137,9 @@ final class WriteBuffer {
 
     /** Returns the writes that produce the final state when they are applied in order. */
     List<Write> listEffectiveWrites() {
+        if (latestWrites.size() == history.size()) {
+            return history;
+        }
         List<Write> writes = new ArrayList<>(rangeDeletions.size() + latestWrites.size());
         writes.addAll(rangeDeletions);
         for (Write write : latestWrites.values()) {
