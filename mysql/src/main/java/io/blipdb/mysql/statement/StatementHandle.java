@@ -8,6 +8,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.type.CharacterSet;
 import java.io.ByteArrayOutputStream;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,8 @@ public final class StatementHandle {
 
     private final PreparedStatement statement;
     private final InputBudget longDataBudget;
-    private final Map<Integer, ByteArrayOutputStream> longData = new HashMap<>();
+    private final int parameterCount;
+    private Map<Integer, ByteArrayOutputStream> longData = Collections.emptyMap();
     /** A type code and a flag byte per parameter. Clients send them only when they change. */
     private byte[] parameterTypes = new byte[0];
     /** COM_STMT_SEND_LONG_DATA has no response, so its failure is reported by the next execution. */
@@ -27,6 +29,7 @@ public final class StatementHandle {
 
     StatementHandle(PreparedStatement statement, InputBudget longDataBudget) {
         this.statement = statement;
+        this.parameterCount = statement.getParameterCount();
         this.longDataBudget = longDataBudget;
     }
 
@@ -38,10 +41,13 @@ public final class StatementHandle {
     public void appendLongData(PayloadReader reader, int maxValueBytes) {
         try {
             int index = (int) reader.readInteger(2);
-            if (index >= statement.getParameterCount()) {
+            if (index >= parameterCount) {
                 throw new SqlException(ErrorCode.WRONG_ARGUMENTS, "mysqld_stmt_send_long_data");
             }
             byte[] chunk = reader.readRemainingBytes();
+            if (longData.isEmpty()) {
+                longData = new HashMap<>();
+            }
             ByteArrayOutputStream value = longData.computeIfAbsent(index, _ -> new ByteArrayOutputStream());
             if (chunk.length > maxValueBytes - value.size()) {
                 throw new SqlException(ErrorCode.NET_PACKET_TOO_LARGE);
@@ -55,8 +61,10 @@ public final class StatementHandle {
     }
 
     public void clearLongData() {
-        longData.clear();
-        longDataBudget.releaseAll();
+        if (!longData.isEmpty()) {
+            longData = Collections.emptyMap();
+            longDataBudget.releaseAll();
+        }
         longDataError = null;
     }
 
@@ -70,7 +78,7 @@ public final class StatementHandle {
                 throw longDataError;
             }
             reader.skipBytes(FLAGS_AND_ITERATION_COUNT_BYTES);
-            @Nullable Object[] values = new Object[statement.getParameterCount()];
+            @Nullable Object[] values = new Object[parameterCount];
             if (values.length > 0) {
                 readValues(reader, characterSet, values);
             }

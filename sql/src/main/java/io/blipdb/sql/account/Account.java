@@ -41,7 +41,8 @@ public record Account(
     }
 
     public boolean hasPrivilege(Privilege privilege, PrivilegeScope object) {
-        for (Grant grant : grants) {
+        for (int index = 0; index < grants.size(); index++) {
+            Grant grant = grants.get(index);
             if (grant.privileges().contains(privilege) && grant.scope().containsScope(object)) {
                 return true;
             }

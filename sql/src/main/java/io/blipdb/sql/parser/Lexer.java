@@ -245,7 +245,7 @@ final class Lexer {
 
     private int findDigitsEnd(int offset, int radix) {
         int end = offset;
-        while (HexFormat.isHexDigit(getCharacter(end)) && HexFormat.fromHexDigit(sql.charAt(end)) < radix) {
+        while (radix == 16 ? HexFormat.isHexDigit(getCharacter(end)) : (char) (getCharacter(end) - '0') < radix) {
             end++;
         }
         return end;

@@ -21,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,11 @@ public final class Session implements AutoCloseable {
     private static final int LOGIN_BARRIER_TIMEOUT_MILLIS = 100;
 
     private static final AccountName UNAUTHENTICATED = new AccountName("unauthenticated user", "");
+
+    /** A volatile write would wait until the statement's new objects have reached the cache. */
+    private static final AtomicReferenceFieldUpdater<Session, @Nullable StatementExecution> EXECUTION =
+            AtomicReferenceFieldUpdater.<Session, @Nullable StatementExecution>newUpdater(
+                    Session.class, StatementExecution.class, "execution");
 
     private final long id;
     private final SqlEngine engine;
@@ -246,7 +252,7 @@ public final class Session implements AutoCloseable {
         if (!isClosed) {
             engine.getCounter(StatusCounter.STATEMENTS).increment();
             StatementExecution newExecution = new StatementExecution(this, request);
-            execution = newExecution;
+            EXECUTION.lazySet(this, newExecution);
             newExecution.start();
         }
     }
@@ -254,7 +260,7 @@ public final class Session implements AutoCloseable {
     /** Ends the current statement, and returns whether the client is still there to be answered. */
     boolean endStatement(StatementRequest request) {
         request.releaseMemory();
-        execution = null;
+        EXECUTION.lazySet(this, null);
         idleSinceNanos = System.nanoTime();
         SlowQueryLog.recordStatement(this, request, idleSinceNanos - request.getStartNanos());
         if (isClosed) {

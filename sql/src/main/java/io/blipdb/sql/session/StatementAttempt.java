@@ -22,7 +22,10 @@ final class StatementAttempt implements ResultSink {
     private final StatementRequest request;
     private final ExecutionControl control;
     private final ExecutionContext context;
-    private final long initialLastInsertId;
+
+    /** Stays boxed: an earlier statement allocated it, so reading the number would be a cache miss. */
+    private final @Nullable Object initialLastInsertId;
+
     private final boolean initialAutocommit;
     private UpdateResult updateResult = UpdateResult.EMPTY;
 
@@ -34,7 +37,7 @@ final class StatementAttempt implements ResultSink {
         this.control = control;
         context = new ExecutionContext(session, control);
         initialAutocommit = state.getVariables().isEnabled(SystemVariable.AUTOCOMMIT);
-        initialLastInsertId = state.getVariables().getInteger(SystemVariable.LAST_INSERT_ID);
+        initialLastInsertId = state.getVariables().getValue(SystemVariable.LAST_INSERT_ID);
     }
 
     boolean isRepeatable() {

@@ -1,5 +1,7 @@
 package io.blipdb.sql.session.plan;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /** Gives parameter values wide types, so that few plans serve all executions of a prepared statement. */
 final class ParameterTypes {
     private static final int STRING_LENGTH = 16_383;
+
+    /** Sessions share equal lists, so that checking the types of an execution reads no memory of its own. */
+    private static final Interner<List<SqlType>> INTERNER = Interners.newWeakInterner();
 
     private ParameterTypes() {}
 
@@ -30,7 +35,7 @@ final class ParameterTypes {
             Object value = values[i];
             types.add(value == null ? previousTypes.get(i) : inferType(value, collation));
         }
-        return types;
+        return INTERNER.intern(List.copyOf(types));
     }
 
     private static boolean canHold(SqlType type, @Nullable Object value) {

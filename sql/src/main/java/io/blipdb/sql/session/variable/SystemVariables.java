@@ -161,7 +161,8 @@ public final class SystemVariables {
         return texts;
     }
 
-    private @Nullable Object getValue(SystemVariable variable) {
+    /** Returns the stored form, which {@link #setValue} accepts. */
+    public @Nullable Object getValue(SystemVariable variable) {
         @Nullable Object[] scope = globals == null || variable.hasSessionValue() ? values : globals.values;
         return ELEMENT.getAcquire(scope, INDEXES_BY_ORDINAL[variable.ordinal()]);
     }
