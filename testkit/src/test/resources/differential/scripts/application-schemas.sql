@@ -26,3 +26,11 @@ SELECT INET_ATON('127.1'), INET_ATON('010.001.1.1'), INET_ATON('1.2.3.'), IS_IPV
 SELECT TIMESTAMPDIFF(MONTH, '2023-12-31 23:59:59', '2024-03-01'), TIMESTAMPDIFF(YEAR, '2025-03-01', '2024-02-29 12:00:00'), HEX(COMPRESS('abc'))
 SET sql_mode = 'NO_UNSIGNED_SUBTRACTION'
 SELECT CAST(0 AS UNSIGNED) - 1
+SET sql_mode = DEFAULT
+CREATE TABLE migrated (id INT PRIMARY KEY, flag BIT(1), setting INT, day INT, level INT)
+INSERT INTO migrated VALUES (1, 1, 5, 0, 5)
+ALTER TABLE migrated MODIFY day DATE
+ALTER TABLE migrated MODIFY day BIGINT, DROP day
+ALTER TABLE migrated MODIFY flag VARCHAR(1), MODIFY setting JSON, MODIFY level ENUM('9', '5')
+SELECT * FROM migrated
+SELECT partition_name FROM information_schema.partitions WHERE table_schema = DATABASE() AND table_name = 'migrated'

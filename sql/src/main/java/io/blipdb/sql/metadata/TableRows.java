@@ -1,5 +1,8 @@
 package io.blipdb.sql.metadata;
 
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
 import static io.blipdb.sql.metadata.MetadataSource.CATALOG_NAME;
 
 import io.blipdb.replication.RangeEstimate;
@@ -18,7 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** The rows of SCHEMATA, TABLES and VIEWS. */
+/** The rows of SCHEMATA, TABLES, PARTITIONS and VIEWS. */
 final class TableRows {
     /** MySQL reports this constant for every table. */
     private static final int DEFINITION_VERSION = 10;
@@ -73,17 +76,28 @@ final class TableRows {
         }
     }
 
-    private static String getSortKey(QualifiedName name) {
+    /** A table without partitions has one row, in which the nine columns that describe a partition are NULL. */
+static void addPartitions(MetadataSource source, RowList rows) {
+for (Table table : source.getTables()) {
+RangeEstimate data = source.estimateIndex(table.getPrimaryIndex());
+List<@Nullable Object> row = new ArrayList<>(List.of(CATALOG_NAME, table.getDatabaseName(), table.getName()));
+row.addAll(Arrays.asList(new Object[9]));
+row.addAll(List.of(data.keyCount(), data.sizeBytes() / Math.max(data.keyCount(), 1), data.sizeBytes(), 0, estimateIndexBytes(source, table), 0));
+rows.addRow(Arrays.copyOf(row.toArray(), countColumns("PARTITIONS")));
+} }
+
+private static long estimateIndexBytes(MetadataSource source, Table table) { return table.getIndexes().stream().skip(1).mapToLong(index -> source.estimateIndex(index).sizeBytes()).sum(); }
+
+private static int countColumns(String systemTableName) { return SystemTables.getColumns(new QualifiedName(Database.INFORMATION_SCHEMA, systemTableName)).size(); }
+
+private static String getSortKey(QualifiedName name) {
         return name.database() + "\0" + name.name();
     }
 
     private static void addBaseTable(MetadataSource source, Table table, RowList rows) {
         TableDefinition definition = table.getDefinition();
         RangeEstimate data = source.estimateIndex(table.getPrimaryIndex());
-        long indexBytes = table.getIndexes().stream()
-                .skip(1)
-                .mapToLong(index -> source.estimateIndex(index).sizeBytes())
-                .sum();
+        
         rows.addRow(
                 CATALOG_NAME,
                 table.getDatabaseName(),
@@ -95,8 +109,7 @@ final class TableRows {
                 data.keyCount(),
                 data.sizeBytes() / Math.max(data.keyCount(), 1),
                 data.sizeBytes(),
-                0,
-                indexBytes,
+                0, estimateIndexBytes(source, table),
                 0,
                 source.readAutoIncrement(table),
                 Instant.ofEpochSecond(definition.creationEpochSecond()),
@@ -110,8 +123,7 @@ final class TableRows {
 
     /** All columns between the type and the comment describe storage, which a view does not have. */
     private static void addView(QualifiedName name, String type, String comment, RowList rows) {
-        int columnCount = SystemTables.getColumns(new QualifiedName(Database.INFORMATION_SCHEMA, "TABLES"))
-                .size();
+        int columnCount = countColumns("TABLES");
         Object[] row = Arrays.copyOf(new Object[] {CATALOG_NAME, name.database(), name.name(), type}, columnCount);
         row[columnCount - 1] = comment;
         rows.addRow(row);

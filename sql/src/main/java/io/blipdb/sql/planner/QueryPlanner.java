@@ -1,5 +1,8 @@
 package io.blipdb.sql.planner;
 
+import io.blipdb.sql.type.SqlType;
+import java.util.Collections;
+import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.error.ErrorCode;
@@ -63,9 +66,7 @@ public final class QueryPlanner {
     }
 
     public static ExecutableStatement planExplain(Statement.Explain explain, PlanningContext context) {
-        if (explain.format() != null && !explain.format().equals("TRADITIONAL")) {
-            throw SqlException.unsupported("EXPLAIN FORMAT=" + explain.format());
-        }
+        
         PlanningState state = new PlanningState(context);
         Query query = findReadQuery(explain.statement());
         if (query != null) {
@@ -75,9 +76,14 @@ public final class QueryPlanner {
                     .buildSource();
         }
         List<@Nullable Object[]> rows = state.getExplanation().createRows();
-        FrameSlots slots =
-                new FrameSlots(IntStream.range(0, Explanation.COLUMNS.size()).toArray());
-        List<RequiredPrivilege> viewPrivileges = state.getExplanation().getViewPrivileges();
+if (explain.format() == null || explain.format().equals("TRADITIONAL")) { return planExplanation(Explanation.COLUMNS, rows, state); }
+@Nullable Object[] row = {explain.format().equals("TREE") ? ExplanationFormats.formatTree(rows) : ExplanationFormats.formatJson(rows)};
+return planExplanation(List.of(new ResultColumn("EXPLAIN", SqlType.LONGTEXT)), Collections.singletonList(row), state);
+}
+
+private static ExecutableStatement planExplanation(List<ResultColumn> columns, List<@Nullable Object[]> rows, PlanningState state) {
+FrameSlots slots = new FrameSlots(IntStream.range(0, columns.size()).toArray());
+List<RequiredPrivilege> viewPrivileges = state.getExplanation().getViewPrivileges();
         RowSource source = (frame, execution, consumer) -> {
             Account reader = execution.getSessionMetadata().getAccount();
             if (!viewPrivileges.stream()
@@ -86,7 +92,7 @@ public final class QueryPlanner {
             }
             return slots.replayRows(rows, frame, execution, consumer);
         };
-        return new QueryStatement(state.getStatementKind(), Explanation.COLUMNS, source, slots, slots.size());
+        return new QueryStatement(state.getStatementKind(), columns, source, slots, slots.size());
     }
 
     private static ExecutableStatement planWithOperator(

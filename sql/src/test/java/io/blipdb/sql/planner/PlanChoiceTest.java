@@ -85,4 +85,9 @@ class PlanChoiceTest extends SeatFixture {
                 .map(row -> row.get(2) + " " + row.get(4) + " " + row.get(6))
                 .toList();
     }
+
+@Test void everyExplainFormatNamesTheChosenIndex() {
+assertThat(first.queryRow("EXPLAIN FORMAT=TREE SELECT * FROM events WHERE id = 1")).contains("table_name=events", "key=PRIMARY");
+assertThat(first.queryRow("EXPLAIN FORMAT=JSON SELECT * FROM events WHERE id = 1")).contains("\"key\" : \"PRIMARY\"");
+}
 }

@@ -33,7 +33,7 @@ class DifferentialTest {
     private static LocalCluster cluster;
 
     private ServerPair servers;
-    private String database;
+    private String database; private String temporaryTable = "none";
 
     @BeforeAll
     static void startServers(@TempDir Path mysqlDirectory, @TempDir Path clusterDirectory) throws IOException {
@@ -133,7 +133,11 @@ class DifferentialTest {
         compareWrites(createTables("writes", seed, Protocol.BINARY), Detail.TYPES);
     }
 
-    @ParameterizedTest
+    @ParameterizedTest @MethodSource("listSeeds") void writesToATemporaryTableLeaveTheSameRows(long seed) throws IOException {
+temporaryTable = "t3";
+compareWrites(createTables("writes", seed, Protocol.TEXT), Detail.TYPES); }
+
+@ParameterizedTest
     @MethodSource("listSeeds")
     void constraintsRejectAndCascadeTheSameWrites(long seed) throws IOException {
         Grammar grammar = new Grammar(seed, "schema.grammar", "filters.grammar", "constraints.grammar");
@@ -175,7 +179,9 @@ class DifferentialTest {
     private void compareWrites(Grammar grammar, Detail detail) throws IOException {
         boolean haveSameRows = true;
         for (int i = 0; i < scaleCount(300) && haveSameRows; i++) {
-            servers.compareStatement(grammar.expandTemplate("<write>"), detail);
+            String write = grammar.expandTemplate("<write>");
+// MySQL cannot open a temporary table twice in one statement.
+if (write.indexOf(temporaryTable) == write.lastIndexOf(temporaryTable)) { servers.compareStatement(write, detail); }
             haveSameRows =
                     TABLES.stream().allMatch(table -> servers.compareStatement("SELECT * FROM " + table, Detail.TYPES))
                             && servers.compareStatement(grammar.expandTemplate("<probe>"), Detail.TYPES);
@@ -185,10 +191,10 @@ class DifferentialTest {
 
     private Grammar createTables(String topic, long seed, Protocol protocol) throws IOException {
         Grammar grammar = new Grammar(seed, "schema.grammar", "filters.grammar", topic + ".grammar");
-        createDatabase(topic + "_" + protocol + "_" + seed);
+        createDatabase(topic + "_" + protocol + "_" + temporaryTable + "_" + seed);
         for (String table : TABLES) {
             servers.compareStatement(
-                    grammar.expandTemplate("CREATE TABLE " + table + " <table_definition>"), Detail.TYPES);
+                    grammar.expandTemplate((table.equals(temporaryTable) ? "CREATE TEMPORARY TABLE " : "CREATE TABLE ") + table + " <table_definition>"), Detail.TYPES);
             for (int id = 1; id <= 20; id++) {
                 if (id % 4 == 1) {
                     // MySQL rounds and clamps lookup keys, so only its answers without indexes are a reference.

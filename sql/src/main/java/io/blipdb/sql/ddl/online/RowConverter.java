@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl.online;
 
+import io.blipdb.sql.type.TypeFamily;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -112,11 +113,10 @@ public final class RowConverter {
     /** Assigns a value to its column's new type, with the few rules and errors that differ from those of INSERT. */
     private @Nullable Object convertValue(Column column, @Nullable Object value, SqlType sourceType) {
         SqlType type = column.type();
-        if (type.kind() == TypeKind.ENUM && value instanceof Number number) {
-            return number.doubleValue() == 0
-                    ? ""
-                    : assignValue(column, Conversions.toUnquotedText(value, sourceType, context), SqlType.TEXT);
-        }
+        if (value instanceof Number number) {
+if (type.kind() == TypeKind.ENUM && number.doubleValue() == 0) { return ""; }
+if ((type.isString() && !type.isLargeObject()) || type.kind() == TypeKind.JSON || (type.hasDate() && number.doubleValue() == 0)) {
+return assignValue(column, Conversions.toUnquotedText(value, sourceType, context), SqlType.TEXT); } }
         boolean isShortened = type.kind() == TypeKind.VARCHAR
                 && sourceType.withLength(type.length()).equals(type);
         if (value == null

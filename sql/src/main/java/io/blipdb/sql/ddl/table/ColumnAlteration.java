@@ -1,5 +1,7 @@
 package io.blipdb.sql.ddl.table;
 
+import java.util.Set;
+import java.util.TreeSet;
 import com.google.common.collect.Iterables;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class ColumnAlteration {
     private final Table source;
     private final TableDraft draft;
-    private final EvaluationContext context;
+    private final EvaluationContext context; private final Set<String> redefinedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
     ColumnAlteration(Table source, TableDraft draft, EvaluationContext context) {
         this.source = source;
@@ -42,13 +44,12 @@ final class ColumnAlteration {
     void applyActions(List<AlterAction> actions) {
         for (AlterAction action : actions) {
             switch (action) {
-                case DropColumn(String name) -> dropColumn(name);
+                case DropColumn(String name) -> dropColumn(claimName(name));
                 case ChangeColumn change ->
-                    replaceColumn(
-                            change.oldName(),
+                    replaceColumn(claimName(change.oldName()),
                             column -> redefineColumn(column, draft.createColumn(change.column(), context)));
                 case RenameColumn rename ->
-                    replaceColumn(rename.oldName(), column -> column.withName(rename.newName()));
+                    replaceColumn(claimName(rename.oldName()), column -> column.withName(rename.newName()));
                 default -> {}
             }
         }
@@ -69,7 +70,10 @@ final class ColumnAlteration {
         updateReferences();
     }
 
-    private void addColumn(AddColumn action) {
+    /** Returns {@code name}. A statement can drop, rename or redefine each column only once. */
+private String claimName(String name) { if (!redefinedNames.add(name)) { throw new SqlException(ErrorCode.BAD_FIELD_ERROR, name, source.getName()); } return name; }
+
+private void addColumn(AddColumn action) {
         Column column = draft.createColumn(action.column(), context);
         draft.columns.add(column.withSlot(draft.allocateSlot(), ColumnFactory.computeMissingValue(column, context)));
         moveColumn(draft.columns.size() - 1, action.position());
