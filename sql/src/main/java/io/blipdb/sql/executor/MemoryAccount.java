@@ -15,6 +15,7 @@ public final class MemoryAccount {
     public static final long PROCESS_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
     private static final long CHUNK_BYTES = 256 * 1024;
+    private static final long MIN_SPILLED_BYTES = 2 << 20;
     /** A row is held as stored, as decoded, and in an output buffer that grows by doubling. */
     private static final int ROW_COPY_COUNT = 4;
 
@@ -80,6 +81,11 @@ public final class MemoryAccount {
     /** Returns whether memory is plentiful enough to be used for an optimization that the statement can do without. */
     public boolean hasSpareCapacity() {
         return availableBytes.get() > PROCESS_LIMIT_BYTES / 2;
+    }
+
+    /** Returns whether an operator that holds {@code heldBytes} should move rows to disk instead of reserving more. */
+    public boolean shouldSpill(long heldBytes) {
+        return heldBytes > MIN_SPILLED_BYTES && !hasSpareCapacity();
     }
 
     /** Releases everything. The session calls it after each execution, whether or not that succeeded. */

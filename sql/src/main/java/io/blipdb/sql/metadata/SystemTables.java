@@ -113,7 +113,8 @@ public final class SystemTables {
         return switch (name) {
             case "SCHEMATA" -> TableRows::addDatabases;
             case "TABLES" -> TableRows::addTables;
-            case "PARTITIONS" -> TableRows::addPartitions; case "VIEWS" -> TableRows::addViews;
+            case "PARTITIONS" -> TableRows::addPartitions;
+            case "VIEWS" -> TableRows::addViews;
             case "COLUMNS" -> ColumnRows::addColumns;
             case "STATISTICS" -> ConstraintRows::addIndexParts;
             case "TABLE_CONSTRAINTS" -> ConstraintRows::addConstraints;

@@ -1,8 +1,5 @@
 package io.blipdb.sql.metadata;
 
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import static io.blipdb.sql.metadata.MetadataSource.CATALOG_NAME;
 
 import io.blipdb.replication.RangeEstimate;
@@ -16,10 +13,13 @@ import io.blipdb.sql.planner.UpdatableView;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of SCHEMATA, TABLES, PARTITIONS and VIEWS. */
 final class TableRows {
@@ -77,27 +77,43 @@ final class TableRows {
     }
 
     /** A table without partitions has one row, in which the nine columns that describe a partition are NULL. */
-static void addPartitions(MetadataSource source, RowList rows) {
-for (Table table : source.getTables()) {
-RangeEstimate data = source.estimateIndex(table.getPrimaryIndex());
-List<@Nullable Object> row = new ArrayList<>(List.of(CATALOG_NAME, table.getDatabaseName(), table.getName()));
-row.addAll(Arrays.asList(new Object[9]));
-row.addAll(List.of(data.keyCount(), data.sizeBytes() / Math.max(data.keyCount(), 1), data.sizeBytes(), 0, estimateIndexBytes(source, table), 0));
-rows.addRow(Arrays.copyOf(row.toArray(), countColumns("PARTITIONS")));
-} }
+    static void addPartitions(MetadataSource source, RowList rows) {
+        for (Table table : source.getTables()) {
+            RangeEstimate data = source.estimateIndex(table.getPrimaryIndex());
+            List<@Nullable Object> row =
+                    new ArrayList<>(List.of(CATALOG_NAME, table.getDatabaseName(), table.getName()));
+            row.addAll(Arrays.asList(new Object[9]));
+            row.addAll(List.of(
+                    data.keyCount(),
+                    data.sizeBytes() / Math.max(data.keyCount(), 1),
+                    data.sizeBytes(),
+                    0,
+                    estimateIndexBytes(source, table),
+                    0));
+            rows.addRow(Arrays.copyOf(row.toArray(), countColumns("PARTITIONS")));
+        }
+    }
 
-private static long estimateIndexBytes(MetadataSource source, Table table) { return table.getIndexes().stream().skip(1).mapToLong(index -> source.estimateIndex(index).sizeBytes()).sum(); }
+    private static long estimateIndexBytes(MetadataSource source, Table table) {
+        return table.getIndexes().stream()
+                .skip(1)
+                .mapToLong(index -> source.estimateIndex(index).sizeBytes())
+                .sum();
+    }
 
-private static int countColumns(String systemTableName) { return SystemTables.getColumns(new QualifiedName(Database.INFORMATION_SCHEMA, systemTableName)).size(); }
+    private static int countColumns(String systemTableName) {
+        return SystemTables.getColumns(new QualifiedName(Database.INFORMATION_SCHEMA, systemTableName))
+                .size();
+    }
 
-private static String getSortKey(QualifiedName name) {
+    private static String getSortKey(QualifiedName name) {
         return name.database() + "\0" + name.name();
     }
 
     private static void addBaseTable(MetadataSource source, Table table, RowList rows) {
         TableDefinition definition = table.getDefinition();
         RangeEstimate data = source.estimateIndex(table.getPrimaryIndex());
-        
+
         rows.addRow(
                 CATALOG_NAME,
                 table.getDatabaseName(),
@@ -109,7 +125,8 @@ private static String getSortKey(QualifiedName name) {
                 data.keyCount(),
                 data.sizeBytes() / Math.max(data.keyCount(), 1),
                 data.sizeBytes(),
-                0, estimateIndexBytes(source, table),
+                0,
+                estimateIndexBytes(source, table),
                 0,
                 source.readAutoIncrement(table),
                 Instant.ofEpochSecond(definition.creationEpochSecond()),

@@ -1,8 +1,5 @@
 package io.blipdb.sql.planner;
 
-import io.blipdb.sql.type.SqlType;
-import java.util.Collections;
-import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.error.ErrorCode;
@@ -10,6 +7,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.QueryStatement;
+import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.SelectIntoStatement;
 import io.blipdb.sql.executor.operator.ChargedRows;
@@ -29,6 +27,8 @@ import io.blipdb.sql.planner.optimizer.Explanation;
 import io.blipdb.sql.planner.optimizer.PlanningState;
 import io.blipdb.sql.planner.optimizer.Relation;
 import io.blipdb.sql.planner.optimizer.RelationColumn;
+import io.blipdb.sql.type.SqlType;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -66,7 +66,7 @@ public final class QueryPlanner {
     }
 
     public static ExecutableStatement planExplain(Statement.Explain explain, PlanningContext context) {
-        
+
         PlanningState state = new PlanningState(context);
         Query query = findReadQuery(explain.statement());
         if (query != null) {
@@ -76,14 +76,21 @@ public final class QueryPlanner {
                     .buildSource();
         }
         List<@Nullable Object[]> rows = state.getExplanation().createRows();
-if (explain.format() == null || explain.format().equals("TRADITIONAL")) { return planExplanation(Explanation.COLUMNS, rows, state); }
-@Nullable Object[] row = {explain.format().equals("TREE") ? ExplanationFormats.formatTree(rows) : ExplanationFormats.formatJson(rows)};
-return planExplanation(List.of(new ResultColumn("EXPLAIN", SqlType.LONGTEXT)), Collections.singletonList(row), state);
-}
+        if (explain.format() == null || explain.format().equals("TRADITIONAL")) {
+            return planExplanation(Explanation.COLUMNS, rows, state);
+        }
+        @Nullable
+        Object[] row = {
+            explain.format().equals("TREE") ? ExplanationFormats.formatTree(rows) : ExplanationFormats.formatJson(rows)
+        };
+        return planExplanation(
+                List.of(new ResultColumn("EXPLAIN", SqlType.LONGTEXT)), Collections.singletonList(row), state);
+    }
 
-private static ExecutableStatement planExplanation(List<ResultColumn> columns, List<@Nullable Object[]> rows, PlanningState state) {
-FrameSlots slots = new FrameSlots(IntStream.range(0, columns.size()).toArray());
-List<RequiredPrivilege> viewPrivileges = state.getExplanation().getViewPrivileges();
+    private static ExecutableStatement planExplanation(
+            List<ResultColumn> columns, List<@Nullable Object[]> rows, PlanningState state) {
+        FrameSlots slots = new FrameSlots(IntStream.range(0, columns.size()).toArray());
+        List<RequiredPrivilege> viewPrivileges = state.getExplanation().getViewPrivileges();
         RowSource source = (frame, execution, consumer) -> {
             Account reader = execution.getSessionMetadata().getAccount();
             if (!viewPrivileges.stream()

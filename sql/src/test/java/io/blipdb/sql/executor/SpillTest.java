@@ -36,6 +36,7 @@ class SpillTest {
                 "SELECT * FROM t ORDER BY s DESC",
                 "SELECT * FROM t ORDER BY id % 10 LIMIT 20000, 5",
                 "SELECT DISTINCT s, id % 2 FROM t",
+                "SELECT COUNT(DISTINCT s, REPEAT('a', 100)), COUNT(DISTINCT j, id % 2) FROM t",
                 "SELECT s FROM t UNION SELECT UPPER(s) FROM t LIMIT 24000, 10",
                 "SELECT s, SUM(d), GROUP_CONCAT(id) FROM t GROUP BY s ORDER BY MIN(id)",
                 "SELECT SUM(id * n) FROM (SELECT MAX(id) AS id, COUNT(*) AS n FROM t GROUP BY j) g",

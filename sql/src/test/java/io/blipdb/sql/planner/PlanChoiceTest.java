@@ -86,8 +86,11 @@ class PlanChoiceTest extends SeatFixture {
                 .toList();
     }
 
-@Test void everyExplainFormatNamesTheChosenIndex() {
-assertThat(first.queryRow("EXPLAIN FORMAT=TREE SELECT * FROM events WHERE id = 1")).contains("table_name=events", "key=PRIMARY");
-assertThat(first.queryRow("EXPLAIN FORMAT=JSON SELECT * FROM events WHERE id = 1")).contains("\"key\" : \"PRIMARY\"");
-}
+    @Test
+    void everyExplainFormatNamesTheChosenIndex() {
+        assertThat(first.queryRow("EXPLAIN FORMAT=TREE SELECT * FROM events WHERE id = 1"))
+                .contains("table_name=events", "key=PRIMARY");
+        assertThat(first.queryRow("EXPLAIN FORMAT=JSON SELECT * FROM events WHERE id = 1"))
+                .contains("\"key\" : \"PRIMARY\"");
+    }
 }

@@ -33,7 +33,8 @@ class DifferentialTest {
     private static LocalCluster cluster;
 
     private ServerPair servers;
-    private String database; private String temporaryTable = "none";
+    private String database;
+    private String temporaryTable = "none";
 
     @BeforeAll
     static void startServers(@TempDir Path mysqlDirectory, @TempDir Path clusterDirectory) throws IOException {
@@ -133,11 +134,14 @@ class DifferentialTest {
         compareWrites(createTables("writes", seed, Protocol.BINARY), Detail.TYPES);
     }
 
-    @ParameterizedTest @MethodSource("listSeeds") void writesToATemporaryTableLeaveTheSameRows(long seed) throws IOException {
-temporaryTable = "t3";
-compareWrites(createTables("writes", seed, Protocol.TEXT), Detail.TYPES); }
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void writesToATemporaryTableLeaveTheSameRows(long seed) throws IOException {
+        temporaryTable = "t3";
+        compareWrites(createTables("writes", seed, Protocol.TEXT), Detail.TYPES);
+    }
 
-@ParameterizedTest
+    @ParameterizedTest
     @MethodSource("listSeeds")
     void constraintsRejectAndCascadeTheSameWrites(long seed) throws IOException {
         Grammar grammar = new Grammar(seed, "schema.grammar", "filters.grammar", "constraints.grammar");
@@ -180,8 +184,10 @@ compareWrites(createTables("writes", seed, Protocol.TEXT), Detail.TYPES); }
         boolean haveSameRows = true;
         for (int i = 0; i < scaleCount(300) && haveSameRows; i++) {
             String write = grammar.expandTemplate("<write>");
-// MySQL cannot open a temporary table twice in one statement.
-if (write.indexOf(temporaryTable) == write.lastIndexOf(temporaryTable)) { servers.compareStatement(write, detail); }
+            // MySQL cannot open a temporary table twice in one statement.
+            if (write.indexOf(temporaryTable) == write.lastIndexOf(temporaryTable)) {
+                servers.compareStatement(write, detail);
+            }
             haveSameRows =
                     TABLES.stream().allMatch(table -> servers.compareStatement("SELECT * FROM " + table, Detail.TYPES))
                             && servers.compareStatement(grammar.expandTemplate("<probe>"), Detail.TYPES);
@@ -194,7 +200,9 @@ if (write.indexOf(temporaryTable) == write.lastIndexOf(temporaryTable)) { server
         createDatabase(topic + "_" + protocol + "_" + temporaryTable + "_" + seed);
         for (String table : TABLES) {
             servers.compareStatement(
-                    grammar.expandTemplate((table.equals(temporaryTable) ? "CREATE TEMPORARY TABLE " : "CREATE TABLE ") + table + " <table_definition>"), Detail.TYPES);
+                    grammar.expandTemplate((table.equals(temporaryTable) ? "CREATE TEMPORARY TABLE " : "CREATE TABLE ")
+                            + table + " <table_definition>"),
+                    Detail.TYPES);
             for (int id = 1; id <= 20; id++) {
                 if (id % 4 == 1) {
                     // MySQL rounds and clamps lookup keys, so only its answers without indexes are a reference.

@@ -65,10 +65,10 @@ record Outcome(int errorCode, long updateCount, List<String> columns, List<Strin
             if (!isOrdered(sql)) {
                 Collections.sort(rows);
             }
-            // The count of ALTER TABLE only tells whether MySQL copied the table.
+            // The count of a schema change only tells whether MySQL copied the table.
             return new Outcome(
                     0,
-                    sql.startsWith("ALTER") ? 0 : statement.getUpdateCount(),
+                    sql.matches("(ALTER|(CREATE|DROP) INDEX).*") ? 0 : statement.getUpdateCount(),
                     columns,
                     rows,
                     readWarningCodes(connection, detail));

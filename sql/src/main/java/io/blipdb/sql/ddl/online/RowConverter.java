@@ -1,6 +1,5 @@
 package io.blipdb.sql.ddl.online;
 
-import io.blipdb.sql.type.TypeFamily;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -114,9 +113,15 @@ public final class RowConverter {
     private @Nullable Object convertValue(Column column, @Nullable Object value, SqlType sourceType) {
         SqlType type = column.type();
         if (value instanceof Number number) {
-if (type.kind() == TypeKind.ENUM && number.doubleValue() == 0) { return ""; }
-if ((type.isString() && !type.isLargeObject()) || type.kind() == TypeKind.JSON || (type.hasDate() && number.doubleValue() == 0)) {
-return assignValue(column, Conversions.toUnquotedText(value, sourceType, context), SqlType.TEXT); } }
+            if (type.kind() == TypeKind.ENUM && number.doubleValue() == 0) {
+                return "";
+            }
+            if ((type.isString() && !type.isLargeObject())
+                    || type.kind() == TypeKind.JSON
+                    || (type.hasDate() && number.doubleValue() == 0)) {
+                return assignValue(column, Conversions.toUnquotedText(value, sourceType, context), SqlType.TEXT);
+            }
+        }
         boolean isShortened = type.kind() == TypeKind.VARCHAR
                 && sourceType.withLength(type.length()).equals(type);
         if (value == null

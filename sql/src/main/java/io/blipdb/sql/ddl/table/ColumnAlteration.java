@@ -1,7 +1,5 @@
 package io.blipdb.sql.ddl.table;
 
-import java.util.Set;
-import java.util.TreeSet;
 import com.google.common.collect.Iterables;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
@@ -26,6 +24,8 @@ import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class ColumnAlteration {
     private final Table source;
     private final TableDraft draft;
-    private final EvaluationContext context; private final Set<String> redefinedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    private final EvaluationContext context;
+    private final Set<String> redefinedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
     ColumnAlteration(Table source, TableDraft draft, EvaluationContext context) {
         this.source = source;
@@ -46,7 +47,8 @@ final class ColumnAlteration {
             switch (action) {
                 case DropColumn(String name) -> dropColumn(claimName(name));
                 case ChangeColumn change ->
-                    replaceColumn(claimName(change.oldName()),
+                    replaceColumn(
+                            claimName(change.oldName()),
                             column -> redefineColumn(column, draft.createColumn(change.column(), context)));
                 case RenameColumn rename ->
                     replaceColumn(claimName(rename.oldName()), column -> column.withName(rename.newName()));
@@ -71,9 +73,14 @@ final class ColumnAlteration {
     }
 
     /** Returns {@code name}. A statement can drop, rename or redefine each column only once. */
-private String claimName(String name) { if (!redefinedNames.add(name)) { throw new SqlException(ErrorCode.BAD_FIELD_ERROR, name, source.getName()); } return name; }
+    private String claimName(String name) {
+        if (!redefinedNames.add(name)) {
+            throw new SqlException(ErrorCode.BAD_FIELD_ERROR, name, source.getName());
+        }
+        return name;
+    }
 
-private void addColumn(AddColumn action) {
+    private void addColumn(AddColumn action) {
         Column column = draft.createColumn(action.column(), context);
         draft.columns.add(column.withSlot(draft.allocateSlot(), ColumnFactory.computeMissingValue(column, context)));
         moveColumn(draft.columns.size() - 1, action.position());

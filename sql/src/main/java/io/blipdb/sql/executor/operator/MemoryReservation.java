@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryReservation implements AutoCloseable {
     private static final long ROW_OVERHEAD_BYTES = 32;
     private static final long HASH_ENTRY_BYTES = 64;
-    private static final long MIN_SPILLED_BYTES = 2 << 20;
 
     private final MemoryAccount account;
     private long reservedBytes;
@@ -23,10 +22,14 @@ public final class MemoryReservation implements AutoCloseable {
     }
 
     public void reserveHashEntry(Object key) {
-        reserveBytes(HASH_ENTRY_BYTES
+        reserveBytes(estimateHashEntryBytes(key));
+    }
+
+    public static long estimateHashEntryBytes(Object key) {
+        return HASH_ENTRY_BYTES
                 + (key instanceof HashKey.CompositeKey composite
                         ? estimateRowSize(composite.parts())
-                        : Values.estimateSizeBytes(key)));
+                        : Values.estimateSizeBytes(key));
     }
 
     public void reserveBytes(long sizeBytes) {
@@ -36,7 +39,7 @@ public final class MemoryReservation implements AutoCloseable {
 
     /** Returns whether the operator should move rows to disk instead of reserving more. */
     public boolean shouldSpill() {
-        return reservedBytes > MIN_SPILLED_BYTES && !account.hasSpareCapacity();
+        return account.shouldSpill(reservedBytes);
     }
 
     public void releaseAll() {

@@ -11,6 +11,8 @@ import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.Decimals;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
+import java.math.BigDecimal;
+import java.util.List;
 
 /** The arithmetic and bitwise operators: their result types, and the choice of integer, decimal or double code. */
 public final class Arithmetic {
@@ -74,10 +76,14 @@ public final class Arithmetic {
                     Operand.asBits(right),
                     new IntegerOperation(operator, leftType.unsigned(), rightType.unsigned(), type.unsigned()));
         }
-        return derivation.apply(
-                Operand.asDecimal(left),
-                Operand.asDecimal(right),
-                (first, second, context) -> operator.applyExactly(first, second, type, context));
+        Operand<BigDecimal> leftOperand = Operand.asDecimal(left);
+        Operand<BigDecimal> rightOperand = Operand.asDecimal(right);
+        // Only for decimals does MySQL skip the right operand, and so its errors, if the left one is NULL.
+        return derivation.build(List.of(left, right), (row, context) -> {
+            BigDecimal first = leftOperand.evaluate(row, context);
+            BigDecimal second = first == null ? null : rightOperand.evaluate(row, context);
+            return first == null || second == null ? null : operator.applyExactly(first, second, type, context);
+        });
     }
 
     private static boolean isResultInteger(NumericOperator operator, SqlType left, SqlType right) {

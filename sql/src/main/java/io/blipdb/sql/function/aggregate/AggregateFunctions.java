@@ -3,6 +3,7 @@ package io.blipdb.sql.function.aggregate;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.operator.HashKey;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
@@ -26,6 +27,10 @@ public final class AggregateFunctions {
 
     /** Binds an aggregate; {@code sortKeys} and {@code separator} apply to GROUP_CONCAT only. */
     public static Aggregate create(Call call, boolean distinct, List<SortKey> sortKeys, String separator) {
+        if (distinct && call.name().equals("count")) {
+            HashKey key = new HashKey(call.arguments());
+            return new Aggregate(SqlType.BIGINT, false, () -> new DistinctCountAccumulator(key));
+        }
         Aggregate aggregate = switch (call.name()) {
             case "count" -> new Aggregate(SqlType.BIGINT, false, () -> new CountAccumulator(call.arguments()));
             case "sum" -> createSum(call, false);

@@ -1,0 +1,48 @@
+# Memory of queries and sessions
+
+## Problem
+
+Only buffered rows were counted. A node exits when its heap is full, and a client could fill it with a few hundred `REPEAT` calls
+or with user variables on many connections. In the other direction, a report that sorted more than a third of the heap failed.
+
+## Computed values
+
+Counting every allocation would fail a long scan of short-lived strings. An expression holds one value at a time, so each call site
+is charged for its largest value, times four for copies. Values under 1 KiB are free, which keeps short statements off the shared counter.
+
+The test was 16 statements with huge values, each sent from 12 connections at once to a node with a 1 GiB heap. The guess that charging
+function results was enough was wrong for four of them:
+
+| Statement | Why it still closed connections | Fix |
+|---|---|---|
+| Two regular expressions of 9 and 20 MB | The compiled pattern is many times its text | 65,535 characters at most |
+| `INTERVAL '1:1:1:...' DAY_SECOND` | Split into 15 million strings | The split stops after the last field |
+| One 1.5 MB value selected 100 times | The row limit is per connection | Rows with several large columns are charged |
+
+User variables and temporary tables outlive their statement. They have a separate limit, or idle sessions could make every sort fail.
+
+## Spilling
+
+There is one mechanism, an external merge sort. A hash operator keeps the keys that it has, and sorts the rows of all later keys by hash
+and key. `DISTINCT` sorts its survivors a second time, by position, because its input may carry the order of an index. A hash join
+writes its sorted build side to a file and reads one block per probe. Partitioning both sides would read sequentially, but the executor
+pushes one outer row at a time and plans rely on that order, so it was not built.
+
+Three million generated rows, a 600 MiB heap, MySQL with default buffers; one run each on a heavily loaded machine. All results were equal.
+
+| Query | MySQL | BlipDB |
+|---|---|---|
+| `ORDER BY` | 7.3 s | 14.0 s |
+| `GROUP BY` | 57 s | 15 s |
+| `DISTINCT` | 42 s | 16 s |
+| Join without an index | 78 s | 51 s |
+
+`COUNT(DISTINCT)` still failed in that run, and now spills too.
+
+## Temporary tables
+
+A hidden replicated table would have needed little code. But each `CREATE` would commit a catalog change on every node, an open
+transaction could not see the table, and a crash would leave it behind. The rows are instead in a sorted map of the session, under
+keyspace ids that no stored table has, and a wrapper of the transaction routes by keyspace. Planner and executors are unchanged.
+The price is that a temporary table must fit in memory and that the planner takes it for empty. Joins of two such tables of 50,000 rows
+took 0.1 s, with or without an index.
