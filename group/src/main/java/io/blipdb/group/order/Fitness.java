@@ -6,13 +6,14 @@ import io.blipdb.group.state.Replica;
 
 /** The bits of {@link Status#fitness}. A more important property has a higher bit, so the values compare as numbers. */
 public final class Fitness {
-    private static final int WELL_CONNECTED = 1;
-    private static final int PRIMARY = 2;
-    private static final int HEALTHY = 4;
-    private static final int CAUGHT_UP = 8;
-    private static final int STAYING = 16;
-    private static final int VOTING = 32;
-
+    private static final int CENTRAL = 1;
+    private static final int WELL_CONNECTED = 2;
+    private static final int PRIMARY = 4;
+    private static final int HEALTHY = 8;
+    private static final int CAUGHT_UP = 16;
+    private static final int STAYING = 32;
+    private static final int VOTING = 64;
+    private static final int SHORT_ROUTES = CENTRAL | WELL_CONNECTED;
     private static final int SENDER_REQUIREMENTS = WELL_CONNECTED | HEALTHY | CAUGHT_UP;
     private static final int SUCCESSOR_REQUIREMENTS = HEALTHY | CAUGHT_UP | STAYING | VOTING;
 
@@ -25,7 +26,8 @@ public final class Fitness {
                 && !replica.getDurability().isStalled(context.timeouts().handoverNanos());
         boolean wellConnected = 2 * (context.messenger().countDirectLinks() + 1)
                 > membership.members().size();
-        return (wellConnected ? WELL_CONNECTED : 0)
+        return (context.messenger().isCentral() ? CENTRAL : 0)
+                | (wellConnected ? WELL_CONNECTED : 0)
                 | (primary ? PRIMARY : 0)
                 | (healthy ? HEALTHY : 0)
                 | (caughtUp ? CAUGHT_UP : 0)
@@ -37,8 +39,16 @@ public final class Fitness {
         return (fitness & SENDER_REQUIREMENTS) == SENDER_REQUIREMENTS;
     }
 
-    static boolean isWellConnected(int fitness) {
-        return (fitness & WELL_CONNECTED) != 0;
+    static boolean hasShortRoutes(int fitness) {
+        return (fitness & SHORT_ROUTES) == SHORT_ROUTES;
+    }
+
+    static boolean isHealthy(int fitness) {
+        return (fitness & HEALTHY) != 0;
+    }
+
+    static int assumeHealthy(int fitness) {
+        return fitness | HEALTHY;
     }
 
     static boolean isLeaving(int fitness) {

@@ -3,7 +3,6 @@ package io.blipdb.group.order;
 import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.Role;
 import io.blipdb.group.format.Status;
-import io.blipdb.group.state.ConditionTimer;
 import io.blipdb.group.state.IntervalTimer;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
@@ -26,7 +25,7 @@ public final class SequencerMonitor {
     private final ProtocolClock clock;
     private final Outbox outbox;
     private final IntervalTimer backoffDecay;
-    private final ConditionTimer unfitTimer;
+    private final ResignationPolicy resignationPolicy;
     private long observedEpoch;
     private long confirmedNanos;
     private long reachableNanos = ProtocolClock.NEVER;
@@ -40,7 +39,7 @@ public final class SequencerMonitor {
         this.outbox = outbox;
         this.backoffDecay = new IntervalTimer(
                 clock, BACKOFF_DECAY_TIMEOUTS * context.timeouts().handoverNanos());
-        this.unfitTimer = new ConditionTimer(clock);
+        this.resignationPolicy = new ResignationPolicy(context);
         this.observedEpoch = replica.getPromisedEpoch();
     }
 
@@ -53,7 +52,7 @@ public final class SequencerMonitor {
         return switch (replica.getRole()) {
             case STARTING, CANDIDATE -> false;
             case FOLLOWER -> suspectsEpochOwner();
-            case SEQUENCER -> shouldResign();
+            case SEQUENCER -> resignationPolicy.shouldResign(getTimeoutNanos());
         };
     }
 
@@ -72,7 +71,7 @@ public final class SequencerMonitor {
         observedEpoch = epoch;
         confirmedNanos = clock.getNowNanos();
         reachableNanos = ProtocolClock.NEVER;
-        unfitTimer.reset();
+        resignationPolicy.onEpochChanged();
     }
 
     private boolean suspectsEpochOwner() {
@@ -110,23 +109,5 @@ public final class SequencerMonitor {
         return ownerStatus.role() == Role.SEQUENCER
                 ? Math.min(getTimeoutNanos(), 2 * context.timeouts().handoverNanos())
                 : getTimeoutNanos();
-    }
-
-    private boolean shouldResign() {
-        int fitness = peers.getLocal().getStatus().fitness();
-        boolean successorExists = false;
-        for (Peer peer : peers.getRemotes()) {
-            successorExists |= peer.isHeard()
-                    && Fitness.justifiesResignation(fitness, peer.getStatus().fitness());
-        }
-        return unfitTimer.hasHeld(successorExists, getResignationDelayNanos(fitness));
-    }
-
-    private long getResignationDelayNanos(int fitness) {
-        if (Fitness.isLeaving(fitness)) {
-            return 0;
-        }
-        // Unlike a stalled disk, these conditions delay every commit, so it waits only for current peer statuses.
-        return clock.isStarved() || !Fitness.isWellConnected(fitness) ? getTimeoutNanos() / 2 : 3 * getTimeoutNanos();
     }
 }

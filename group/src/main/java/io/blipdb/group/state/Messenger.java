@@ -57,6 +57,10 @@ public final class Messenger {
         return transport.isReachable(memberId);
     }
 
+    public boolean isCentral() {
+        return transport.isCentral();
+    }
+
     public int countDirectLinks() {
         return transport.countDirectLinks(peers.getLocal().getId());
     }

@@ -110,6 +110,11 @@ public final class RoutingTransport implements Transport, LinkListener {
     }
 
     @Override
+    public boolean isCentral() {
+        return topology.isCentral();
+    }
+
+    @Override
     public int countDirectLinks(int memberId) {
         Topology current = topology;
         int linkCount = 0;

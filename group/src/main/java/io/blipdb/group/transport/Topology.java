@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.IntStream;
 
 /** An immutable snapshot of all known link states and of the cheapest routes from the local member. */
 public final class Topology {
@@ -69,6 +70,25 @@ public final class Topology {
             }
         }
         return hops;
+    }
+
+    /** See {@link Transport#isCentral}. */
+    boolean isCentral() {
+        int hopCount = countHopsOfLongestRoute();
+        return hopCount <= 2
+                || streamReachableIds()
+                        .allMatch(memberId -> new Topology(memberId, reports).countHopsOfLongestRoute() >= hopCount);
+    }
+
+    private int countHopsOfLongestRoute() {
+        return streamReachableIds()
+                .map(memberId -> listHops(1L << memberId).size())
+                .max()
+                .orElseThrow();
+    }
+
+    private IntStream streamReachableIds() {
+        return IntStream.range(0, MAX_MEMBER_COUNT).filter(this::isReachable);
     }
 
     private void relaxLinks(int fromId, Queue<Integer> improved) {

@@ -35,6 +35,9 @@ public interface Transport {
     /** Returns whether a route to the member is known to carry packets in both directions. */
     boolean isReachable(int memberId);
 
+    /** Returns false if a route of the local member needs several relays, and another member's longest is shorter. */
+    boolean isCentral();
+
     /** Returns how many stable direct links the member, which may be the local one, is known to have. */
     int countDirectLinks(int memberId);
 }

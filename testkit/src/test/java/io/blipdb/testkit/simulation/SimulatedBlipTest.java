@@ -98,6 +98,15 @@ class SimulatedBlipTest {
         }
     }
 
+    @Test
+    void chainMovesTheSequencerToItsMiddle() {
+        try (var test = new ScriptedCluster(9)) {
+            Runnable repair = test.network.cutLinks(PartialCut.CHAIN::isLinkCut);
+            assertThat(countHandovers(test, repair, 1000)).isOne();
+            assertThat(test.getSequencer().getId()).isEqualTo(4);
+        }
+    }
+
     @ParameterizedTest
     @EnumSource
     void partialCutThatOutlastsTheEvictionTimeoutSettlesAndKeepsEveryNodeServing(PartialCut cut) {

@@ -91,6 +91,11 @@ final class NodeTransport implements Transport, Links {
     }
 
     @Override
+    public boolean isCentral() {
+        return true;
+    }
+
+    @Override
     public int countDirectLinks(int memberId) {
         return peerIds.cardinality() - 1;
     }
