@@ -20,10 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox {
     /** A message is accepted while less than this is waiting, so the bound is this plus one message. */
     private static final long MAX_WAITING_BYTES = 512 << 20;
-    /**
-     * A large message keeps its window full, and later entries wait for that much on every link. It also stays below
-     * the transport's send buffer, because a follower whose link is full misses the payload and must fetch it.
-     */
+    /** A large message keeps its window full, and later entries wait for that much on every link. */
     private static final int LARGE_MESSAGE_WINDOW_BYTES = 768 << 10;
 
     private record Broadcast(byte[] payload, Object context) {}
@@ -163,10 +160,9 @@ public final class Outbox {
         messenger.sendMessage(multicast ? local.getId() : sequencer.getId(), submission);
     }
 
-    private boolean acceptsPayloads(Peer follower) {
-        return follower.isHeard()
-                && follower.getStatus().acceptingStream()
-                && context.messenger().isWritable(follower.getId());
+    /** A full link is no reason to skip a follower, which would then have to request the payload. */
+    private static boolean acceptsPayloads(Peer follower) {
+        return follower.isHeard() && follower.getStatus().acceptingStream();
     }
 
     /** Asks whether the last fragment arrived. Resending blindly would keep a slow link full of duplicates. */

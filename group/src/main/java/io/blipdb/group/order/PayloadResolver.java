@@ -20,9 +20,9 @@ import java.util.Map;
  * then fetches. See journal/payload-dissemination.md.
  */
 public final class PayloadResolver {
-    private static final int CHUNK_TIMEOUT_HEARTBEATS = 3;
+    private static final long MAX_QUEUED_BYTES = 16 << 20;
 
-    private record Chunk(Peer sender, Message.Entries entries, long receivedNanos) {}
+    private record Chunk(Peer sender, Message.Entries entries, int sizeBytes, long receivedNanos) {}
 
     private final NodeContext context;
     private final ProtocolClock clock;
@@ -31,6 +31,8 @@ public final class PayloadResolver {
     private final PayloadCache cache = new PayloadCache();
     private final Deque<Chunk> chunks = new ArrayDeque<>();
     private final Map<Integer, Origin> originsById = new HashMap<>();
+    private long queuedBytes;
+    private long progressNanos;
 
     public PayloadResolver(NodeContext context, CatchUp catchUp) {
         this.context = context;
@@ -54,7 +56,8 @@ public final class PayloadResolver {
 
     public void onEntries(Peer sender, Message.Entries entries) {
         if (entries.streamed()) {
-            chunks.add(new Chunk(sender, entries, clock.getNowNanos()));
+            chunks.add(new Chunk(sender, entries, entries.computeSizeBytes(), clock.getNowNanos()));
+            queuedBytes += chunks.getLast().sizeBytes();
             catchUp.recordStreamActivity();
         } else {
             catchUp.onEntries(sender, entries);
@@ -70,20 +73,26 @@ public final class PayloadResolver {
             Chunk chunk = chunks.getFirst();
             chunk.entries().entries().replaceAll(cache::resolveEntry);
             if (chunk.entries().entries().stream().noneMatch(entry -> Payloads.isReference(entry.payload()))) {
+                progressNanos = clock.getNowNanos();
                 catchUp.onEntries(chunk.sender(), chunk.entries());
             } else if (!isObsolete(chunk)) {
                 requestOverduePayloads(chunk);
                 return;
             }
-            chunks.removeFirst();
+            queuedBytes -= chunks.removeFirst().sizeBytes();
         }
     }
 
+    /** The timeouts are long because a fetch repeats every payload of the chunk, which congests a slow link further. */
     private boolean isObsolete(Chunk chunk) {
         LogEntry last = chunk.entries().entries().getLast();
         return last.epoch() < context.replica().getPromisedEpoch()
                 || context.replica().containsPosition(new LogPosition(last.epoch(), last.seqno()))
-                || clock.hasElapsed(chunk.receivedNanos(), CHUNK_TIMEOUT_HEARTBEATS * heartbeatNanos);
+                || queuedBytes > MAX_QUEUED_BYTES
+                || clock.hasElapsed(chunk.receivedNanos(), context.timeouts().contactNanos())
+                || clock.hasElapsed(
+                        Math.max(chunk.receivedNanos(), progressNanos),
+                        2 * context.timeouts().handoverNanos());
     }
 
     /** A request also covers the later chunks, which probably lack the same origin's payloads. */
@@ -104,7 +113,7 @@ public final class PayloadResolver {
 
     /** What has arrived from one origin, which distinguishes a lost payload from one that is still in a queue. */
     private final class Origin {
-        private final IntervalTimer requestTimer = new IntervalTimer(clock, 2 * heartbeatNanos);
+        private final IntervalTimer requestTimer = new IntervalTimer(clock, 4 * heartbeatNanos);
         private long lastCounter;
         private long receivedNanos = ProtocolClock.NEVER;
 
