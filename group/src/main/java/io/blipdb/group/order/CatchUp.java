@@ -29,6 +29,9 @@ public final class CatchUp {
     private final List<Peer> sources = new ArrayList<>();
     private boolean beyondRetention;
 
+    /** Whether nothing has happened since the last streamed entries that could have lost later ones. */
+    private boolean streamIntact;
+
     public CatchUp(NodeContext context) {
         this.context = context;
         this.replica = context.replica();
@@ -56,19 +59,23 @@ public final class CatchUp {
 
     /** Postpones fetching the end of the log, which the stream is about to supply. */
     void recordStreamActivity() {
+        streamIntact = true;
         streamIdleTimer.reset();
     }
 
     public void onEntries(Peer sender, Message.Entries entries) {
-        if (entries.streamed()) {
-            recordStreamActivity();
-        } else {
+        if (streamIntact) {
+            // The stream may be queued behind fetched entries.
+            streamIdleTimer.reset();
+        }
+        if (!entries.streamed()) {
             window.onReply(sender, entries);
         }
         buffer.addEntries(entries);
     }
 
     public void onPathChanged(int memberId) {
+        streamIntact = false;
         window.cancelRequests(memberId);
     }
 
@@ -81,8 +88,7 @@ public final class CatchUp {
         buffer.drainToLog();
         selectSources();
         boolean behind = !sources.isEmpty();
-        // A status can overtake the streamed entries that it announces, so the stream gets a moment to deliver them.
-        boolean streamIdle = streamIdleTimer.hasHeld(behind, context.timeouts().heartbeatNanos());
+        boolean streamIdle = streamIdleTimer.hasHeld(behind, updateStreamTimeoutNanos());
         long nextSeqno = findNextSeqno();
         beyondRetention = unavailableTimer.hasHeld(
                 behind && chooseSource(nextSeqno) == null, context.timeouts().contactNanos());
@@ -92,6 +98,18 @@ public final class CatchUp {
             window.expireRequests();
             requestMissingRanges(nextSeqno, streamIdle || replica.getRole() == Role.CANDIDATE);
         }
+    }
+
+    /**
+     * A status overtakes the streamed entries that it announces. Fetching them while they are merely queued would
+     * double the traffic on a link that is already congested, and keep it so.
+     */
+    private long updateStreamTimeoutNanos() {
+        Peer sequencer = context.findSequencer();
+        streamIntact &= sequencer != null && context.messenger().isReachable(sequencer.getId()) && isAcceptingStream();
+        return streamIntact
+                ? context.timeouts().handoverNanos()
+                : context.timeouts().heartbeatNanos();
     }
 
     /** Selects the better logs that end in the highest epoch. They are prefixes of one another. */
