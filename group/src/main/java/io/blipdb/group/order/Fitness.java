@@ -13,7 +13,6 @@ public final class Fitness {
     private static final int CAUGHT_UP = 16;
     private static final int STAYING = 32;
     private static final int VOTING = 64;
-    private static final int SHORT_ROUTES = CENTRAL | WELL_CONNECTED;
     private static final int SENDER_REQUIREMENTS = WELL_CONNECTED | HEALTHY | CAUGHT_UP;
     private static final int SUCCESSOR_REQUIREMENTS = HEALTHY | CAUGHT_UP | STAYING | VOTING;
 
@@ -37,10 +36,6 @@ public final class Fitness {
 
     static boolean isReliableSender(int fitness) {
         return (fitness & SENDER_REQUIREMENTS) == SENDER_REQUIREMENTS;
-    }
-
-    static boolean hasShortRoutes(int fitness) {
-        return (fitness & SHORT_ROUTES) == SHORT_ROUTES;
     }
 
     static boolean isHealthy(int fitness) {

@@ -56,7 +56,9 @@ final class ResignationPolicy {
         if (Fitness.isLeaving(fitness)) {
             return 0;
         }
-        // Unlike a stalled disk, these conditions delay every commit, so it waits only for current peer statuses.
-        return context.clock().isStarved() || !Fitness.hasShortRoutes(fitness) ? timeoutNanos / 2 : 3 * timeoutNanos;
+        // Starvation and loss on every link delay commits far more than a stalled disk or a relay does.
+        return context.clock().isStarved() || context.messenger().countDirectLinks() == 0
+                ? timeoutNanos / 2
+                : 3 * timeoutNanos;
     }
 }
