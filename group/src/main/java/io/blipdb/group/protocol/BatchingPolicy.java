@@ -17,6 +17,9 @@ final class BatchingPolicy {
     private static final double FULL_ENTRIES_PER_SECOND = 30_000;
     private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
+    /** Each iteration costs a packet per peer, so the interval grows in proportion above this number of peers. */
+    private static final double BASE_PEER_COUNT = 4;
+
     private final NodeContext context;
     private long sampleNanos;
     private long sampleSeqno;
@@ -40,7 +43,8 @@ final class BatchingPolicy {
         double entriesPerSecond = (seqno - sampleSeqno) * 1e9 / elapsedNanos;
         double load =
                 (entriesPerSecond - START_ENTRIES_PER_SECOND) / (FULL_ENTRIES_PER_SECOND - START_ENTRIES_PER_SECOND);
-        intervalNanos = (long) (Math.clamp(load, 0, 1) * MAX_INTERVAL_NANOS);
+        double peerFactor = Math.clamp(context.peers().getRemotes().size() / BASE_PEER_COUNT, 1, 2);
+        intervalNanos = (long) (Math.clamp(load, 0, 1) * peerFactor * MAX_INTERVAL_NANOS);
         sampleNanos += elapsedNanos;
         sampleSeqno = seqno;
     }
