@@ -27,6 +27,7 @@ final class PeerLink {
     private static final int FALLBACK_REDIAL_TICK_COUNT = 2400;
 
     private static final int FALLBACK_DIAL_TICK_COUNT = 200;
+    private static final long MAX_UNSENT_CONTROL_BYTES = 128 << 10;
 
     private final LinkContext context;
     private final int neighborId;
@@ -112,6 +113,9 @@ final class PeerLink {
                 channel,
                 handshake.processId(),
                 context.repairSocket().startRepair(channel, this::getRemotePort, handshake.repairToken()));
+        if (trafficClass == TrafficClass.CONTROL && channel.isOpen()) {
+            SocketBackend.limitUnsentBytes(channel.config(), MAX_UNSENT_CONTROL_BYTES);
+        }
         if (connection.wasDialedLocally()) {
             dialer.completeAttempt(channel);
             connections.stream().filter(Connection::wasDialedLocally).forEach(Connection::close);

@@ -30,7 +30,9 @@ public final class SocketBackend {
     private static final ChannelOption<Integer> TCP_RTO_MIN_US =
             new IntegerUnixChannelOption("TCP_RTO_MIN_US", IPPROTO_TCP, 45);
     private static final int MIN_RETRANSMISSION_TIMEOUT_MICROS = 8000;
-    private static final long MAX_UNSENT_BYTES = 128 << 10;
+
+    /** Enough to keep a fast link busy while the event loop waits for a CPU. */
+    private static final long MAX_UNSENT_BYTES = 1 << 20;
 
     private SocketBackend() {}
 
@@ -47,10 +49,14 @@ public final class SocketBackend {
         return Epoll.isAvailable();
     }
 
+    static void limitUnsentBytes(ChannelConfig config, long limitBytes) {
+        config.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, limitBytes);
+    }
+
     /** Limits the unsent bytes and makes TCP retransmit early. An NIO channel ignores these options. */
     static void setLinuxOptions(ChannelConfig config) {
         try {
-            config.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
+            limitUnsentBytes(config, MAX_UNSENT_BYTES);
             config.setOption(TCP_THIN_LINEAR_TIMEOUTS, 1);
             config.setOption(TCP_RTO_MIN_US, MIN_RETRANSMISSION_TIMEOUT_MICROS);
         } catch (ChannelException e) {
