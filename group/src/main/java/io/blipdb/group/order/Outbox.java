@@ -111,9 +111,13 @@ public final class Outbox {
 
     public void flushOutput() {
         fillWindow();
-        Peer sequencer = context.findSequencer();
+        // Submitting to a candidate overlaps the resend with the sync of the promises.
+        Peer sequencer = context.findClaimant();
         if (sequencer == null) {
             return;
+        }
+        if (context.findSequencer() == null) {
+            epochStartNanos = context.clock().getNowNanos();
         }
         if (epoch != context.replica().getPromisedEpoch()) {
             epoch = context.replica().getPromisedEpoch();

@@ -14,18 +14,27 @@ import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
 import io.blipdb.group.state.Replica;
 import io.blipdb.group.state.Timeouts;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Assigns seqnos to submitted fragments. It drops duplicates only within its own epoch: {@link DeliveryFilter} drops the
  * rest, so a new sequencer needs no state from its predecessor.
  */
 public final class Sequencer {
+    private static final int MAX_EARLY_SUBMISSION_COUNT = 256;
+
+    private record EarlySubmission(Peer origin, Message.Submission submission) {}
+
     private final NodeContext context;
     private final Replica replica;
     private final EntryStreamer streamer;
     private final long[] joinViewIds = new long[Member.ID_LIMIT];
     private final long[] orderedCounters = new long[Member.ID_LIMIT];
+
+    /** What arrived while this member was a candidate. */
+    private final List<EarlySubmission> earlySubmissions = new ArrayList<>();
 
     public Sequencer(NodeContext context, EntryStreamer streamer) {
         this.context = context;
@@ -36,6 +45,8 @@ public final class Sequencer {
     void startEpoch(byte[] firstPayload) {
         Arrays.fill(joinViewIds, Session.NONE);
         appendPayload(firstPayload, false);
+        earlySubmissions.forEach(early -> orderSubmission(early.origin(), early.submission()));
+        earlySubmissions.clear();
     }
 
     public void appendMembership(Membership membership) {
@@ -43,6 +54,16 @@ public final class Sequencer {
     }
 
     public void onSubmission(Peer origin, Message.Submission submission) {
+        if (replica.getRole() != Role.CANDIDATE) {
+            earlySubmissions.clear();
+            orderSubmission(origin, submission);
+        } else if (submission.epoch() == replica.getPromisedEpoch()
+                && earlySubmissions.size() < MAX_EARLY_SUBMISSION_COUNT) {
+            earlySubmissions.add(new EarlySubmission(origin, submission));
+        }
+    }
+
+    private void orderSubmission(Peer origin, Message.Submission submission) {
         long joinViewId = Payloads.getJoinViewId(submission.fragments().getFirst());
         if (replica.getRole() != Role.SEQUENCER
                 || submission.epoch() != replica.getPromisedEpoch()

@@ -10,6 +10,7 @@ import io.blipdb.group.log.Log;
 import io.blipdb.group.transport.Transport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -52,12 +53,21 @@ public record NodeContext(
 
     /** Returns the owner of the promised epoch if it is known to have won that epoch. */
     public @Nullable Peer findSequencer() {
+        return findEpochOwner(role -> role == Role.SEQUENCER);
+    }
+
+    /** Returns the owner of the promised epoch if it is known to be its sequencer or a candidate for it. */
+    public @Nullable Peer findClaimant() {
+        return findEpochOwner(Role::claimsEpoch);
+    }
+
+    private @Nullable Peer findEpochOwner(Predicate<Role> roleCondition) {
         long epoch = replica.getPromisedEpoch();
         Peer owner = peers.getPeer(Epochs.getOwnerId(epoch));
-        boolean elected = owner.isLocal()
-                ? replica.getRole() == Role.SEQUENCER
-                : owner.getStatus().role() == Role.SEQUENCER
+        boolean matches = owner.isLocal()
+                ? roleCondition.test(replica.getRole())
+                : roleCondition.test(owner.getStatus().role())
                         && owner.getStatus().promisedEpoch() == epoch;
-        return elected ? owner : null;
+        return matches ? owner : null;
     }
 }
