@@ -59,7 +59,7 @@ final class ReplicaLoader {
         if (config.forceNewCluster()) {
             forceNewCluster(replica);
         }
-        checkNotForeignSingleMember(replica.getMembership());
+        checkNotForeignSingleMember(replica.getMembership(), replica.getIncarnation());
         return replica;
     }
 
@@ -97,11 +97,14 @@ final class ReplicaLoader {
                 Long.toHexString(metadata.clusterId()));
     }
 
-    /** Such a directory needs no peer for a quorum, so it would serve its data whatever cluster the peers belong to. */
-    private void checkNotForeignSingleMember(Membership membership) {
+    /**
+     * Such a directory needs no peer for a quorum, so it would serve its data whatever cluster the peers belong to. A
+     * restored copy has no vote, and waits for them.
+     */
+    private void checkNotForeignSingleMember(Membership membership, long incarnation) {
         boolean wasAlwaysAlone = membership.configurationVersion() == 0
                 && membership.members().size() == 1
-                && membership.isConfigured(config.localId());
+                && membership.isVoter(config.localId(), incarnation);
         checkState(
                 !wasAlwaysAlone || config.members().size() == 1,
                 "the data directory belongs to cluster %s, which has one member, but the configuration lists %s;"

@@ -61,7 +61,13 @@ class DataDirectoryTest {
     void directoryOfASingleNodeClusterIsRefusedInALargerOne() throws Exception {
         try (LocalCluster cluster = Operator.createCluster(directory, 3)) {
             LocalNode node = cluster.getNode("node1");
-            extractFixture(listFixtures().getLast(), node);
+            try (LocalCluster single = Operator.createCluster(directory.resolve("single"), 1)) {
+                single.start();
+                single.kill();
+                Files.move(
+                        single.getNode("node1").getConfig().dataDirectory(),
+                        node.getConfig().dataDirectory());
+            }
             node.start();
 
             assertThatThrownBy(() -> node.awaitReady(LocalCluster.READY_TIMEOUT))
