@@ -29,6 +29,7 @@ final class Connection {
         this.channel = channel;
         this.remoteProcessId = remoteProcessId;
         this.repair = repair;
+        channel.config().setAllocator(ResidentBufferPool.getAllocator());
         // Above the water mark TLS stops encrypting, which would leave the repair nothing to send.
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(QUEUE_LIMIT_BYTES, QUEUE_LIMIT_BYTES));
     }
