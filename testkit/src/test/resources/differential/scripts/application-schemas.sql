@@ -34,3 +34,9 @@ ALTER TABLE migrated MODIFY day BIGINT, DROP day
 ALTER TABLE migrated MODIFY flag VARCHAR(1), MODIFY setting JSON, MODIFY level ENUM('9', '5')
 SELECT * FROM migrated
 SELECT partition_name FROM information_schema.partitions WHERE table_schema = DATABASE() AND table_name = 'migrated'
+CREATE VIEW priced_orders AS SELECT o.id, o.total AS net, o.total * 1.2 AS total FROM orders o WHERE o.id < 4 ORDER BY o.day
+UPDATE priced_orders p SET net = p.total + 1 WHERE total > 59
+UPDATE priced_orders SET total = 1
+INSERT INTO priced_orders (id, net) VALUES (9, 9)
+DELETE FROM priced_orders WHERE EXISTS (SELECT 1 FROM migrated m WHERE m.id = 1 AND total < 3)
+SELECT * FROM orders

@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.sql.account.Privilege;
@@ -20,17 +21,18 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A view that selects distinct columns of one base table, so that each of its rows is a row of that table.
+ * A view that only filters and projects one base table, so that each of its rows is a row of that table.
  *
  * @param alias the name of {@code table} in {@code condition}
- * @param columnPositions the position in {@code table} of each column of the view
+ * @param columnPositions the position in {@code table} of each column of the view, or -1 for a computed one
+ * @param ordered whether the view has ORDER BY
  */
 public record UpdatableView(
         View view,
         Table table,
         String alias,
         List<Integer> columnPositions,
-        @Nullable ExpressionNode condition) {
+        List<ExpressionNode> columnValues, @Nullable ExpressionNode condition, boolean ordered) {
     /** Returns null unless {@code name} is such a view. */
     public static @Nullable UpdatableView find(QualifiedName name, Catalog catalog) {
         View view = catalog.findView(name);
@@ -40,7 +42,7 @@ public record UpdatableView(
         Query query = SqlParser.parseQuery(view.queryText());
         if (query.with() != null
                 || query.limit() != null
-                || !query.orderBy().isEmpty()
+                
                 || !(query.body() instanceof QueryBody.Select select)
                 || !onlyFiltersRows(select)
                 || !(select.from().getFirst() instanceof TableReference.NamedTable source)) {
@@ -50,14 +52,11 @@ public record UpdatableView(
         if (table == null || table.isTemporary()) {
             return null;
         }
-        List<Integer> positions = select.items().stream()
-                .map(item -> findColumnPosition(item, table))
-                .toList();
-        return positions.contains(-1) || Set.copyOf(positions).size() < positions.size()
-                ? null
-                : new UpdatableView(
-                        view, table, requireNonNullElse(source.alias(), table.getName()), positions, select.where());
-    }
+        List<ExpressionNode> values = select.items().stream().map(item -> ((SelectItem.SingleColumn) item).expression()).toList();
+List<Integer> positions = values.stream().map(value -> value instanceof ExpressionNode.ColumnReference column ? table.findColumnPosition(column.name()) : -1).toList();
+boolean repeatsColumn = positions.stream().anyMatch(position -> position >= 0 && Collections.frequency(positions, position) > 1);
+boolean readsOtherRows = values.stream().anyMatch(value -> ExpressionNodes.containsMatch(value, node -> ExpressionNodes.hasQuery(node) || ExpressionNodes.combinesRows(node)));
+return repeatsColumn || readsOtherRows ? null : new UpdatableView(view, table, requireNonNullElse(source.alias(), table.getName()), positions, values, select.where(), !query.orderBy().isEmpty()); }
 
     /** Returns the view's name of the table column at {@code position}, or null if the view omits it. */
     public @Nullable String findColumnName(int position) {
@@ -80,10 +79,5 @@ public record UpdatableView(
                         || !ExpressionNodes.containsMatch(select.where(), ExpressionNodes::hasQuery));
     }
 
-    private static int findColumnPosition(SelectItem item, Table table) {
-        return item instanceof SelectItem.SingleColumn single
-                        && single.expression() instanceof ExpressionNode.ColumnReference column
-                ? table.findColumnPosition(column.name())
-                : -1;
-    }
+    
 }

@@ -69,7 +69,8 @@ class DifferentialTest {
 
     @AfterEach
     void closeConnections() throws SQLException {
-        servers.close();
+        // Without this, a run of many seeds slows down as the catalog grows.
+servers.compareStatement("DROP DATABASE " + database, Detail.TYPES); servers.close();
     }
 
     @ParameterizedTest

@@ -50,7 +50,7 @@ final class TargetTables {
 
     static SqlException createViewError() {
         return SqlException.unsupported(
-                "writing to a system table, a joined view, or a view that does more than select rows and columns of one table");
+                "writing to a system table, a joined view, or a view that combines rows or has a subquery");
     }
 
     /** Decodes the current row of {@code source}, and charges the statement for keeping it. */

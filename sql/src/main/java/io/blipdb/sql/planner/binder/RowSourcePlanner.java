@@ -1,5 +1,11 @@
 package io.blipdb.sql.planner.binder;
 
+import java.util.TreeMap;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.planner.optimizer.Conjunct;
+import java.util.Map;
+import io.blipdb.sql.expression.Operand;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
@@ -45,7 +51,8 @@ public final class RowSourcePlanner {
     private final BlockScope scope;
     private final FromBinder from;
     private final Set<SourceTable> targets = new HashSet<>();
-    private Scope extension = Scope.EMPTY;
+    private final Map<String, Conjunct.Operand> computedViewColumns = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+private boolean hasViewOrder; private Scope extension = Scope.EMPTY;
 
     public RowSourcePlanner(PlanningContext context, @Nullable With with, List<TableReference> references) {
         this.state = new PlanningState(context);
@@ -61,7 +68,9 @@ public final class RowSourcePlanner {
             @Override
             @Nullable
             Expression bindLocalName(ExpressionNode.ColumnReference reference, boolean isInSubquery) {
-                Expression special = isInSubquery ? extension.bindSpecial(reference) : null;
+                Conjunct.Operand computed = findComputedColumn(reference);
+if (computed != null) { queries.markDependencies(this, computed.dependencies()); return computed.expression(); }
+Expression special = isInSubquery ? extension.bindSpecial(reference) : null;
                 if (special == null) {
                     return super.bindLocalName(reference, isInSubquery);
                 }
@@ -94,12 +103,19 @@ public final class RowSourcePlanner {
         TableName baseName =
                 new TableName(view.table().getDatabaseName(), view.table().getName());
         from.addReferences(List.of(new TableReference.NamedTable(baseName, view.alias(), reference.indexHints())));
-        from.addWhere(view.condition());
+        from.addWhere(view.condition()); hasViewOrder = view.ordered();
+for (int index = 0; index < view.columnValues().size(); index++) { if (view.columnPositions().get(index) < 0) {
+computedViewColumns.put(view.view().columnNames().get(index), scope.bindOperand(view.columnValues().get(index))); } }
         presentAsView(view, requireNonNullElse(reference.alias(), name.name()));
         return true;
     }
 
-    /** Makes later expressions see the only table as {@code view}. */
+    private Conjunct.@Nullable Operand findComputedColumn(ExpressionNode.ColumnReference reference) {
+Conjunct.Operand computed = computedViewColumns.get(reference.name());
+return computed == null || reference.table() == null || from.getTables().getFirst().matchesName(new TableName(reference.database(), reference.table())) ? computed : null;
+}
+
+/** Makes later expressions see the only table as {@code view}. */
     public void presentAsView(UpdatableView view, String alias) {
         SourceTable table = Iterables.getOnlyElement(from.getTables());
         table.presentAsView(view, alias);
@@ -139,7 +155,8 @@ public final class RowSourcePlanner {
     /** Finds a column without recording that it is read. */
     public TableColumn resolveColumn(ExpressionNode.ColumnReference reference) {
         scope.setClause(Clause.VALUES);
-        return scope.getColumn(reference);
+        if (findComputedColumn(reference) != null) { throw new SqlException(ErrorCode.NONUPDATEABLE_COLUMN, reference.name()); }
+return scope.getColumn(reference);
     }
 
     /** Locks the matching rows of a base table exclusively, and keeps their keys and stored values in the frame. */
@@ -159,7 +176,8 @@ public final class RowSourcePlanner {
     }
 
     public PlannedRows plan(@Nullable ExpressionNode where, List<OrderItem> orderBy, @Nullable Limit limit) {
-        from.addWhere(where);
+        if (hasViewOrder && limit != null && orderBy.isEmpty()) { throw SqlException.unsupported("LIMIT without ORDER BY in a write to a view that has ORDER BY"); }
+from.addWhere(where);
         scope.setClause(Clause.ORDER_BY);
         List<SortKey> order = orderBy.stream()
                 .map(item -> new SortKey(scope.bindExpression(item.expression()), item.descending()))
