@@ -1,6 +1,5 @@
 package io.blipdb.sql.planner;
 
-import java.util.Collections;
 import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.sql.account.Privilege;
@@ -16,8 +15,8 @@ import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.TableReference;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +31,9 @@ public record UpdatableView(
         Table table,
         String alias,
         List<Integer> columnPositions,
-        List<ExpressionNode> columnValues, @Nullable ExpressionNode condition, boolean ordered) {
+        List<ExpressionNode> columnValues,
+        @Nullable ExpressionNode condition,
+        boolean ordered) {
     /** Returns null unless {@code name} is such a view. */
     public static @Nullable UpdatableView find(QualifiedName name, Catalog catalog) {
         View view = catalog.findView(name);
@@ -42,7 +43,6 @@ public record UpdatableView(
         Query query = SqlParser.parseQuery(view.queryText());
         if (query.with() != null
                 || query.limit() != null
-                
                 || !(query.body() instanceof QueryBody.Select select)
                 || !onlyFiltersRows(select)
                 || !(select.from().getFirst() instanceof TableReference.NamedTable source)) {
@@ -52,11 +52,30 @@ public record UpdatableView(
         if (table == null || table.isTemporary()) {
             return null;
         }
-        List<ExpressionNode> values = select.items().stream().map(item -> ((SelectItem.SingleColumn) item).expression()).toList();
-List<Integer> positions = values.stream().map(value -> value instanceof ExpressionNode.ColumnReference column ? table.findColumnPosition(column.name()) : -1).toList();
-boolean repeatsColumn = positions.stream().anyMatch(position -> position >= 0 && Collections.frequency(positions, position) > 1);
-boolean readsOtherRows = values.stream().anyMatch(value -> ExpressionNodes.containsMatch(value, node -> ExpressionNodes.hasQuery(node) || ExpressionNodes.combinesRows(node)));
-return repeatsColumn || readsOtherRows ? null : new UpdatableView(view, table, requireNonNullElse(source.alias(), table.getName()), positions, values, select.where(), !query.orderBy().isEmpty()); }
+        List<ExpressionNode> values = select.items().stream()
+                .map(item -> ((SelectItem.SingleColumn) item).expression())
+                .toList();
+        List<Integer> positions = values.stream()
+                .map(value -> value instanceof ExpressionNode.ColumnReference column
+                        ? table.findColumnPosition(column.name())
+                        : -1)
+                .toList();
+        boolean repeatsColumn = positions.stream()
+                .anyMatch(position -> position >= 0 && Collections.frequency(positions, position) > 1);
+        boolean readsOtherRows = values.stream()
+                .anyMatch(value -> ExpressionNodes.containsMatch(
+                        value, node -> ExpressionNodes.hasQuery(node) || ExpressionNodes.combinesRows(node)));
+        return repeatsColumn || readsOtherRows
+                ? null
+                : new UpdatableView(
+                        view,
+                        table,
+                        requireNonNullElse(source.alias(), table.getName()),
+                        positions,
+                        values,
+                        select.where(),
+                        !query.orderBy().isEmpty());
+    }
 
     /** Returns the view's name of the table column at {@code position}, or null if the view omits it. */
     public @Nullable String findColumnName(int position) {
@@ -78,6 +97,4 @@ return repeatsColumn || readsOtherRows ? null : new UpdatableView(view, table, r
                 && (select.where() == null
                         || !ExpressionNodes.containsMatch(select.where(), ExpressionNodes::hasQuery));
     }
-
-    
 }

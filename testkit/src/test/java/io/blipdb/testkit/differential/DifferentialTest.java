@@ -70,7 +70,8 @@ class DifferentialTest {
     @AfterEach
     void closeConnections() throws SQLException {
         // Without this, a run of many seeds slows down as the catalog grows.
-servers.compareStatement("DROP DATABASE " + database, Detail.TYPES); servers.close();
+        servers.compareStatement("DROP DATABASE " + database, Detail.TYPES);
+        servers.close();
     }
 
     @ParameterizedTest

@@ -54,8 +54,10 @@ final class InsertPlanner {
         this.target = planner.addRowImage(table, table.getName());
         this.frameOffset = target.getOffset();
         if (view != null) {
-            if (view.columnPositions().contains(-1)) { throw new SqlException(ErrorCode.NON_INSERTABLE_TABLE, name.name()); }
-planner.presentAsView(view, name.name());
+            if (view.columnPositions().contains(-1)) {
+                throw new SqlException(ErrorCode.NON_INSERTABLE_TABLE, name.name());
+            }
+            planner.presentAsView(view, name.name());
             writer.getRules().addCheckOption(view);
         }
         planner.requirePrivilege(Privilege.INSERT, target);

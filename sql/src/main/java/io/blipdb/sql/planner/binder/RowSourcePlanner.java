@@ -1,11 +1,5 @@
 package io.blipdb.sql.planner.binder;
 
-import java.util.TreeMap;
-import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.planner.optimizer.Conjunct;
-import java.util.Map;
-import io.blipdb.sql.expression.Operand;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
@@ -15,6 +9,8 @@ import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.operator.RowLimit;
 import io.blipdb.sql.executor.operator.SortKey;
@@ -30,6 +26,7 @@ import io.blipdb.sql.planner.PlanningContext;
 import io.blipdb.sql.planner.SourceTable;
 import io.blipdb.sql.planner.TableColumn;
 import io.blipdb.sql.planner.UpdatableView;
+import io.blipdb.sql.planner.optimizer.Conjunct;
 import io.blipdb.sql.planner.optimizer.Dependencies;
 import io.blipdb.sql.planner.optimizer.Explanation;
 import io.blipdb.sql.planner.optimizer.PlanningState;
@@ -38,7 +35,9 @@ import io.blipdb.sql.planner.optimizer.Relation;
 import io.blipdb.sql.planner.optimizer.StoredRelation;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +51,8 @@ public final class RowSourcePlanner {
     private final FromBinder from;
     private final Set<SourceTable> targets = new HashSet<>();
     private final Map<String, Conjunct.Operand> computedViewColumns = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-private boolean hasViewOrder; private Scope extension = Scope.EMPTY;
+    private boolean hasViewOrder;
+    private Scope extension = Scope.EMPTY;
 
     public RowSourcePlanner(PlanningContext context, @Nullable With with, List<TableReference> references) {
         this.state = new PlanningState(context);
@@ -69,8 +69,11 @@ private boolean hasViewOrder; private Scope extension = Scope.EMPTY;
             @Nullable
             Expression bindLocalName(ExpressionNode.ColumnReference reference, boolean isInSubquery) {
                 Conjunct.Operand computed = findComputedColumn(reference);
-if (computed != null) { queries.markDependencies(this, computed.dependencies()); return computed.expression(); }
-Expression special = isInSubquery ? extension.bindSpecial(reference) : null;
+                if (computed != null) {
+                    queries.markDependencies(this, computed.dependencies());
+                    return computed.expression();
+                }
+                Expression special = isInSubquery ? extension.bindSpecial(reference) : null;
                 if (special == null) {
                     return super.bindLocalName(reference, isInSubquery);
                 }
@@ -103,19 +106,31 @@ Expression special = isInSubquery ? extension.bindSpecial(reference) : null;
         TableName baseName =
                 new TableName(view.table().getDatabaseName(), view.table().getName());
         from.addReferences(List.of(new TableReference.NamedTable(baseName, view.alias(), reference.indexHints())));
-        from.addWhere(view.condition()); hasViewOrder = view.ordered();
-for (int index = 0; index < view.columnValues().size(); index++) { if (view.columnPositions().get(index) < 0) {
-computedViewColumns.put(view.view().columnNames().get(index), scope.bindOperand(view.columnValues().get(index))); } }
+        from.addWhere(view.condition());
+        hasViewOrder = view.ordered();
+        for (int index = 0; index < view.columnValues().size(); index++) {
+            if (view.columnPositions().get(index) < 0) {
+                computedViewColumns.put(
+                        view.view().columnNames().get(index),
+                        scope.bindOperand(view.columnValues().get(index)));
+            }
+        }
         presentAsView(view, requireNonNullElse(reference.alias(), name.name()));
         return true;
     }
 
     private Conjunct.@Nullable Operand findComputedColumn(ExpressionNode.ColumnReference reference) {
-Conjunct.Operand computed = computedViewColumns.get(reference.name());
-return computed == null || reference.table() == null || from.getTables().getFirst().matchesName(new TableName(reference.database(), reference.table())) ? computed : null;
-}
+        Conjunct.Operand computed = computedViewColumns.get(reference.name());
+        return computed == null
+                        || reference.table() == null
+                        || from.getTables()
+                                .getFirst()
+                                .matchesName(new TableName(reference.database(), reference.table()))
+                ? computed
+                : null;
+    }
 
-/** Makes later expressions see the only table as {@code view}. */
+    /** Makes later expressions see the only table as {@code view}. */
     public void presentAsView(UpdatableView view, String alias) {
         SourceTable table = Iterables.getOnlyElement(from.getTables());
         table.presentAsView(view, alias);
@@ -155,8 +170,10 @@ return computed == null || reference.table() == null || from.getTables().getFirs
     /** Finds a column without recording that it is read. */
     public TableColumn resolveColumn(ExpressionNode.ColumnReference reference) {
         scope.setClause(Clause.VALUES);
-        if (findComputedColumn(reference) != null) { throw new SqlException(ErrorCode.NONUPDATEABLE_COLUMN, reference.name()); }
-return scope.getColumn(reference);
+        if (findComputedColumn(reference) != null) {
+            throw new SqlException(ErrorCode.NONUPDATEABLE_COLUMN, reference.name());
+        }
+        return scope.getColumn(reference);
     }
 
     /** Locks the matching rows of a base table exclusively, and keeps their keys and stored values in the frame. */
@@ -176,8 +193,10 @@ return scope.getColumn(reference);
     }
 
     public PlannedRows plan(@Nullable ExpressionNode where, List<OrderItem> orderBy, @Nullable Limit limit) {
-        if (hasViewOrder && limit != null && orderBy.isEmpty()) { throw SqlException.unsupported("LIMIT without ORDER BY in a write to a view that has ORDER BY"); }
-from.addWhere(where);
+        if (hasViewOrder && limit != null && orderBy.isEmpty()) {
+            throw SqlException.unsupported("LIMIT without ORDER BY in a write to a view that has ORDER BY");
+        }
+        from.addWhere(where);
         scope.setClause(Clause.ORDER_BY);
         List<SortKey> order = orderBy.stream()
                 .map(item -> new SortKey(scope.bindExpression(item.expression()), item.descending()))

@@ -1,8 +1,5 @@
 package io.blipdb.sql.planner.optimizer;
 
-import java.util.HashSet;
-import java.util.Set;
-import io.blipdb.sql.type.Collation;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.error.ErrorCode;
@@ -18,12 +15,15 @@ import io.blipdb.sql.executor.operator.Projection;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.parser.tree.QueryBody;
+import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** UNION of any number of operands, or INTERSECT or EXCEPT of two. Each operand's row is converted to common columns. */
 public final class SetRelation implements Relation {
@@ -42,7 +42,8 @@ public final class SetRelation implements Relation {
         List<RelationColumn> firstColumns = operands.getFirst().getColumns();
         operands.forEach(operand -> requireColumnCount(operand, firstColumns.size()));
         for (RelationColumn first : firstColumns) {
-            requireCompatibleCollations(columns.size()); SqlType type = first.description().type();
+            requireCompatibleCollations(columns.size());
+            SqlType type = first.description().type();
             boolean nullable = first.description().nullable();
             for (Relation operand : operands.subList(1, operands.size())) {
                 ResultColumn column = operand.getColumns().get(columns.size()).description();
@@ -54,17 +55,25 @@ public final class SetRelation implements Relation {
     }
 
     /** Only table columns are checked, because a result column does not tell how strong any other's collation is. */
-private void requireCompatibleCollations(int position) {
-Set<Collation> collations = new HashSet<>();
-for (Relation operand : operands) {
-ResultColumn column = operand.getColumns().get(position).description();
-if (column.origin() == null || column.origin().tableName().isEmpty() || !column.type().isString()) { return; }
-collations.add(column.type().collation()); }
-if (collations.stream().noneMatch(candidate -> collations.stream().allMatch(other -> CommonTypes.findCommonCollation(candidate, other) == candidate))) {
-throw new SqlException(ErrorCode.CANT_AGGREGATE_NCOLLATIONS, "UNION"); }
-}
+    private void requireCompatibleCollations(int position) {
+        Set<Collation> collations = new HashSet<>();
+        for (Relation operand : operands) {
+            ResultColumn column = operand.getColumns().get(position).description();
+            if (column.origin() == null
+                    || column.origin().tableName().isEmpty()
+                    || !column.type().isString()) {
+                return;
+            }
+            collations.add(column.type().collation());
+        }
+        if (collations.stream()
+                .noneMatch(candidate -> collations.stream()
+                        .allMatch(other -> CommonTypes.findCommonCollation(candidate, other) == candidate))) {
+            throw new SqlException(ErrorCode.CANT_AGGREGATE_NCOLLATIONS, "UNION");
+        }
+    }
 
-public static void requireColumnCount(Relation operand, int expectedCount) {
+    public static void requireColumnCount(Relation operand, int expectedCount) {
         if (operand.getColumns().size() != expectedCount) {
             throw new SqlException(ErrorCode.WRONG_NUMBER_OF_COLUMNS_IN_SELECT);
         }
