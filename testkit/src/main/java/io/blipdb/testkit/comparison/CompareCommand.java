@@ -36,6 +36,9 @@ public final class CompareCommand implements Callable<Integer> {
     private static final int CLUSTER_SIZE = 5;
     private static final String BLIP_WORKLOAD = "blip";
 
+    /** With less, the client saturates before BlipDB does. */
+    private static final int CLIENT_CORE_PERCENT = 35;
+
     enum DatabaseSystem {
         BLIPDB,
         GALERA,
@@ -126,7 +129,7 @@ public final class CompareCommand implements Callable<Integer> {
     private void measureThroughput(DatabaseSystem system, List<String> timedWorkloads)
             throws IOException, SQLException, InterruptedException {
         Duration duration = Duration.ofSeconds(durationSeconds);
-        try (TestHosts hosts = new TestHosts(CLUSTER_SIZE, outputDirectory)) {
+        try (TestHosts hosts = new TestHosts(CLUSTER_SIZE, outputDirectory, CLIENT_CORE_PERCENT)) {
             ClusterUnderTest cluster = createLauncher(system).startCluster(hosts, false);
             hosts.pinLoadGenerator();
             WorkloadRunner runner = new WorkloadRunner(

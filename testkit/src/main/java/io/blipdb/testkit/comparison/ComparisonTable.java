@@ -12,8 +12,8 @@ import java.util.function.ToDoubleFunction;
 /** Collects the runs of a comparison and formats their medians and ranges as Markdown. */
 final class ComparisonTable {
     private static final String HEADER = """
-            | Workload | System | Connections per node | Median tx/s | Range | p99 ms | Aborts % | Server CPU us/tx |
-            |---|---|--:|--:|--:|--:|--:|--:|
+            | Workload | System | Connections per node | Median tx/s | Range | p99 ms | Aborts % | Server CPU us/tx | Busy client cores |
+            |---|---|--:|--:|--:|--:|--:|--:|--:|
             """;
 
     private final Map<String, List<Throughput>> runsByLabel = new TreeMap<>();
@@ -31,14 +31,15 @@ final class ComparisonTable {
                     runs.stream().mapToDouble(Throughput::perSecond).summaryStatistics();
             table.append(String.format(
                     Locale.ROOT,
-                    "| %s | %,.0f | %,.0f-%,.0f | %.1f | %.1f | %,.0f |%n",
+                    "| %s | %,.0f | %,.0f-%,.0f | %.1f | %.1f | %,.0f | %.1f |%n",
                     label,
                     computeMedian(runs, Throughput::perSecond),
                     rates.getMin(),
                     rates.getMax(),
                     computeMedian(runs, Throughput::p99Millis),
                     computeMedian(runs, Throughput::abortPercent),
-                    computeMedian(runs, Throughput::cpuMicros)));
+                    computeMedian(runs, Throughput::getServerCpuMicros),
+                    computeMedian(runs, run -> run.cpuUsage().clientCores())));
         });
         return table.toString();
     }

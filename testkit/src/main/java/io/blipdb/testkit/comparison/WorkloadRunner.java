@@ -15,6 +15,7 @@ import io.blipdb.bench.load.LoadGenerator;
 import io.blipdb.bench.load.LoadOptions;
 import io.blipdb.bench.onsale.OnSale;
 import io.blipdb.bench.onsale.OnSaleResult;
+import io.blipdb.server.local.CpuAffinity;
 import io.blipdb.testkit.fault.ClusterUnderTest;
 import io.blipdb.testkit.fault.host.SystemCommands;
 import java.io.IOException;
@@ -81,15 +82,15 @@ final class WorkloadRunner {
                 LoadOptions.DEFAULT_READS_PER_WRITE,
                 closedLoop,
                 connectionsPerNode,
-                Math.min(6, connectionsPerNode),
+                Math.min(CpuAffinity.readAllowedCores().size(), connectionsPerNode),
                 1);
         try (OnSale onSale = OnSale.loadData(cluster.target(), options, warmup.plus(duration), 20_000_000, discard)) {
             LoadGenerator generator = onSale.startLoad(warmup);
             Thread.sleep(warmup);
-            ServerCpuMeter meter = new ServerCpuMeter(cluster);
+            CpuMeter meter = new CpuMeter(cluster);
             Latencies latencies = LiveReporter.reportSeconds(generator, duration.toSeconds(), "", discard);
             LatencySummary writes = LatencySummary.of(latencies.writes(), (double) duration.toSeconds());
-            double cpuMicros = meter.computeMicrosPerTransaction(writes.perSecond());
+            CpuMeter.Usage cpuUsage = meter.measureUsage();
             OnSaleResult result = onSale.verifyNodes(generator.stop());
             result.printSummary(System.out);
             long retryCount = result.load().retryCount();
@@ -97,7 +98,7 @@ final class WorkloadRunner {
                     writes.perSecond(),
                     writes.p99Millis(),
                     100.0 * retryCount / (retryCount + result.load().encodedSamples().length),
-                    cpuMicros);
+                    cpuUsage);
         }
     }
 
@@ -106,14 +107,11 @@ final class WorkloadRunner {
         // The warm-up is a separate sale, since the cost of counting orders grows with the number sold.
         loadHotSale(pattern).runSale(connectionsPerNode, Duration.ZERO, warmup);
         HotSale sale = loadHotSale(pattern);
-        ServerCpuMeter meter = new ServerCpuMeter(cluster);
+        CpuMeter meter = new CpuMeter(cluster);
         HotSaleResult result = sale.runSale(connectionsPerNode, Duration.ZERO, duration);
         System.out.println(result.formatLine());
         return new Throughput(
-                result.buyers().perSecond(),
-                result.buyers().p99Millis(),
-                result.abortPercent(),
-                meter.computeMicrosPerTransaction(result.buyers().perSecond()));
+                result.buyers().perSecond(), result.buyers().p99Millis(), result.abortPercent(), meter.measureUsage());
     }
 
     private HotSale loadHotSale(SalePattern pattern) throws IOException, SQLException {
@@ -133,7 +131,7 @@ final class WorkloadRunner {
         }
         int threadCount = connectionsPerNode * endpoints.size();
         invokeSysbench(script, endpoints, threadCount, warmup, "run");
-        ServerCpuMeter meter = new ServerCpuMeter(cluster);
+        CpuMeter meter = new CpuMeter(cluster);
         String report = invokeSysbench(script, endpoints, threadCount, duration, "run");
         double perSecond = findNumber(report, "transactions: +\\d+ +\\(");
         double abortsPerSecond = findNumber(report, "ignored errors: +\\d+ +\\(");
@@ -141,7 +139,7 @@ final class WorkloadRunner {
                 perSecond,
                 findNumber(report, "99th percentile: +"),
                 100 * abortsPerSecond / (abortsPerSecond + perSecond),
-                meter.computeMicrosPerTransaction(perSecond));
+                meter.measureUsage());
     }
 
     /** Ids are explicit, since Galera's AUTO_INCREMENT leaves gaps that would turn most updates into no-ops. */

@@ -12,11 +12,11 @@ public final class CoreAllocation {
     private final int nodeCount;
     private final int coresPerNode;
 
-    /** Leaves a sixth of the cores or more to the load generator. With too few cores, every process gets all. */
-    public CoreAllocation(int nodeCount) throws IOException {
+    /** Leaves {@code clientPercent} of the cores or more to the load generator. With too few cores, every process gets all. */
+    public CoreAllocation(int nodeCount, int clientPercent) throws IOException {
         this.cores = CpuAffinity.readAllowedCores();
         this.nodeCount = nodeCount;
-        this.coresPerNode = (cores.size() - cores.size() / 6) / nodeCount;
+        this.coresPerNode = (cores.size() - cores.size() * clientPercent / 100) / nodeCount;
     }
 
     public List<Integer> getAllCores() {

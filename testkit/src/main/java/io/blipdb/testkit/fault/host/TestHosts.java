@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * Faults act from outside the server. Everything is removed on close, or when the JVM is terminated. Needs root.
  */
 public final class TestHosts implements Closeable {
+    private static final int DEFAULT_CLIENT_CORE_PERCENT = 17;
     private static final int BUSY_LOOP_COUNT = 16;
 
     private final Closer teardown = Closer.create();
@@ -33,9 +34,14 @@ public final class TestHosts implements Closeable {
 
     /** Creates the hosts, with a new directory under {@code parentDirectory} for their files. */
     public TestHosts(int nodeCount, Path parentDirectory) throws IOException {
+        this(nodeCount, parentDirectory, DEFAULT_CLIENT_CORE_PERCENT);
+    }
+
+    /** Creates hosts that leave at least {@code clientCorePercent} of the cores to the load generator. */
+    public TestHosts(int nodeCount, Path parentDirectory, int clientCorePercent) throws IOException {
         checkArgument(SystemCommands.isRoot(), "network namespaces need root; 'blipdb demo' shows blips without it");
         this.nodeCount = nodeCount;
-        this.cores = new CoreAllocation(nodeCount);
+        this.cores = new CoreAllocation(nodeCount, clientCorePercent);
         this.directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "blipdb-hosts");
         teardown.register(() -> MoreFiles.deleteRecursively(directory));
         this.network = teardown.register(new TestNetwork(nodeCount));
