@@ -13,7 +13,7 @@ record BackgroundBudget(long bytesPerSecond, double coreCount) {
     private static final double MIN_WRITE_BYTES_PER_SECOND = 8e6;
 
     /** At this write rate, the compactions of the on-sale need about one core. */
-    private static final double WRITE_BYTES_PER_CORE_SECOND = 100e6;
+    private static final double WRITE_BYTES_PER_CORE_SECOND = 80e6;
 
     /** About twice the write amplification. */
     private static final int WRITE_RATE_FACTOR = 3;
