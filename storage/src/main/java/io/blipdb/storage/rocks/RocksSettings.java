@@ -22,6 +22,9 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
 
     static final int LEVEL0_SLOWDOWN_FILE_COUNT = 40;
 
+    /** The fsync of the group log waits behind each background read or write, and the rate limit acts between them. */
+    static final int BACKGROUND_IO_BYTES = 256 << 10;
+
     private static final long MIB = 1 << 20;
     private static final int WRITE_BUFFER_COUNT = 4;
 
@@ -85,10 +88,9 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
                     .setDelayedWriteRate(64 * MIB)
                     // Larger merges within level 0 would let it, and the space to compact it, grow without a bound.
                     .setMaxCompactionBytes(256 * MIB)
-                    // Spreads write-back, so that a flush does not delay the fsync of the group log.
-                    .setBytesPerSync(MIB)
-                    // The rate limit applies to each write, so small writes divide the work into short steps.
-                    .setWritableFileMaxBufferSize(MIB / 8)
+                    .setBytesPerSync(BACKGROUND_IO_BYTES)
+                    .setCompactionReadaheadSize(BACKGROUND_IO_BYTES)
+                    .setWritableFileMaxBufferSize(BACKGROUND_IO_BYTES)
                     .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                     .setStatsDumpPeriodSec(0)
                     .setMaxLogFileSize(16 * MIB)

@@ -14,7 +14,8 @@ final class TableFileWriter implements AutoCloseable {
     private static final int BUFFER_BYTES = 128 << 10;
 
     private final Path file;
-    private final EnvOptions fileOptions = new EnvOptions().setWritableFileMaxBufferSize(BUFFER_BYTES);
+    private final EnvOptions fileOptions =
+            new EnvOptions().setWritableFileMaxBufferSize(RocksSettings.BACKGROUND_IO_BYTES);
     private final SstFileWriter writer;
     private final ByteBuffer keyBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
     private final ByteBuffer valueBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
