@@ -21,7 +21,7 @@ public final class LoadGenerator implements AutoCloseable {
             throws SSLException {
         SplittableRandom random = new SplittableRandom(~options.seed());
         for (Workload workload : workloads) {
-            threads.add(new LoadThread(target, options, workload, random.split()));
+            threads.add(new LoadThread(target, options, threads.size(), workload, random.split()));
         }
         threads.parallelStream().forEach(LoadThread::openConnections);
     }

@@ -8,6 +8,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param writeRate write transactions per second
  * @param readsPerWrite reads for each write transaction
  * @param closedLoop ignore {@code writeRate} and keep every connection busy, to find the maximum throughput
+ * @param threadCount with a multiple of the node count, each thread serves one node's clients; otherwise all nodes'
  */
 public record LoadOptions(
         int writeRate, double readsPerWrite, boolean closedLoop, int connectionsPerNode, int threadCount, long seed) {
@@ -31,6 +32,17 @@ public record LoadOptions(
                 false,
                 Math.clamp(writeRate / 15, 64, 768),
                 Math.clamp(writeRate / 750, 1, 7),
+                seed);
+    }
+
+    /** Rounds the thread count up to a multiple of {@code nodeCount}, so that no two nodes' clients share a thread. */
+    public LoadOptions withThreadsPerNode(int nodeCount) {
+        return new LoadOptions(
+                writeRate,
+                readsPerWrite,
+                closedLoop,
+                connectionsPerNode,
+                Math.ceilDiv(threadCount, nodeCount) * nodeCount,
                 seed);
     }
 }

@@ -22,27 +22,33 @@ final class LoadThread implements AutoCloseable {
     private final Workload workload;
     private final RandomGenerator random;
     private final LatencyRecorder recorder = new LatencyRecorder();
-    private final List<ConnectionPool<Execution>> pools = new ArrayList<>();
+    private final List<ConnectionPool> pools = new ArrayList<>();
     private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
+    private final int poolSize;
     private long startNanos;
     private long nextArrivalNanos;
     private long rampNanos;
     private long outstandingCount;
     private boolean stopping;
 
-    LoadThread(Target target, LoadOptions options, Workload workload, RandomGenerator random) throws SSLException {
+    LoadThread(Target target, LoadOptions options, int threadIndex, Workload workload, RandomGenerator random)
+            throws SSLException {
         this.connector = new Connector(target);
         this.options = options;
         this.workload = workload;
         this.random = random;
-        for (int nodeIndex = 0; nodeIndex < target.endpoints().size(); nodeIndex++) {
-            pools.add(new ConnectionPool<>(connector, nodeIndex, Execution::runAttempt));
+        int nodeCount = target.endpoints().size();
+        for (int nodeIndex = 0; nodeIndex < nodeCount; nodeIndex++) {
+            if (options.threadCount() % nodeCount != 0 || threadIndex % nodeCount == nodeIndex) {
+                pools.add(new ConnectionPool(connector, nodeIndex, nodeCount));
+            }
         }
+        this.poolSize = options.connectionsPerNode() * nodeCount / (options.threadCount() * pools.size());
     }
 
     /** Opens the connections in rounds of one per node, which stays within any server's accept backlog. */
     void openConnections() {
-        for (int round = 0; round < getPoolSize(); round++) {
+        for (int round = 0; round < poolSize; round++) {
             pools.stream().map(ConnectionPool::addConnection).toList().forEach(CompletableFuture::join);
         }
     }
@@ -53,8 +59,8 @@ final class LoadThread implements AutoCloseable {
             rampNanos = ramp.toNanos();
             nextArrivalNanos = runStartNanos;
             if (options.closedLoop()) {
-                for (int index = 0; index < getPoolSize() * pools.size(); index++) {
-                    dispatchRequest(runStartNanos, index % pools.size());
+                for (int index = 0; index < poolSize * pools.size(); index++) {
+                    dispatchRequest(runStartNanos, pools.get(index % pools.size()));
                 }
             } else {
                 dispatchDueRequests();
@@ -91,33 +97,25 @@ final class LoadThread implements AutoCloseable {
         connector.close();
     }
 
-    private int getPoolSize() {
-        return options.connectionsPerNode() / options.threadCount();
-    }
-
     private void dispatchDueRequests() {
-        for (ConnectionPool<Execution> pool : pools) {
-            if (!pool.isConnected() && pools.stream().anyMatch(ConnectionPool::isConnected)) {
-                pool.drainBacklog(execution -> execution.submitTo(random.nextInt(pools.size())));
-            }
-        }
         long nowNanos = System.nanoTime();
         double writeRate =
                 options.writeRate() * Math.clamp((nowNanos - startNanos) / (rampNanos + 1.0), INITIAL_RATE_FRACTION, 1);
         double meanGapNanos = 1e9 * options.threadCount() / (writeRate * (1 + options.readsPerWrite()));
         while (!stopping && nextArrivalNanos <= nowNanos) {
             recorder.recordDispatchLag(System.nanoTime() - nextArrivalNanos);
-            dispatchRequest(nextArrivalNanos, random.nextInt(pools.size()));
+            dispatchRequest(nextArrivalNanos, pools.get(random.nextInt(pools.size())));
             nextArrivalNanos += (long) (random.nextExponential() * meanGapNanos);
         }
         long delayNanos = Math.max(nextArrivalNanos, nowNanos + MINIMUM_TICK_NANOS) - System.nanoTime();
         connector.getEventLoop().schedule(this::dispatchDueRequests, delayNanos, TimeUnit.NANOSECONDS);
     }
 
-    private void dispatchRequest(long arrivalNanos, int nodeIndex) {
+    private void dispatchRequest(long arrivalNanos, ConnectionPool pool) {
         outstandingCount++;
-        new Execution(new Request(arrivalNanos, nodeIndex, random.nextDouble(1 + options.readsPerWrite()) < 1))
-                .submitTo(nodeIndex);
+        Request request =
+                new Request(arrivalNanos, pool.getHomeIndex(), random.nextDouble(1 + options.readsPerWrite()) < 1);
+        pool.acquireConnection(new Execution(request, pool)::runAttempt);
     }
 
     private void signalIfDrained() {
@@ -129,20 +127,12 @@ final class LoadThread implements AutoCloseable {
     /** Takes one request through its attempts. */
     private final class Execution {
         private final Request request;
+        private final ConnectionPool pool;
         private @Nullable Operation operation;
-        private int poolIndex;
 
-        Execution(Request request) {
+        Execution(Request request, ConnectionPool pool) {
             this.request = request;
-        }
-
-        /** Queues at {@code nodeIndex}, or at a random connected node if that one is down, as a proxy would. */
-        void submitTo(int nodeIndex) {
-            poolIndex = nodeIndex;
-            for (int draw = 0; draw < pools.size() && !pools.get(poolIndex).isConnected(); draw++) {
-                poolIndex = random.nextInt(pools.size());
-            }
-            pools.get(poolIndex).submit(this);
+            this.pool = pool;
         }
 
         void runAttempt(AsyncConnection connection) {
@@ -156,7 +146,7 @@ final class LoadThread implements AutoCloseable {
             switch (outcome) {
                 case SUCCEEDED -> {
                     recorder.recordSuccess(request, startNanos);
-                    pools.get(poolIndex).release(connection);
+                    pool.releaseConnection(connection);
                     finishRequest();
                 }
                 case CONFLICT -> {
@@ -164,8 +154,8 @@ final class LoadThread implements AutoCloseable {
                     runAttempt(connection);
                 }
                 case FAILED -> {
-                    connection.abort();
-                    submitTo(random.nextInt(pools.size()));
+                    pool.discardConnection(connection);
+                    pool.acquireConnection(this::runAttempt);
                 }
                 case ABANDONED -> {
                     connection.close();
@@ -177,7 +167,7 @@ final class LoadThread implements AutoCloseable {
         private void finishRequest() {
             outstandingCount--;
             if (options.closedLoop() && !stopping) {
-                dispatchRequest(System.nanoTime(), request.nodeIndex());
+                dispatchRequest(System.nanoTime(), pool);
             }
             signalIfDrained();
         }

@@ -8,8 +8,7 @@ final class Booking {
     final SeatRange seats;
 
     /** The status of the last acknowledged commit, or null if the hold did not commit. */
-    @Nullable
-    BookingStatus acknowledgedStatus;
+    volatile @Nullable BookingStatus acknowledgedStatus;
 
     /** The status of a COMMIT that was sent and has no verdict. */
     @Nullable

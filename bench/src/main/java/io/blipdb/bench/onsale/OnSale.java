@@ -35,9 +35,10 @@ public final class OnSale implements AutoCloseable {
         this.options = options;
         this.run = run;
         SplittableRandom random = new SplittableRandom(options.seed());
+        CommittedBookings committedBookings = new CommittedBookings(options.threadCount());
         for (int index = 0; index < options.threadCount(); index++) {
             long firstBookingId = run.getFirstBookingId() + index * (RunState.BOOKING_ID_RANGE / options.threadCount());
-            workloads.add(new OnSaleWorkload(run, firstBookingId, random.split()));
+            workloads.add(new OnSaleWorkload(run, committedBookings, firstBookingId, random.split()));
         }
     }
 

@@ -5,11 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.blipdb.bench.client.AsyncConnection;
 import io.blipdb.bench.load.Operation;
 import io.blipdb.bench.load.Workload;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -19,20 +16,17 @@ import java.util.random.RandomGenerator;
  */
 final class OnSaleWorkload implements Workload {
     private static final int SEAT_MAP_SIZE = 20;
-    private static final int RECENT_BOOKING_COUNT = 256;
 
     private final RunState run;
     private final long firstBookingId;
     private final RandomGenerator random;
     private final RowGenerator rows;
     private final List<Booking> bookings = new ArrayList<>();
-    private final Queue<Booking> heldBookings = new ArrayDeque<>();
-    private final List<Booking> purchasedBookings = new ArrayList<>();
-    private final Booking[] recentBookings = new Booking[RECENT_BOOKING_COUNT];
-    private long commitCount;
+    private final CommittedBookings committedBookings;
 
-    OnSaleWorkload(RunState run, long firstBookingId, RandomGenerator random) {
+    OnSaleWorkload(RunState run, CommittedBookings committedBookings, long firstBookingId, RandomGenerator random) {
         this.run = run;
+        this.committedBookings = committedBookings;
         this.firstBookingId = firstBookingId;
         this.random = random;
         this.rows = new RowGenerator(random);
@@ -46,15 +40,12 @@ final class OnSaleWorkload implements Workload {
     @Override
     public Operation createWrite() {
         int percentile = random.nextInt(100);
-        if (percentile < 45 && !heldBookings.isEmpty()) {
-            return createTransition(
-                    heldBookings.remove(), percentile < 33 ? BookingStatus.PURCHASED : BookingStatus.EXPIRED);
+        Booking held = percentile < 45 ? committedBookings.takeOldestHeld() : null;
+        if (held != null) {
+            return createTransition(held, percentile < 33 ? BookingStatus.PURCHASED : BookingStatus.EXPIRED);
         }
-        if (percentile >= 90 && !purchasedBookings.isEmpty()) {
-            Collections.swap(purchasedBookings, random.nextInt(purchasedBookings.size()), purchasedBookings.size() - 1);
-            return createTransition(purchasedBookings.removeLast(), BookingStatus.REFUNDED);
-        }
-        return this::attemptHold;
+        Booking purchased = percentile >= 90 ? committedBookings.takeRandomPurchased(random) : null;
+        return purchased == null ? this::attemptHold : createTransition(purchased, BookingStatus.REFUNDED);
     }
 
     @Override
@@ -63,8 +54,8 @@ final class OnSaleWorkload implements Workload {
         if (percentile < 5 && run.pastBookingCount() > 0) {
             return createBookingRead(1 + random.nextLong(run.pastBookingCount()), BookingStatus.PURCHASED);
         }
-        if (percentile < 30 && commitCount > 0) {
-            Booking booking = recentBookings[random.nextInt((int) Math.min(commitCount, RECENT_BOOKING_COUNT))];
+        Booking booking = percentile < 30 ? committedBookings.pickRecent(random) : null;
+        if (booking != null) {
             return createBookingRead(booking.id, requireNonNull(booking.acknowledgedStatus));
         }
         SeatRange seats = run.inventory().pickSeats(random, percentile < 80 ? 1 : SEAT_MAP_SIZE);
@@ -97,20 +88,11 @@ final class OnSaleWorkload implements Workload {
         return (connection, onOutcome) -> {
             Consumer<Operation.Outcome> recordOutcome = outcome -> {
                 if (outcome == Operation.Outcome.SUCCEEDED) {
-                    recordCommit(booking, status);
+                    committedBookings.recordCommit(booking, status);
                 }
                 onOutcome.accept(outcome);
             };
             new BookingTransaction(run, booking, status, rows, connection, recordOutcome).begin();
         };
-    }
-
-    private void recordCommit(Booking booking, BookingStatus status) {
-        recentBookings[(int) (commitCount++ % RECENT_BOOKING_COUNT)] = booking;
-        if (status == BookingStatus.HELD) {
-            heldBookings.add(booking);
-        } else if (status == BookingStatus.PURCHASED) {
-            purchasedBookings.add(booking);
-        }
     }
 }

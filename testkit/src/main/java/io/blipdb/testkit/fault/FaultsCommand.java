@@ -89,7 +89,7 @@ public final class FaultsCommand implements Callable<Integer> {
                 FaultRun run = new FaultRun(
                         new BlipDbLauncher(outputDirectory.resolve("logs").resolve(title)),
                         nodeCount,
-                        LoadOptions.forRate(writeRate, seed),
+                        LoadOptions.forRate(writeRate, seed).withThreadsPerNode(nodeCount),
                         (long) (historyGigabytes * 1e9),
                         Duration.ofSeconds(warmupSeconds),
                         FaultRun.STANDARD_OBSERVATION,
