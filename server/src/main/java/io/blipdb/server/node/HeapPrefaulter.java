@@ -33,6 +33,7 @@ final class HeapPrefaulter {
     private final Thread thread =
             Thread.ofPlatform().name("heap-prefaulter").daemon().unstarted(this::runLoop);
     private volatile long goalBytes;
+    private volatile long prefaultedBytes;
 
     private HeapPrefaulter() {}
 
@@ -48,6 +49,10 @@ final class HeapPrefaulter {
         LockSupport.unpark(thread);
     }
 
+    long getPrefaultedBytes() {
+        return prefaultedBytes;
+    }
+
     private void runLoop() {
         try (FileChannel heapFile = FileChannel.open(findHeapFile())) {
             long offset = 0;
@@ -56,6 +61,7 @@ final class HeapPrefaulter {
                 if (offset + MAPPING_BYTES <= goalBytes) {
                     prefaultRange(heapFile, offset);
                     offset += MAPPING_BYTES;
+ prefaultedBytes = offset;
                 } else {
                     LockSupport.park();
                 }

@@ -15,17 +15,22 @@ import javax.management.NotificationEmitter;
  */
 public final class HeapSizer {
     private static final long INITIAL_BYTES = 384L << 20;
-    private static final long STEP_BYTES = 16L << 20;
+    private static final long MIN_STEP_BYTES = 16L << 20;
+
+    /** The step while the pages for it, and {@link #RESERVE_BYTES} beyond them, are already prefaulted. */
+    private static final long MAX_STEP_BYTES = 128L << 20;
+
+    private static final long RESERVE_BYTES = 128L << 20;
     private static final long MAX_PREFAULT_BYTES = 1L << 30;
 
     /** A young collection takes about 0.1 s of CPU whatever the limit, so beyond this interval more memory gains little. */
-    private static final Duration SUFFICIENT_INTERVAL = Duration.ofSeconds(4);
+    private static final Duration SUFFICIENT_INTERVAL = Duration.ofSeconds(8);
 
     private static final HeapSizer INSTANCE = new HeapSizer();
 
     private final HeapPrefaulter prefaulter = HeapPrefaulter.start();
     private final Stopwatch sinceCollection = Stopwatch.createStarted();
-    private long stepCount;
+    private long limitBytes = INITIAL_BYTES;
     private long targetBytes = Runtime.getRuntime().maxMemory();
 
     private HeapSizer() {}
@@ -45,7 +50,8 @@ public final class HeapSizer {
 
     private synchronized void recordCollection() {
         if (sinceCollection.elapsed().compareTo(SUFFICIENT_INTERVAL) < 0) {
-            stepCount++;
+            long spareBytes = prefaulter.getPrefaultedBytes() - RESERVE_BYTES - limitBytes;
+            limitBytes += Math.clamp(spareBytes, MIN_STEP_BYTES, MAX_STEP_BYTES);
         }
         sinceCollection.reset().start();
         updateSoftLimit(targetBytes);
@@ -53,7 +59,7 @@ public final class HeapSizer {
 
     private synchronized void updateSoftLimit(long newTargetBytes) {
         targetBytes = newTargetBytes;
-        long limitBytes = Math.min(targetBytes, INITIAL_BYTES + stepCount * STEP_BYTES);
+        limitBytes = Math.min(targetBytes, limitBytes);
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
         long committedBytes = Runtime.getRuntime().totalMemory();
