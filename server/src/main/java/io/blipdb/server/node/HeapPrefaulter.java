@@ -61,7 +61,7 @@ final class HeapPrefaulter {
                 if (offset + MAPPING_BYTES <= goalBytes) {
                     prefaultRange(heapFile, offset);
                     offset += MAPPING_BYTES;
- prefaultedBytes = offset;
+                    prefaultedBytes = offset;
                 } else {
                     LockSupport.park();
                 }
