@@ -1,7 +1,10 @@
 package io.blipdb.storage.rocks;
 
+import io.blipdb.storage.Directories;
 import io.blipdb.storage.Mutation;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 import org.rocksdb.EnvOptions;
@@ -46,9 +49,10 @@ final class TableFileWriter implements AutoCloseable {
         return writtenBytes;
     }
 
-    /** Makes the file durable. RocksDB also drops it from the page cache. */
+    /** Syncs the file and reads it back, because RocksDB drops it from the page cache although it is read the most. */
     void finishFile() throws RocksDBException {
         writer.finish();
+        Directories.executeUnchecked(this::readFileBackward);
     }
 
     @Override
@@ -67,6 +71,19 @@ final class TableFileWriter implements AutoCloseable {
                             .clear()
                             .put(put.buffer(), put.offset(), put.length())
                             .flip());
+        }
+    }
+
+    /**
+     * A forward read would start the kernel's readahead, whose large requests delay the fsync of the group log. A mapping
+     * would delay safepoints during each page fault.
+     */
+    private Path readFileBackward() throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            for (long index = channel.size() / BUFFER_BYTES; index >= 0; index--) {
+                channel.read(valueBuffer.clear(), index * BUFFER_BYTES);
+            }
+            return file;
         }
     }
 }
