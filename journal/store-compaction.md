@@ -77,6 +77,33 @@ with Zstandard and 120 s with LZ4.
 **Estimate for 400 GB**, not measured: one or two more levels raise compaction to 30 to 45 µs. Filters and indexes, about 2.5 GB, no longer fit
 the block cache of an 8 GiB node, so a cold read takes two or three disk reads, 4,000 to 6,000 a second. The total would be 90 to 110 µs, about 3 cores.
 
+## A CPU budget
+
+The figures above miss the threads of subcompactions; see [the cost of a writeset](apply-cost.md). At ten times the write rate, compaction was idle half of the time and otherwise took 1 to 2.6 cores.
+One run each on 1 or 2 GB, two at a time on a machine, without subcompactions:
+
+| Option | Seconds | Compaction, µs | Remark |
+|---|---|---|---|
+| 12 files, 512 MiB base | 180 | 19.6, 18.1 | |
+| 24 files | 180 | 18.9 | Wrong guess: the base level's size, not the file count, starts a compaction of level 0. |
+| No compression | 180 | 16.7 | A third more disk. |
+| Direct I/O | 180 | 17.6 | Reads cost 4 µs more. |
+| 4 KiB blocks, whole filters | 180 | 19.1 | |
+| 20 files, 2 GiB base | 240; 420 | 11.8; 14.4 | Chosen, with 16 files. A 15 GB bulk load needed 5 GB of temporary space. |
+| Universal, at least 6 runs a merge | 180; 630 | 6.8; 11.4 | It can need twice the data's space, and all members would fill their disks together. |
+
+A limit in bytes that grows with the backlog (`47f59d4`) still swung between 0 and 22 µs from one 30 s interval to the next, because index entries cost far more CPU per byte than wide rows.
+The limit now follows the measured CPU time of the compaction threads. Cores in each of 240 seconds, and an overwrite with fdatasync every 2 ms, on one machine:
+
+| | Mean | Median | p90 | p99 | fsync p99; p99.9, ms |
+|---|---|---|---|---|---|
+| Ten times the write rate | 0.57 | 0 | 1.96 | 2.56 | 2.5; 6.6 |
+| One core per 100 MB/s (`4e24155`) | 0.41 | 0.31 | 0.81 | 1.34 | 3.5; 10.3 |
+| One core per 80 MB/s, level 0 in the page cache (`23f65d6`) | 0.39 | 0.36 | 0.58 | 0.92 | 1.8; 3.9 to 6.0 |
+
+On 10 GB, the six minutes after a bulk load cost 62 µs in all, of which compaction took 19. With a 4 GiB node and about 1.4 GB for block cache and page cache they cost 68 and 22.
+Both ran on 4 vCPUs, before level 0 was read back. The effect on the latency of SQL clients was not measured.
+
 ## Native memory
 
 The first run in the 4 GiB cgroup gave RocksDB 40% and the heap 45%. Native memory reached 2.3 GB against a budget of 1.7, the page cache vanished, and the

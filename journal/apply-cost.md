@@ -1,0 +1,70 @@
+# The cost of a writeset on every node
+
+## Problem
+
+Every node certifies, applies, flushes and compacts every writeset: 66 to 71 µs with its reads, or 2 cores at 30,000/s. The target was half of that.
+**The result is 56 µs.** The method is that of [the storage engine entry](storage-engine.md), on an 8-vCPU VM. Totals are now the CPU time of the process, which includes
+about 6 µs of the benchmark's own work. Earlier totals missed the threads of subcompactions, a third of compaction.
+
+Roofline. The apply thread runs a batch each millisecond, and profiles suggest that it finds its CPU caches cold each time: a load from a 64 KiB table cost about 150 ns. A writeset
+touches about 120 cache lines, which is 18 µs one after another and 2 µs with ten in flight. RocksDB takes 0.5 µs to write a key to a file and 0.8 to 1 µs to compact it. At 6.5 keys
+and two compactions that is 15 µs, which no change above RocksDB removes.
+
+## Each step
+
+µs per writeset in the threads named, over 30 s. The two versions ran at the same time or alternately on one machine. Runs of one version differ by 10 to 20%.
+
+| Step | Threads | Before | After |
+|---|---|---|---|
+| B+tree in primitive arrays, 32 keys descend together (`6f6aacd`) | Apply | 14.8, 15.1 | 13.7, 13.7 |
+| | Young collections | 2.1, 1.9 | 1.0, 0.7 |
+| Array codec, multiplicative hash, release stores in the certifier (`a604c0d`, without its prefetch) | Apply | 14.7 | 15.5 |
+| Prefetch for 16 writesets instead of one (`a39e177`) | Apply | 13.0, 14.2 | 11.7, 12.7 |
+| Both certifier steps | Apply | 14.6, 13.2 | 12.5, 11.6 |
+| Ingested table files instead of the memtable (`d0b32d9`) | Drain and flush | 10.5, 12.1, 12.0 | 9.1, 9.2, 8.2 |
+| A reverse seek to load both sides of a miss (`da3add5`, removed) | Reads and page loads | 23.9 | 23.8 |
+| Gaps estimated from key density (`e080b37`), measured together with ingestion | Reads and page loads | 20.5, 19.5 | 18.9, 18.0 |
+| Bloom filter on each write buffer (`8732fe6`) | Reads | 16.4 | 13.4 |
+| Whole filters and LZ4 acceleration 8 in level 0 (`d1ddc20`); within the noise | Reads; drain | 13.4; 8.4 | 12.3, 15.3; 7.4, 8.7 |
+| Prefetch of whole entries in the drain; not kept | Drain | 6.5, 7.1 | 6.4, 6.4 |
+
+## Result
+
+One run of 270 s on 2 GB each, on one machine, with [the new compaction settings](store-compaction.md#a-cpu-budget).
+
+| | Apply | Reads and page loads | Drain and flush | Compaction | Collector | Total |
+|---|---|---|---|---|---|---|
+| Before (`c5969ab`) | 13.2 | 18.4 | 9.4 | 19 | 1.8 | 65.7 |
+| After (`23f65d6`) | 11.9 | 18.0 | 8.1 | 13 | 0.7 | 55.6 |
+
+In this long run the reads gained nothing, probably because level 0 now holds about three times as many files. Through SQL, one of three nodes on one VM at 3,000 transactions/s, from
+20 s profiles. The newer build also has unrelated changes, and one of the three older runs saw no whole flush.
+
+| µs per transaction | Apply thread | Store reads on event loops | On workers | Drain and flush |
+|---|---|---|---|---|
+| Before | 49, 47, 47 | 46, 48, 45 | 18, 22, 20 | 17, 16 |
+| After | 36, 39 | 32, 39 | 18, 22 | 15, 16 |
+
+## Ingestion and the page cache
+
+`SstFileWriter` drops its file from the page cache, and the Java binding cannot turn that off.
+
+| Option | Result |
+|---|---|
+| Read the file back (`d0b32d9`) | 1.5 µs. The kernel reads ahead, 8 MiB at a time on these VMs. |
+| Load a mapping (`a39e177`) | Stalls of 76 to 176 ms, presumably safepoints that waited for a page fault. The p99.9 of a concurrent fsync rose from 2 to 7 ms to 11. |
+| Leave it on the disk (`4e24155`) | Looked best in `ApplyBenchmark`, with 6.4 µs for the drain. Through SQL, reads on workers rose to 24 and 27 µs, and the readahead moved to compaction: fsync p99.9 of 8 to 11 ms. |
+| Read it back in descending order (`23f65d6`) | Chosen. No readahead, and an fsync p99.9 of 4 to 6 ms. |
+
+A buffer that is still read at an earlier version goes through the memtable. A writer that mixed both paths was killed 40 times, and each time reopened at exactly one flush.
+
+## Large scans
+
+Rows of 200 bytes beyond the range cache take 250 to 290 ns from the block cache. A first scan takes 700 to 1,600 ns, much of it in page faults as the block cache grows. Bypassing that cache
+(`649c143`) gave about 650 ns for every scan, so a scan now fills up to half of it. Huge pages and a larger `top_pad` for malloc changed nothing. **Scans did not become faster.**
+
+## Wrong guesses, and what binds
+
+- Allocation, hashing and decoding were expected to dominate certification. Making them cheaper gained nothing; only overlapping the cache misses did. Hashes from the origin and a zero-copy decoder were therefore not built.
+- The flat tree was expected to halve inserts, and saved a sixth. Its first version let a reader pair a node's old permutation with the left half of a split child. `KeyTreeTest` finds that.
+- RocksDB takes about half of what remains: table building, compaction and cold reads.
