@@ -40,6 +40,8 @@ Spikes of 100 to 250 ms remain at 65% utilization. In a timeline of threads they
 of the three cores (recompilation, the store's drain, a flush, an old collection) while the event loops wait to run. Neither a lower
 priority for the store's threads (p99 135 / 39 ms against 65 / 45) nor huge pages for `malloc` (138 / 95 against 150 / 150) removed them.
 
+The steps and the prefaulting [were revised later](tail-latency.md).
+
 ## Collector
 
 G1 and Shenandoah ran with huge pages and compact headers.
@@ -80,12 +82,28 @@ Five nodes and the client shared one 8-core VM at 1,500 transactions a second. E
 The flags applied to the client too. Less inlining, which shortens the recompilation, gave about half of the gain in an earlier
 series. The launcher sets the two flags: blip p99 matters more than the 10% of event-loop CPU that they cost.
 
+### Recovering their cost
+
+On two saturated cores, the default compiler commits 12 and 16% more than the two flags allow.
+
+| Attempt | Result |
+|---|---|
+| Both limits 1 | 7, 7, -2 and 36% more throughput, but 489 traps on five nodes in two 1 s pauses, against 620 by default and 10 with limits of 0 |
+| Choosing methods | The traps are spread over the group, Netty, the executor and the store, and the limits are no per-method option |
+| More inlining (`InlineSmallCode=5000`) | 2,740 / 3,027 transactions/s against 3,238 / 3,006 |
+
+A limit of 0 also disables each intrinsic that has a trap as its slow path, and one of them allocates every capturing lambda: 54 ns
+instead of 3, and 1.6% of the event loops and 4.5% of the group thread in a profile. The limit is not applied to a method that has no
+profile. The launcher therefore excludes `DirectMethodHandle.allocateInstance` from the first-tier compiler, has the optimizing one inline it, and raises
+its thresholds out of reach. Its share fell to 0.3%. Throughput did not change beyond the noise of 15% between the halves of a VM.
+
 ## The first seconds
 
 With sysbench `oltp_write_only` on 16 connections, a node that has only loaded the tables commits 1,905 / 2,162 / 1,722
 transactions in its first second, 4,100 to 5,000 in its third and about 6,400 in its twelfth. An ahead-of-time cache, trained on
 the on-sale, gave 2,858 / 3,503 / 2,495 in the first second, no consistent gain after it, and readiness 0.7 s earlier. It needs a
-training run in every build, and was not adopted. A warm-up before readiness was not built, because it lengthens every restart.
+training run in every build, and was not adopted. A warm-up before readiness was not built, because it lengthens every restart;
+one in idle time [was](warm-up.md).
 
 A cold node that gets a third of its capacity from a cold client still has a p99 of 0.6 to 1.0 s for three to six seconds, and
 on the slowest host up to 2.1 s for nine.

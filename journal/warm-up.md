@@ -1,0 +1,39 @@
+# Warming up a new process
+
+## Problem
+
+Five new nodes on one 8-core VM need 20 to 27 s of load to reach full speed. Each spends about 12 s of CPU in the optimizing compiler,
+and runs profiling code meanwhile. The method is that of [tail-latency.md](tail-latency.md).
+
+## Options
+
+| Option | Result |
+|---|---|
+| Six compiler threads | Full speed after 20 to 25 s, and half the throughput in the first seven |
+| Less inlining (`InlineSmallCode=1000`) | 30% less compilation and about 8% more transactions in the first 36 s, but 7 to 9% more CPU in the event loops for good |
+| A class data archive | Ready after 3.2 / 3.0 / 3.3 s against 3.9 / 4.4 / 4.2, on a busy machine. It needs a training run of 10 s in every build, and compiles nothing. |
+| An ahead-of-time cache | Ready after 3.5 / 3.3 / 3.8 s, with the same drawback |
+| Statements on a scratch database | Adopted |
+
+Hundreds of transactions in each of the first seconds of a closed loop, with a client that is cold itself:
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Load at once, median of three runs | 5 | 11 | 12 | 16 | 16 | 16 | 17 | 15 |
+| After 50 idle seconds, one run | 12 | 22 | 26 | 33 | 40 | 40 | 43 | 44 |
+
+The warm-up takes 19 s on four cores, and 40 s when five nodes share eight.
+
+## Design
+
+The scratch database has the real socket, session, transaction and store code, so that type profiles match. Its group is a loopback: a real one
+would need certificates, ports and a log whose syncs compete with the node's. The statements are common OLTP forms on a schema of their own,
+as text and prepared, with schema changes and an error.
+
+The first version stopped only above 500 statements a second. A light load on nodes that share a machine would then compete with five
+warm-ups, so it now pauses at every statement or commit.
+
+## What it does not solve
+
+It never delays readiness, so **a node that restarts under load, or a cluster that is loaded at once, gains only the loading of classes**.
+Holding a node back for 20 s would lengthen every rolling restart and every recovery. The HAProxy example has `slowstart` instead.
