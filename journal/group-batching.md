@@ -75,3 +75,29 @@ and 80 client connections per node instead of 64. On each of 11 VMs both variant
 The median first blip is 133 ms against 134 ms, and 5 of 44 blips miss 250 ms against 9. The run with 1,201 ms was already 1.4 s
 behind before its blip. Pacing by run queue delay gained only with four client threads, which was not repeated after the compiler
 change. It is in commit cae5c69 and was removed in 829ee23.
+
+## Packets and wake-ups per round
+
+At 30,000/s the group thread takes 12 to 13 µs per writeset, and its profile is flat: 26% socket calls, 15% TLS, 15% waking other
+threads and parking. Most of it is per iteration: paced at 1 ms, it takes 30% of a core at 2,500/s and 37% at 30,000/s.
+
+| Change, by itself; group layer only | Before | After |
+|---|--:|--:|
+| Light bulk traffic shares the control connection (five members, one run each) | 39.1% of a core, 6,060 packets/s | 37.4%, 4,700 |
+| Nine members are paced at 2 ms (30,000/s on 8 cores): p50 in ms | 1,298, 46 | 32, 24 |
+
+The code before the changes in [failure-detection.md](failure-detection.md) had a p50 of 5 s in that nine-member test. The applier's
+acknowledgements are now polled, which saves a wake-up per batch when the loop is unpaced; that was not measured alone.
+
+The guess was that a saturated machine would gain from pacing below 4,000/s. It loses. Five nodes and the on-sale shared 8 cores, and
+the setting changed every 2 s within one run, six times each:
+
+| Interval, ms | 0 | 0.5 | 1 | 2 | 4 | 0, one barrier round in flight |
+|---|--:|--:|--:|--:|--:|--:|
+| Entries/s | 3,047 | 2,498 | 2,474 | 2,747 | 2,926 | 2,987 |
+| Group thread, % of a core | 17 | 22 | 19 | 16 | 12 | 16 |
+
+The run queue already batches there, and a thread that wakes from a timer probably preempts the others more often.
+
+With five cores per node at about 21,000/s, limited by the client, intervals of 0, 0.7, 1.5 and 3 ms gave the same rate, and the group
+thread took 60, 30, 24 and 18% of a core. The interval stays, since a commit passes through the loop about five times.

@@ -55,3 +55,26 @@ The same two setups, at commit b0482db. The slowest message on the other members
 
 Offered 100,000 writesets/s, the five machines delivered about 58,000/s in both runs, with one and four handovers. Links then miss the
 silence timeout constantly, and members fall back to relays and fetches, so one member sent up to 165 MB/s. That overload case is open.
+
+## Chains and congested links
+
+A chain was the worst fault at high load, for three reasons.
+
+| Cause | Change |
+|---|---|
+| A relay forwarded one copy per destination, up to nine origins' worth on a link instead of five | A multicast follows a tree |
+| A payload that was 20 ms late made the member fetch all entries of its chunk, and a stream that was 20 ms late made it fetch the log's end. On a congested link these duplicates kept the stream late for good: members were fetching half of all entries. | A member asks the sequencer for the one origin's payloads only, and waits 100 ms for a stream whose route has not changed. An origin no longer skips a follower whose link is full. |
+| The sequencer stayed at or next to an end | It resigns to the middle |
+
+These were not measured separately. Five machines, group layer only, a 3 s chain with the sequencer at an end; the slowest request in ms:
+
+| Rate | Before | After |
+|---|--:|--:|
+| 12,000/s | 305 | 90, 163 |
+| 20,000/s | 136, 2,506, 2,023 | 514, 127, 200, 126 |
+
+Each link of a chain must carry the whole stream, and one of these machines relayed little more than the 22 MB/s of that rate. In
+the run with 136 ms it was at an end. `TCP_NOTSENT_LOWAT` of 128 KiB on bulk connections made it worse (1,531 and 188 ms), so they have 1 MiB.
+
+A returning origin's backlog delays other origins by up to its window. A window of 768 KiB instead of 2 MiB made no measurable
+difference (45 to 524 ms after a heal, against 81 to 376 ms), so it stays.

@@ -33,3 +33,6 @@ member 1.
 
 The sender's thread used 17% of a core for 120 MB/s, and each receiver 8 to 10%. Probes, heartbeats and the 5 ms tick cost an
 idle member 5 to 7% of a core on this VM, which is the price of the short detection time.
+
+The timeouts and the handling of loss have changed since: see [failure-detection.md](failure-detection.md) and
+[packet-loss.md](packet-loss.md).
