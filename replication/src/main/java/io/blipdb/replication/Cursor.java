@@ -9,6 +9,12 @@ public interface Cursor extends AutoCloseable {
     /** Moves to the first or next entry, and returns false at the end of the range. */
     boolean next();
 
+    /**
+     * Moves over at least one entry, and over up to {@code maxCount} where that is cheaper than reading them. Returns
+     * their count, or 0 at the end of the range. {@link #next()} must be called before a key or value is read.
+     */
+    int skipEntries(int maxCount);
+
     byte[] getKey();
 
     byte[] getValue();

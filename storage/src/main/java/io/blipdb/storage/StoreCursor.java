@@ -1,9 +1,19 @@
 package io.blipdb.storage;
 
+import org.jspecify.annotations.Nullable;
+
 /** Iterates over a range of a {@link StoreSnapshot}. One thread at a time may use it. */
 public interface StoreCursor extends AutoCloseable {
     /** Moves to the first or next entry, and returns false at the end of the range. */
     boolean next();
+
+    /**
+     * Discards up to {@code maxCount} entries that follow the current one and precede {@code bound}, as far as that is
+     * cheaper than reading them, and returns their count. The next call must be {@link #next()} or {@link #close()}.
+     */
+    default int skipEntries(byte @Nullable [] bound, int maxCount) {
+        return 0;
+    }
 
     byte[] getKey();
 

@@ -70,6 +70,12 @@ final class MergingCursor implements Cursor {
     }
 
     @Override
+    public int skipEntries(int maxCount) {
+        int skipCount = visibleWriteCount == 0 && currentKey != null && !closed ? stored.skipEntries(null, maxCount - 1) : 0;
+        return next() ? skipCount + 1 : skipCount;
+    }
+
+    @Override
     public byte[] getKey() {
         return requireNonNull(currentKey, "The cursor is not positioned on an entry");
     }

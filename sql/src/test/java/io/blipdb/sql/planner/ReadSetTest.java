@@ -14,6 +14,8 @@ class ReadSetTest extends SeatFixture {
             price FROM seats WHERE id > 2 AND id < 5             | DELETE FROM seats WHERE id IN (2, 5)           | 0
             price FROM seats ORDER BY id LIMIT 5                 | DELETE FROM seats WHERE id = 5                 | 0
             price FROM seats ORDER BY id LIMIT 5                 | DELETE FROM seats WHERE id = 4                 | 1213
+            price FROM seats ORDER BY id LIMIT 100, 1            | DELETE FROM seats WHERE id = 50                | 1213
+            price FROM seats ORDER BY id LIMIT 100, 1            | DELETE FROM seats WHERE id = 101               | 0
             price FROM seats WHERE code = 7                      | UPDATE seats SET code = 7 WHERE id = 5         | 1213
             MAX(id) FROM seats                                   | DELETE FROM seats WHERE id = 198               | 0
             MAX(id) FROM seats                                   | UPDATE seats SET id = 900 WHERE id = 5         | 1213

@@ -15,6 +15,7 @@ final class LayerCursor {
     private final @Nullable LayerCursor olderLayer;
     private final StoreCursor baseCursor;
     private final boolean cacheOnly;
+    private final boolean hasRangeTombstone;
     private long address;
     private @Nullable Entry entry;
     private byte @Nullable [] entryKey;
@@ -28,12 +29,13 @@ final class LayerCursor {
             TreeCursor treeCursor,
             @Nullable LayerCursor olderLayer,
             StoreCursor baseCursor,
-            boolean cacheOnly) {
+            boolean cacheOnly, boolean hasRangeTombstone) {
         this.layerIndex = layerIndex;
         this.treeCursor = treeCursor;
         this.olderLayer = olderLayer;
         this.baseCursor = baseCursor;
         this.cacheOnly = cacheOnly;
+        this.hasRangeTombstone = hasRangeTombstone;
     }
 
     /** Moves {@code cursor}, or {@code baseCursor} if it is null, and returns the key, or null at the end. */
@@ -42,6 +44,25 @@ final class LayerCursor {
             return cursor.findNextKey(layers);
         }
         return baseCursor.next() ? baseCursor.getKey() : null;
+    }
+
+    /** Implements {@link StoreCursor#skipEntries} within the one layer, or the base, that has the current key. */
+    static int skipEntries(@Nullable LayerCursor cursor, StoreCursor baseCursor, Layer[] layers, byte @Nullable [] bound, int maxCount) {
+        if (cursor == null) {
+            return baseCursor.skipEntries(bound, maxCount);
+        }
+        if (cursor.order == 0 || cursor.hasRangeTombstone) {
+            return 0;
+        }
+        Layer layer = layers[cursor.layerIndex];
+        return cursor.order > 0
+                ? skipEntries(cursor.olderLayer, baseCursor, layers, findLowerBound(bound, cursor.entryKey), maxCount)
+                : layer.buffer().skipLiveEntries(cursor.treeCursor, layer.version(), findLowerBound(bound, cursor.olderKey), maxCount);
+    }
+
+    /** Returns the lesser of two bounds, of which null is the greatest. */
+    private static byte @Nullable [] findLowerBound(byte @Nullable [] first, byte @Nullable [] second) {
+        return first == null || (second != null && Arrays.compareUnsigned(second, first) < 0) ? second : first;
     }
 
     /** Returns the value of the key that {@link #findNextKey} returned for the same arguments. */
@@ -84,9 +105,9 @@ final class LayerCursor {
     }
 
     private boolean isLive(byte[] key, WriteBuffer buffer, long version) {
-        if (order > 0 || entry == null) {
-            return !buffer.isRangeDeleted(key, NO_ADDRESS, version);
+        if (order <= 0 && entry != null && entry.isTombstone()) {
+            return false;
         }
-        return !entry.isTombstone() && !buffer.isRangeDeleted(key, address, version);
+        return !hasRangeTombstone || !buffer.isRangeDeleted(key, order > 0 ? NO_ADDRESS : address, version);
     }
 }

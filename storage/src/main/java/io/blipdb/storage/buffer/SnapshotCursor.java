@@ -20,6 +20,10 @@ final class SnapshotCursor implements StoreCursor {
     private @Nullable StoreCursor baseCursor;
     private @Nullable LayerCursor newestLayer;
     private int layerCount;
+
+    /** Set from a skip to the next step, during which {@code key} is outdated and the cursor cannot reopen. */
+    private @Nullable LayerStack pinnedStack;
+
     private byte @Nullable [] key;
     private boolean exhausted;
 
@@ -37,7 +41,8 @@ final class SnapshotCursor implements StoreCursor {
         if (exhausted) {
             return false;
         }
-        LayerStack stack = snapshot.getStack();
+        LayerStack stack = pinnedStack == null ? snapshot.getStack() : pinnedStack;
+        pinnedStack = null;
         if (key == null || baseCursor == null) {
             key = reverse
                     ? openRange(stack, from, to)
@@ -49,6 +54,16 @@ final class SnapshotCursor implements StoreCursor {
         }
         exhausted = key == null;
         return !exhausted;
+    }
+
+    @Override
+    public int skipEntries(byte @Nullable [] bound, int maxCount) {
+        LayerStack stack = snapshot.getStack();
+        if (exhausted || reverse || baseCursor == null || stack.layers().length != layerCount) {
+            return 0;
+        }
+        pinnedStack = stack;
+        return LayerCursor.skipEntries(newestLayer, baseCursor, stack.layers(), bound, maxCount);
     }
 
     @Override
@@ -79,7 +94,8 @@ final class SnapshotCursor implements StoreCursor {
         layerCount = stack.layers().length;
         newestLayer = null;
         for (int index = layerCount - 1; index >= 0; index--) {
-            newestLayer = new LayerCursor(index, new TreeCursor(start, end, reverse), newestLayer, base, cacheOnly);
+            boolean hasRangeTombstone = stack.layers()[index].buffer().hasRangeTombstone(rangeStart, rangeEnd);
+            newestLayer = new LayerCursor(index, new TreeCursor(start, end, reverse), newestLayer, base, cacheOnly, hasRangeTombstone);
         }
         return LayerCursor.findNextKey(newestLayer, base, stack.layers());
     }

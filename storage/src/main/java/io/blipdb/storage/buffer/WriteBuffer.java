@@ -1,5 +1,7 @@
 package io.blipdb.storage.buffer;
 
+import org.jspecify.annotations.Nullable;
+
 import static io.blipdb.storage.buffer.EntryArena.NO_ADDRESS;
 
 import com.google.common.collect.ImmutableList;
@@ -107,6 +109,32 @@ final class WriteBuffer {
             }
         }
         return false;
+    }
+
+    boolean hasRangeTombstone(byte[] from, byte[] to) {
+        ImmutableList<RangeTombstone> tombstones = rangeTombstones;
+        for (int index = 0; index < tombstones.size(); index++) {
+            if (tombstones.get(index).overlapsRange(from, to)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Moves {@code cursor} over up to {@code maxCount} consecutive live keys below {@code bound}, and returns their count. */
+    int skipLiveEntries(TreeCursor cursor, long version, byte @Nullable [] bound, int maxCount) {
+        for (int skipCount = 0; skipCount < maxCount; skipCount++) {
+            long address = findNextAddress(cursor, version);
+            if (address == NO_ADDRESS) {
+                return skipCount;
+            }
+            Entry entry = arena.getEntry(address);
+            if (entry.isTombstone() || (bound != null && entry.compareKey(bound) >= 0)) {
+                cursor.unreadReference();
+                return skipCount;
+            }
+        }
+        return maxCount;
     }
 
     private void addRangeTombstone(Mutation.DeleteRange range) {

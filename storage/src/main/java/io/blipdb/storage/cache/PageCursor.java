@@ -43,6 +43,17 @@ final class PageCursor implements StoreCursor {
     }
 
     @Override
+    public int skipEntries(byte @Nullable [] bound, int maxCount) {
+        if (sourceCursor != null || page == null) {
+            return 0;
+        }
+        int boundIndex = bound == null || !page.endsAfter(SearchKey.of(bound)) ? endIndex : Math.min(endIndex, page.findCeilingIndex(bound));
+        int skipCount = Math.clamp(boundIndex - rowIndex - 1L, 0, maxCount);
+        rowIndex += skipCount;
+        return skipCount;
+    }
+
+    @Override
     public byte[] getKey() {
         return sourceCursor != null
                 ? sourceCursor.getKey()

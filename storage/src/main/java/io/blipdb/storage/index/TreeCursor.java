@@ -35,6 +35,11 @@ public final class TreeCursor {
         return nextIndex < references.length || enterNextLeaf(tree) ? references[nextIndex++] : NO_REFERENCE;
     }
 
+    /** Makes the next step repeat the reference that the last step has returned. */
+    public void unreadReference() {
+        nextIndex--;
+    }
+
     private boolean enterNextLeaf(KeyTree tree) {
         while (nextIndex == references.length) {
             if (started && !narrowRange(tree)) {

@@ -125,6 +125,25 @@ class BufferedStoreModelTest {
             }
             assertThat(actual.next()).isFalse();
         }
+        compareSkippingScan(pair, from, to, reverse, cacheOnly);
+    }
+
+    private static void compareSkippingScan(SnapshotPair pair, byte[] from, byte[] to, boolean reverse, boolean cacheOnly) {
+        try (StoreCursor actual = pair.actual().scan(from, to, reverse, cacheOnly);
+                StoreCursor expected = pair.expected().scan(from, to, reverse, false)) {
+            while (expected.next()) {
+                assertThat(actual.next()).isTrue();
+                assertThat(actual.getKey()).isEqualTo(expected.getKey());
+                assertThat(actual.getValue()).isEqualTo(expected.getValue());
+                int maxCount = Math.floorMod(Arrays.hashCode(expected.getKey()), 40);
+                int skipCount = actual.skipEntries(null, maxCount);
+                assertThat(skipCount).isBetween(0, maxCount);
+                for (int index = 0; index < skipCount; index++) {
+                    assertThat(expected.next()).isTrue();
+                }
+            }
+            assertThat(actual.next()).isFalse();
+        }
     }
 
     /** A few values exceed a cache page or an arena chunk. */

@@ -34,15 +34,15 @@ public record Slice(RowSource input, RowLimit limit) implements RowSource {
         /** Returns false only if the consumer stopped the iteration. */
         boolean consumeRows(RowSource input, @Nullable Object[] frame, StatementContext context) {
             if (end > offset) {
-                input.produceRows(frame, context, this);
+                input.produceRowsFrom(offset, frame, context, this);
             }
             return !consumerStopped;
         }
 
         @Override
         public boolean acceptRow() {
-            consumerStopped = ++rowCount > offset && !consumer.acceptRow();
-            return !consumerStopped && rowCount < end;
+            consumerStopped = !consumer.acceptRow();
+            return ++rowCount < end - offset && !consumerStopped;
         }
     }
 }

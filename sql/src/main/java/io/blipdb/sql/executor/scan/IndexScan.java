@@ -37,33 +37,55 @@ public record IndexScan(
 
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+        return produceRowsFrom(0, frame, context, consumer);
+    }
+
+    @Override
+    public boolean produceRowsFrom(long offset, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+        return offset > 0 && access.isLocking()
+                ? RowSource.super.produceRowsFrom(offset, frame, context, consumer)
+                : readRanges(new EntrySkipper(offset), frame, context, consumer);
+    }
+
+    @Override
+    public long countRows(@Nullable Object[] frame, StatementContext context) {
+        if (access.isLocking()) {
+            return RowSource.super.countRows(frame, context);
+        }
+        var skipper = new EntrySkipper(Long.MAX_VALUE);
+        readRanges(skipper, frame, context, () -> true);
+        return skipper.getSkippedCount();
+    }
+
+    private boolean readRanges(EntrySkipper skipper, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         List<KeyRange> keyRanges = ranges.computeRanges(frame, context);
         for (int index = 0; index < keyRanges.size(); index++) {
             KeyRange range = keyRanges.get(reverse ? keyRanges.size() - 1 - index : index);
             context.countExaminedRow();
             if (!(range.isPoint()
-                    ? readPoint(range.from(), frame, context, consumer)
-                    : readRange(range, frame, context, consumer))) {
+                    ? readPoint(range.from(), skipper, frame, context, consumer)
+                    : readRange(range, skipper, frame, context, consumer))) {
                 return false;
             }
         }
         return true;
     }
 
-    private boolean readPoint(byte[] key, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+    private boolean readPoint(byte[] key, EntrySkipper skipper, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         Transaction transaction = context.getTransaction();
         byte[] value = transaction.get(key, getEntryMask(), access.lockMode(), access.waitPolicy());
-        return value == null || !loadRow(key, value, true, context, frame) || consumer.acceptRow();
+        return value == null || skipper.skipEntry() || !loadRow(key, value, true, context, frame) || consumer.acceptRow();
     }
 
     private boolean readRange(
-            KeyRange range, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+            KeyRange range, EntrySkipper skipper, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         Transaction transaction = context.getTransaction();
 
         // The entries of a non-unique index have no value, and asking the store for one costs a native call.
         boolean hasValue = layout.getIndex().unique();
         try (Cursor cursor = transaction.scan(
                 range.from(), range.to(), reverse, getEntryMask(), access.lockMode(), access.waitPolicy())) {
+            skipper.skipEntries(cursor, context);
             while (cursor.next()) {
                 context.countWork(fetchesRow ? RowWork.KEYED : RowWork.SCANNED);
                 byte[] value = hasValue ? cursor.getValue() : EMPTY_VALUE;

@@ -24,7 +24,7 @@ public record RangeSizeChoice(KeyRanges ranges, long maximumEntryCount, RowSourc
     }
 
     private boolean isSmall(@Nullable Object[] frame, StatementContext context) {
-        long entryCount = 0;
+        var skipper = new EntrySkipper(maximumEntryCount + 1);
         for (KeyRange range : ranges.computeRanges(frame, context)) {
             context.countExaminedRow();
             // The count does not affect the result, and a scan with this policy is not certified.
@@ -36,12 +36,10 @@ public record RangeSizeChoice(KeyRanges ranges, long maximumEntryCount, RowSourc
                             ColumnMask.EXISTENCE,
                             LockMode.PLAIN,
                             LockWaitPolicy.SKIP_LOCKED)) {
-                while (cursor.next()) {
-                    context.countWork(RowWork.SCANNED);
-                    if (++entryCount > maximumEntryCount) {
-                        return false;
-                    }
-                }
+                skipper.skipEntries(cursor, context);
+            }
+            if (skipper.getSkippedCount() > maximumEntryCount) {
+                return false;
             }
         }
         return true;

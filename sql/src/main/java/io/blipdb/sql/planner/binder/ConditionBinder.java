@@ -48,8 +48,25 @@ final class ConditionBinder {
                 && !SubqueryBinder.isSubquery(node)) {
             equality = new Conjunct.Equality(scope.bindOperand(left), scope.bindOperand(right));
         }
-        conjuncts.add(
-                new Conjunct(condition.expression(), condition.dependencies(), deriveRestriction(node), equality));
+        Restriction restriction = deriveRestriction(node);
+        conjuncts.add(new Conjunct(condition.expression(), condition.dependencies(), restriction, equality, isEquivalent(node, restriction)));
+    }
+
+    /** Returns whether {@code node} tests one plain column, and {@code restriction} has lost no part of that test. */
+    private boolean isEquivalent(ExpressionNode node, Restriction restriction) {
+        int predicateCount = restriction.alternatives().getFirst().size();
+        return switch (node) {
+            case ExpressionNode.Comparison comparison ->
+                predicateCount == 1 && isColumn(comparison.left()) && comparison.operator() != ComparisonOperator.NULL_SAFE_EQUAL;
+            case ExpressionNode.Between between -> predicateCount == 2 && isColumn(between.operand());
+            case ExpressionNode.InList in -> predicateCount == 1 && isColumn(in.operand());
+            case ExpressionNode.IsNull test -> predicateCount == 1 && isColumn(test.operand());
+            default -> false;
+        };
+    }
+
+    private boolean isColumn(ExpressionNode node) {
+        return node instanceof ExpressionNode.ColumnReference && scope.findColumn(node) != null;
     }
 
     /** Returns the elements of a row constructor, or any other node as a row of one element. */

@@ -39,6 +39,7 @@ final class GroupBinder {
     private int expressionNumber;
     private boolean isInAggregate;
     private boolean allowsAnyColumn;
+    private boolean readsFirstRow;
 
     GroupBinder(SelectScope scope) {
         this.scope = scope;
@@ -118,6 +119,7 @@ final class GroupBinder {
         if (!seesGroups()) {
             return value;
         }
+        readsFirstRow = true;
         if (!allowsAnyColumn) {
             check.addUse(column, scope.getClause(), expressionNumber);
         }
@@ -136,7 +138,7 @@ final class GroupBinder {
             FunctionalDependencies.addDeterminedColumns(joins, determined);
         }
         check.verifyUses(determined, !keys.isEmpty(), scope.getState().getContext());
-        return new Grouping(keys, results, rollup);
+        return new Grouping(keys, results, rollup, readsFirstRow);
     }
 
     private boolean seesGroups() {
@@ -209,7 +211,8 @@ final class GroupBinder {
                     : null;
             index = calls.size();
             calls.add(call);
-            results.add(new Grouping.Result(aggregate, scope.getState().allocateSlot(), extremeOrder));
+            boolean isRowCount = call.name().equalsIgnoreCase("COUNT") && arguments.isEmpty();
+            results.add(new Grouping.Result(aggregate, scope.getState().allocateSlot(), extremeOrder, isRowCount));
         }
         Grouping.Result result = results.get(index);
         return scope.markComputed(new RowValue(

@@ -12,12 +12,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param condition null if only {@code restriction} is known, because an enclosing query evaluates the condition
  * @param equality the operands, if the condition is a scalar {@code =}
+ * @param isRestrictionExact whether {@code restriction} is equivalent to the condition, not only a consequence of it
  */
 public record Conjunct(
         @Nullable Expression condition,
         long dependencies,
         Restriction restriction,
-        @Nullable Equality equality) {
+        @Nullable Equality equality, boolean isRestrictionExact) {
     /** An expression and its {@link Dependencies}. */
     public record Operand(Expression expression, long dependencies) {}
 

@@ -1,5 +1,7 @@
 package io.blipdb.sql.planner.optimizer;
 
+import io.blipdb.sql.executor.aggregation.RowCount;
+
 import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.aggregation.FirstValueRow;
@@ -46,6 +48,9 @@ final class GroupPlanner {
 
     Plan planGroups() {
         Plan input = joins.planExhaustiveJoin().addOperator(locking);
+        if (grouping.isRowCount()) {
+            return input.addOperator(1, 0, source -> new RowCount(source, layout.resultSlots()[0]));
+        }
         if (grouping.keys().isEmpty()) {
             return Plan.chooseCheaper(planExtremeRows(), input)
                     .addOperator(1, 0, source -> new ScalarAggregation(source, layout));

@@ -15,15 +15,17 @@ import org.jspecify.annotations.Nullable;
  * The GROUP BY clause and the aggregates of a query block.
  *
  * @param rollup the slots of WITH ROLLUP, or null
+ * @param readsFirstRow whether any column is used outside the aggregates
  */
-public record Grouping(List<Expression> keys, List<Result> results, SortedAggregation.@Nullable Rollup rollup) {
+public record Grouping(List<Expression> keys, List<Result> results, SortedAggregation.@Nullable Rollup rollup, boolean readsFirstRow) {
     /**
      * One aggregate and the slot of its result.
      *
      * @param extremeOrder for MIN or MAX, the order whose first row that is not NULL has the result; otherwise null
+     * @param isRowCount whether the aggregate is COUNT(*)
      */
     public record Result(
-            Aggregate aggregate, int slot, @Nullable SortKey extremeOrder) {}
+            Aggregate aggregate, int slot, @Nullable SortKey extremeOrder, boolean isRowCount) {}
 
     /** Adds the slots that grouping writes to {@code slots}. */
     void collectSlots(BitSet slots) {
@@ -32,6 +34,11 @@ public record Grouping(List<Expression> keys, List<Result> results, SortedAggreg
             Arrays.stream(rollup.keySlots()).forEach(slots::set);
             slots.set(rollup.levelSlot());
         }
+    }
+
+    /** Returns whether the block needs only the number of its joined rows. */
+    boolean isRowCount() {
+        return keys.isEmpty() && !readsFirstRow && results.size() == 1 && results.getFirst().isRowCount();
     }
 
     GroupLayout createLayout(FrameSlots inputSlots) {

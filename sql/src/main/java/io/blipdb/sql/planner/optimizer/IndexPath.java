@@ -189,6 +189,27 @@ final class IndexPath {
         });
     }
 
+    /** Returns whether every row in the ranges satisfies {@code conjunct}, which then needs no filter. */
+    boolean enforcesConjunct(Conjunct conjunct) {
+        // KeyRanges omits conditions if several lists of values have too many combinations.
+        return conjunct.isRestrictionExact()
+                && !relation.getAccess().isLocking()
+                && patterns.size() == 1
+                && patterns.getFirst().points().stream().filter(point -> !point.isSingleValue()).count() <= 1
+                && conjunct.restriction().streamPredicates().allMatch(this::enforcesPredicate);
+    }
+
+    private boolean enforcesPredicate(ColumnPredicate predicate) {
+        KeyRanges.Pattern pattern = patterns.getFirst();
+        int partIndex = partSlots.indexOf(predicate.slot());
+        if (partIndex < 0 || partIndex > pattern.points().size() || !parts.get(partIndex).hasExactRanges()) {
+            return false;
+        }
+        return partIndex < pattern.points().size()
+                ? pattern.points().get(partIndex).equals(predicate.condition())
+                : pattern.intervals().contains(predicate.condition());
+    }
+
     /** Returns whether the parameters can make the number of entries very different from its estimate. */
     boolean hasUnpredictableSize() {
         return !isFullScan()

@@ -69,7 +69,7 @@ public record QueryBlock(
                     long dependencies = pushed.streamPredicates()
                             .mapToLong(ColumnPredicate::dependencies)
                             .reduce(table.getMask(), (left, right) -> left | right);
-                    conjuncts.add(new Conjunct(null, dependencies, pushed, null));
+                    conjuncts.add(new Conjunct(null, dependencies, pushed, null, false));
                 }
             }
         }

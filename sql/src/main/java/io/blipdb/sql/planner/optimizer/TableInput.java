@@ -143,7 +143,8 @@ final class TableInput implements JoinInput {
             if (!filters.isEmpty()) {
                 state.getExplanation().addNote(relation, "Using where");
             }
-            return Conjunct.addFilter(source, filters);
+            IndexPath path = access.drivingPath();
+            return Conjunct.addFilter(source, filters.stream().filter(filter -> path == null || !path.enforcesConjunct(filter)).toList());
         });
     }
 
