@@ -39,7 +39,12 @@ public record Target(
 
     /** Creates {@link #database} unless it exists. */
     public void createDatabase() throws SQLException {
-        try (Connection connection = connect(0, "");
+        createDatabase(0);
+    }
+
+    /** Like {@link #createDatabase()}, for endpoints that are separate servers. */
+    public void createDatabase(int nodeIndex) throws SQLException {
+        try (Connection connection = connect(nodeIndex, "");
                 Statement statement = connection.createStatement()) {
             statement.execute("CREATE DATABASE IF NOT EXISTS `" + database + "`");
         }
