@@ -1,6 +1,7 @@
 package io.blipdb.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import io.blipdb.bench.statement.StatementCase;
 import io.blipdb.bench.statement.StatementTimer;
 import java.io.IOException;
@@ -14,9 +15,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code bench statements} command. */
-@Command(name = "statements", sortOptions = false,
+@Command(
+        name = "statements",
+        sortOptions = false,
         description = "Times each class of statement on each endpoint, which are separate servers, and prints the"
- + " ratio of the first to the last. Replaces the tables whose names start with timed_.")
+                + " ratio of the first to the last. Replaces the tables whose names start with timed_.")
 final class StatementsCommand implements Callable<Integer> {
     private static final int MIN_ROUND_COUNT = 3;
     private static final Duration MIN_CASE_DURATION = Duration.ofMillis(500);
@@ -57,6 +60,9 @@ final class StatementsCommand implements Callable<Integer> {
         List<Double> medianMillis = timing.medianMillis();
         System.out.printf("%-28s", statementCase.name());
         medianMillis.forEach(millis -> System.out.printf(" %10.2f ms", millis));
-        System.out.printf(" %7.2fx%s%n", medianMillis.getFirst() / medianMillis.getLast(), timing.hasEqualAnswers() ? "" : "  DIFFERENT ANSWERS");
+        System.out.printf(
+                " %7.2fx%s%n",
+                medianMillis.getFirst() / medianMillis.getLast(),
+                timing.hasEqualAnswers() ? "" : "  DIFFERENT ANSWERS");
     }
 }

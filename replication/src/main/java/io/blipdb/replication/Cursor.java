@@ -13,7 +13,9 @@ public interface Cursor extends AutoCloseable {
      * Moves over at least one entry, and over up to {@code maxCount} where that is cheaper than reading them. Returns
      * their count, or 0 at the end of the range. {@link #next()} must be called before a key or value is read.
      */
-    int skipEntries(int maxCount);
+    default int skipEntries(int maxCount) {
+        return next() ? 1 : 0;
+    }
 
     byte[] getKey();
 

@@ -13,7 +13,8 @@ import java.util.List;
  * @param cleanupStatements run after each execution, and are not timed
  */
 public record StatementCase(String name, List<String> statements, List<String> cleanupStatements) {
-    private static final Splitter STATEMENT_SPLITTER = Splitter.on(';').trimResults().omitEmptyStrings();
+    private static final Splitter STATEMENT_SPLITTER =
+            Splitter.on(';').trimResults().omitEmptyStrings();
 
     public static List<StatementCase> loadCases() throws IOException {
         return readResource("cases.txt").lines().map(StatementCase::parseCase).toList();
@@ -21,12 +22,16 @@ public record StatementCase(String name, List<String> statements, List<String> c
 
     /** Returns the case that creates and fills the tables of the others. */
     public static StatementCase loadSchema() throws IOException {
-        return new StatementCase("create and fill", STATEMENT_SPLITTER.splitToList(readResource("schema.sql")), List.of());
+        return new StatementCase(
+                "create and fill", STATEMENT_SPLITTER.splitToList(readResource("schema.sql")), List.of());
     }
 
     private static StatementCase parseCase(String line) {
         List<String> fields = Splitter.on('|').trimResults().splitToList(line + "|");
-        return new StatementCase(fields.get(0), STATEMENT_SPLITTER.splitToList(fields.get(1)), STATEMENT_SPLITTER.splitToList(fields.get(2)));
+        return new StatementCase(
+                fields.get(0),
+                STATEMENT_SPLITTER.splitToList(fields.get(1)),
+                STATEMENT_SPLITTER.splitToList(fields.get(2)));
     }
 
     private static String readResource(String name) throws IOException {

@@ -39,16 +39,19 @@ public final class StatementTimer implements AutoCloseable {
             connections.add(target.openConnection(index));
         }
         List<String> rows = IntStream.range(0, rowCount / 10)
-                .mapToObj(id -> id + "," + id * 7919L % 1000 + ",'" + Long.toHexString(id * 0x9E3779B97F4A7C15L) + "',19.99")
+                .mapToObj(id ->
+                        id + "," + id * 7919L % 1000 + ",'" + Long.toHexString(id * 0x9E3779B97F4A7C15L) + "',19.99")
                 .toList();
         dataFile = Files.write(Files.createTempFile("blipdb-bench", ".csv"), rows);
         valueList = rows.stream().limit(rowCount / 100).collect(Collectors.joining("),(", "(", ")"));
     }
 
     /** Repeats {@code statementCase} at least {@code minRoundCount} times, and for at least {@code minDuration}. */
-    public Timing measureCase(StatementCase statementCase, int minRoundCount, Duration minDuration) throws SQLException {
+    public Timing measureCase(StatementCase statementCase, int minRoundCount, Duration minDuration)
+            throws SQLException {
         List<String> statements = expandPlaceholders(statementCase.statements());
-        List<List<Long>> samplesNanos = connections.stream().<List<Long>>map(_ -> new ArrayList<>()).toList();
+        List<List<Long>> samplesNanos =
+                connections.stream().<List<Long>>map(_ -> new ArrayList<>()).toList();
         Set<Long> checksums = new HashSet<>();
         long endNanos = System.nanoTime() + minDuration.toNanos();
         for (int round = 0; round < minRoundCount || System.nanoTime() < endNanos; round++) {
@@ -59,7 +62,9 @@ public final class StatementTimer implements AutoCloseable {
                 executeStatements(connections.get(index), expandPlaceholders(statementCase.cleanupStatements()));
             }
         }
-        return new Timing(Lists.transform(samplesNanos, samples -> Quantiles.median().compute(samples) / 1e6), checksums.size() == 1);
+        return new Timing(
+                Lists.transform(samplesNanos, samples -> Quantiles.median().compute(samples) / 1e6),
+                checksums.size() == 1);
     }
 
     @Override
@@ -85,7 +90,8 @@ public final class StatementTimer implements AutoCloseable {
         try (Statement statement = connection.createStatement()) {
             statement.setFetchSize(FETCH_ROW_COUNT);
             for (String sql : statements) {
-                checksum += statement.execute(sql) ? computeChecksum(statement.getResultSet()) : statement.getUpdateCount();
+                checksum +=
+                        statement.execute(sql) ? computeChecksum(statement.getResultSet()) : statement.getUpdateCount();
             }
         }
         return checksum;

@@ -71,7 +71,8 @@ final class MergingCursor implements Cursor {
 
     @Override
     public int skipEntries(int maxCount) {
-        int skipCount = visibleWriteCount == 0 && currentKey != null && !closed ? stored.skipEntries(null, maxCount - 1) : 0;
+        int skipCount =
+                visibleWriteCount == 0 && currentKey != null && !closed ? stored.skipEntries(null, maxCount - 1) : 0;
         return next() ? skipCount + 1 : skipCount;
     }
 

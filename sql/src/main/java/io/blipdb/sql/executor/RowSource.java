@@ -14,7 +14,8 @@ public interface RowSource {
     boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer);
 
     /** Like {@link #produceRows}, without the first {@code offset} rows. */
-    default boolean produceRowsFrom(long offset, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+    default boolean produceRowsFrom(
+            long offset, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         long[] rowCount = {0};
         return produceRows(frame, context, () -> ++rowCount[0] <= offset || consumer.acceptRow());
     }

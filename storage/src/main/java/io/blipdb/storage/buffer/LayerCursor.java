@@ -29,7 +29,8 @@ final class LayerCursor {
             TreeCursor treeCursor,
             @Nullable LayerCursor olderLayer,
             StoreCursor baseCursor,
-            boolean cacheOnly, boolean hasRangeTombstone) {
+            boolean cacheOnly,
+            boolean hasRangeTombstone) {
         this.layerIndex = layerIndex;
         this.treeCursor = treeCursor;
         this.olderLayer = olderLayer;
@@ -47,7 +48,12 @@ final class LayerCursor {
     }
 
     /** Implements {@link StoreCursor#skipEntries} within the one layer, or the base, that has the current key. */
-    static int skipEntries(@Nullable LayerCursor cursor, StoreCursor baseCursor, Layer[] layers, byte @Nullable [] bound, int maxCount) {
+    static int skipEntries(
+            @Nullable LayerCursor cursor,
+            StoreCursor baseCursor,
+            Layer[] layers,
+            byte @Nullable [] bound,
+            int maxCount) {
         if (cursor == null) {
             return baseCursor.skipEntries(bound, maxCount);
         }
@@ -57,7 +63,9 @@ final class LayerCursor {
         Layer layer = layers[cursor.layerIndex];
         return cursor.order > 0
                 ? skipEntries(cursor.olderLayer, baseCursor, layers, findLowerBound(bound, cursor.entryKey), maxCount)
-                : layer.buffer().skipLiveEntries(cursor.treeCursor, layer.version(), findLowerBound(bound, cursor.olderKey), maxCount);
+                : layer.buffer()
+                        .skipLiveEntries(
+                                cursor.treeCursor, layer.version(), findLowerBound(bound, cursor.olderKey), maxCount);
     }
 
     /** Returns the lesser of two bounds, of which null is the greatest. */

@@ -95,7 +95,8 @@ final class SnapshotCursor implements StoreCursor {
         newestLayer = null;
         for (int index = layerCount - 1; index >= 0; index--) {
             boolean hasRangeTombstone = stack.layers()[index].buffer().hasRangeTombstone(rangeStart, rangeEnd);
-            newestLayer = new LayerCursor(index, new TreeCursor(start, end, reverse), newestLayer, base, cacheOnly, hasRangeTombstone);
+            newestLayer = new LayerCursor(
+                    index, new TreeCursor(start, end, reverse), newestLayer, base, cacheOnly, hasRangeTombstone);
         }
         return LayerCursor.findNextKey(newestLayer, base, stack.layers());
     }

@@ -1,7 +1,5 @@
 package io.blipdb.storage.buffer;
 
-import org.jspecify.annotations.Nullable;
-
 import static io.blipdb.storage.buffer.EntryArena.NO_ADDRESS;
 
 import com.google.common.collect.ImmutableList;
@@ -12,6 +10,7 @@ import io.blipdb.storage.index.TreeCursor;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An ordered multi-version map of recent mutations, with one writer and lock-free readers. A reader at a version sees

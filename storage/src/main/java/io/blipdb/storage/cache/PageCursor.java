@@ -47,7 +47,9 @@ final class PageCursor implements StoreCursor {
         if (sourceCursor != null || page == null) {
             return 0;
         }
-        int boundIndex = bound == null || !page.endsAfter(SearchKey.of(bound)) ? endIndex : Math.min(endIndex, page.findCeilingIndex(bound));
+        int boundIndex = bound == null || !page.endsAfter(SearchKey.of(bound))
+                ? endIndex
+                : Math.min(endIndex, page.findCeilingIndex(bound));
         int skipCount = Math.clamp(boundIndex - rowIndex - 1L, 0, maxCount);
         rowIndex += skipCount;
         return skipCount;

@@ -128,7 +128,8 @@ class BufferedStoreModelTest {
         compareSkippingScan(pair, from, to, reverse, cacheOnly);
     }
 
-    private static void compareSkippingScan(SnapshotPair pair, byte[] from, byte[] to, boolean reverse, boolean cacheOnly) {
+    private static void compareSkippingScan(
+            SnapshotPair pair, byte[] from, byte[] to, boolean reverse, boolean cacheOnly) {
         try (StoreCursor actual = pair.actual().scan(from, to, reverse, cacheOnly);
                 StoreCursor expected = pair.expected().scan(from, to, reverse, false)) {
             while (expected.next()) {

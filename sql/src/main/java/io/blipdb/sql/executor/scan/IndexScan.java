@@ -41,7 +41,8 @@ public record IndexScan(
     }
 
     @Override
-    public boolean produceRowsFrom(long offset, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+    public boolean produceRowsFrom(
+            long offset, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         return offset > 0 && access.isLocking()
                 ? RowSource.super.produceRowsFrom(offset, frame, context, consumer)
                 : readRanges(new EntrySkipper(offset), frame, context, consumer);
@@ -57,7 +58,8 @@ public record IndexScan(
         return skipper.getSkippedCount();
     }
 
-    private boolean readRanges(EntrySkipper skipper, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+    private boolean readRanges(
+            EntrySkipper skipper, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         List<KeyRange> keyRanges = ranges.computeRanges(frame, context);
         for (int index = 0; index < keyRanges.size(); index++) {
             KeyRange range = keyRanges.get(reverse ? keyRanges.size() - 1 - index : index);
@@ -71,14 +73,26 @@ public record IndexScan(
         return true;
     }
 
-    private boolean readPoint(byte[] key, EntrySkipper skipper, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+    private boolean readPoint(
+            byte[] key,
+            EntrySkipper skipper,
+            @Nullable Object[] frame,
+            StatementContext context,
+            RowConsumer consumer) {
         Transaction transaction = context.getTransaction();
         byte[] value = transaction.get(key, getEntryMask(), access.lockMode(), access.waitPolicy());
-        return value == null || skipper.skipEntry() || !loadRow(key, value, true, context, frame) || consumer.acceptRow();
+        return value == null
+                || skipper.skipEntry()
+                || !loadRow(key, value, true, context, frame)
+                || consumer.acceptRow();
     }
 
     private boolean readRange(
-            KeyRange range, EntrySkipper skipper, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+            KeyRange range,
+            EntrySkipper skipper,
+            @Nullable Object[] frame,
+            StatementContext context,
+            RowConsumer consumer) {
         Transaction transaction = context.getTransaction();
 
         // The entries of a non-unique index have no value, and asking the store for one costs a native call.

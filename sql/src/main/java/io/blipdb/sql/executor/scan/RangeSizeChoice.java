@@ -6,7 +6,6 @@ import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
-import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
 import org.jspecify.annotations.Nullable;
 

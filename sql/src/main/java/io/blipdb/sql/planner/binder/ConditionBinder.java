@@ -49,7 +49,12 @@ final class ConditionBinder {
             equality = new Conjunct.Equality(scope.bindOperand(left), scope.bindOperand(right));
         }
         Restriction restriction = deriveRestriction(node);
-        conjuncts.add(new Conjunct(condition.expression(), condition.dependencies(), restriction, equality, isEquivalent(node, restriction)));
+        conjuncts.add(new Conjunct(
+                condition.expression(),
+                condition.dependencies(),
+                restriction,
+                equality,
+                isEquivalent(node, restriction)));
     }
 
     /** Returns whether {@code node} tests one plain column, and {@code restriction} has lost no part of that test. */
@@ -57,7 +62,9 @@ final class ConditionBinder {
         int predicateCount = restriction.alternatives().getFirst().size();
         return switch (node) {
             case ExpressionNode.Comparison comparison ->
-                predicateCount == 1 && isColumn(comparison.left()) && comparison.operator() != ComparisonOperator.NULL_SAFE_EQUAL;
+                predicateCount == 1
+                        && isColumn(comparison.left())
+                        && comparison.operator() != ComparisonOperator.NULL_SAFE_EQUAL;
             case ExpressionNode.Between between -> predicateCount == 2 && isColumn(between.operand());
             case ExpressionNode.InList in -> predicateCount == 1 && isColumn(in.operand());
             case ExpressionNode.IsNull test -> predicateCount == 1 && isColumn(test.operand());

@@ -18,7 +18,8 @@ public record Conjunct(
         @Nullable Expression condition,
         long dependencies,
         Restriction restriction,
-        @Nullable Equality equality, boolean isRestrictionExact) {
+        @Nullable Equality equality,
+        boolean isRestrictionExact) {
     /** An expression and its {@link Dependencies}. */
     public record Operand(Expression expression, long dependencies) {}
 

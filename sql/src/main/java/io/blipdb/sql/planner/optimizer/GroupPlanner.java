@@ -1,12 +1,11 @@
 package io.blipdb.sql.planner.optimizer;
 
-import io.blipdb.sql.executor.aggregation.RowCount;
-
 import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.aggregation.FirstValueRow;
 import io.blipdb.sql.executor.aggregation.GroupLayout;
 import io.blipdb.sql.executor.aggregation.HashAggregation;
+import io.blipdb.sql.executor.aggregation.RowCount;
 import io.blipdb.sql.executor.aggregation.ScalarAggregation;
 import io.blipdb.sql.executor.aggregation.SortedAggregation;
 import io.blipdb.sql.executor.operator.Concatenation;

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param rollup the slots of WITH ROLLUP, or null
  * @param readsFirstRow whether any column is used outside the aggregates
  */
-public record Grouping(List<Expression> keys, List<Result> results, SortedAggregation.@Nullable Rollup rollup, boolean readsFirstRow) {
+public record Grouping(
+        List<Expression> keys, List<Result> results, SortedAggregation.@Nullable Rollup rollup, boolean readsFirstRow) {
     /**
      * One aggregate and the slot of its result.
      *
@@ -38,7 +39,10 @@ public record Grouping(List<Expression> keys, List<Result> results, SortedAggreg
 
     /** Returns whether the block needs only the number of its joined rows. */
     boolean isRowCount() {
-        return keys.isEmpty() && !readsFirstRow && results.size() == 1 && results.getFirst().isRowCount();
+        return keys.isEmpty()
+                && !readsFirstRow
+                && results.size() == 1
+                && results.getFirst().isRowCount();
     }
 
     GroupLayout createLayout(FrameSlots inputSlots) {

@@ -195,14 +195,19 @@ final class IndexPath {
         return conjunct.isRestrictionExact()
                 && !relation.getAccess().isLocking()
                 && patterns.size() == 1
-                && patterns.getFirst().points().stream().filter(point -> !point.isSingleValue()).count() <= 1
+                && patterns.getFirst().points().stream()
+                                .filter(point -> !point.isSingleValue())
+                                .count()
+                        <= 1
                 && conjunct.restriction().streamPredicates().allMatch(this::enforcesPredicate);
     }
 
     private boolean enforcesPredicate(ColumnPredicate predicate) {
         KeyRanges.Pattern pattern = patterns.getFirst();
         int partIndex = partSlots.indexOf(predicate.slot());
-        if (partIndex < 0 || partIndex > pattern.points().size() || !parts.get(partIndex).hasExactRanges()) {
+        if (partIndex < 0
+                || partIndex > pattern.points().size()
+                || !parts.get(partIndex).hasExactRanges()) {
             return false;
         }
         return partIndex < pattern.points().size()

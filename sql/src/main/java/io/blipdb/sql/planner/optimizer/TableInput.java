@@ -144,7 +144,11 @@ final class TableInput implements JoinInput {
                 state.getExplanation().addNote(relation, "Using where");
             }
             IndexPath path = access.drivingPath();
-            return Conjunct.addFilter(source, filters.stream().filter(filter -> path == null || !path.enforcesConjunct(filter)).toList());
+            return Conjunct.addFilter(
+                    source,
+                    filters.stream()
+                            .filter(filter -> path == null || !path.enforcesConjunct(filter))
+                            .toList());
         });
     }
 

@@ -1,7 +1,6 @@
 package io.blipdb.sql.type.codec;
 
 import io.blipdb.sql.type.CharacterSet;
-
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
 
