@@ -43,7 +43,7 @@ public record IndexScan(
     @Override
     public boolean produceRowsFrom(
             long offset, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
-        return offset > 0 && access.isLocking()
+        return (offset > 0 && access.isLocking())
                 ? RowSource.super.produceRowsFrom(offset, frame, context, consumer)
                 : readRanges(new EntrySkipper(offset), frame, context, consumer);
     }
