@@ -11,7 +11,6 @@ import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.StorageException;
 import io.blipdb.storage.StoreCursor;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * changed, so that the transaction is as if it had run on the newer snapshot from its start.
  */
 final class TransactionSnapshot {
-    private static final AccessSet NO_ACCESSES = new AccessSet(List.of());
 
     private final TransactionServices services;
     private final Executor executor;
@@ -80,7 +78,8 @@ final class TransactionSnapshot {
 
     /** After {@code prerequisite}, takes the latest local snapshot as the first one. */
     CompletableFuture<@Nullable Void> takeLatestAfter(CompletableFuture<@Nullable Void> prerequisite) {
-        return advanceAfter(prerequisite, NO_ACCESSES);
+        int expectedGeneration = generation;
+        return prerequisite.<@Nullable Void>thenApply(_ -> { takeFirst(expectedGeneration); return null; });
     }
 
     /** After {@code prerequisite}, moves to the latest snapshot, or fails if that conflicts with {@code accesses}. */
@@ -113,17 +112,22 @@ final class TransactionSnapshot {
         return detached;
     }
 
-    /** Returns false if a worker has taken over, and completes {@code waiter} later. */
-    private synchronized boolean startAdvance(AccessSet accesses, int expectedGeneration, Waiter waiter) {
+    private synchronized void takeFirst(int expectedGeneration) {
+        checkGeneration(expectedGeneration);
+        takeLatest();
+    }
+
+    private void checkGeneration(int expectedGeneration) {
         if (generation != expectedGeneration) {
             throw new CancellationException("The statement was abandoned");
         }
-        if (current == null) {
-            takeLatest();
-            return true;
-        }
+    }
+
+    /** Returns false if a worker has taken over, and completes {@code waiter} later. */
+    private synchronized boolean startAdvance(AccessSet accesses, int expectedGeneration, Waiter waiter) {
+        checkGeneration(expectedGeneration);
         try (SharedSnapshot latest = services.appliedState().acquireSnapshot()) {
-            if (services.validator().tryValidate(accesses, current.getSeqno()) == Validator.NEEDS_WORKER) {
+            if (services.validator().tryValidate(accesses, getCurrent().getSeqno()) == Validator.NEEDS_WORKER) {
                 advanceOnWorker(new AccessSet(new ArrayList<>(accesses.getAccesses())), latest.retain(), waiter);
                 return false;
             }

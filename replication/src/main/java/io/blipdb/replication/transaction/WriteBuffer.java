@@ -37,6 +37,7 @@ final class WriteBuffer {
     private final List<Write> history = new ArrayList<>(INITIAL_CAPACITY);
     private final List<Write> rangeDeletions = new ArrayList<>();
     private long encodedBytes;
+    private boolean hasRemovedWrite;
 
     /** The keys of the first {@code sortedCount} writes. Only a scan needs order, so only a scan pays for it. */
     private final NavigableSet<byte[]> sortedKeys = new TreeSet<>(Arrays::compareUnsigned);
@@ -71,6 +72,7 @@ final class WriteBuffer {
 
     Write removeLastWrite() {
         Write write = history.removeLast();
+        hasRemovedWrite = true;
         sortedCount = Math.min(sortedCount, history.size());
         encodedBytes -= write.estimateEncodedBytes();
         if (write.access().end() != null) {
@@ -135,9 +137,14 @@ final class WriteBuffer {
         return sortedKeys;
     }
 
+    /** Returns whether all writes so far were of distinct single keys, and none was rolled back. */
+    boolean isEveryWriteEffective() {
+        return !hasRemovedWrite && latestWrites.size() == history.size();
+    }
+
     /** Returns the writes that produce the final state when they are applied in order. */
     List<Write> listEffectiveWrites() {
-        if (latestWrites.size() == history.size()) {
+        if (isEveryWriteEffective()) {
             return history;
         }
         List<Write> writes = new ArrayList<>(rangeDeletions.size() + latestWrites.size());

@@ -31,7 +31,8 @@ final class WritesetBuilder {
         Set<Access> reads = new HashSet<>();
         Write lastWrite = null;
         for (Access access : accessLog) {
-            if (!isCertifiedAsRead(access.kind())) {
+            if (!isCertifiedAsRead(access.kind())
+                    || (access.kind() == AccessKind.WRITE && writes.isEveryWriteEffective())) {
                 continue;
             }
             Write write = access.end() == null ? writes.findPlainWrite(access.key(), lastWrite) : null;

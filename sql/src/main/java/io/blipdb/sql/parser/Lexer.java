@@ -68,6 +68,13 @@ final class Lexer {
         return type;
     }
 
+    /** Moves to the token that is known to start at {@code offset}, and is not part of a qualified name. */
+    TokenType scanTokenAt(int offset) {
+        start = offset;
+        position = offset;
+        return scanFrom(sql.charAt(offset));
+    }
+
     private TokenType scanFrom(char first) {
         if (isDigit(first) || (first == '.' && isDigit(getCharacter(position + 1)))) {
             return scanNumber();

@@ -42,6 +42,7 @@ record ShapeTemplate(int hash, ParserOptions options, String key, List<Slot> slo
     @Nullable
     StatementShape matchText(String sql) {
         List<LiftedLiteral> literals = new ArrayList<>(slots.size());
+        Lexer lexer = new Lexer(sql, 0, options);
         int offset = 0;
         for (int index = 0; index < slots.size(); index++) {
             Slot slot = slots.get(index);
@@ -51,8 +52,7 @@ record ShapeTemplate(int hash, ParserOptions options, String key, List<Slot> slo
                     || getInitial(sql, start) != slot.initial) {
                 return null;
             }
-            Lexer lexer = new Lexer(sql, start, options);
-            TokenType type = lexer.scanToken();
+            TokenType type = lexer.scanTokenAt(start);
             offset = lexer.getEnd();
             LiftedLiteral lifted = LiftedLiteral.read(type, sql, start, offset, options, slot.isBinary);
             if (lifted == null || lifted.getTypeCode() != slot.typeCode) {

@@ -5,7 +5,10 @@ import com.ibm.icu.text.Collator;
 import com.ibm.icu.text.RawCollationKey;
 import com.ibm.icu.text.RuleBasedCollator;
 import com.ibm.icu.util.ULocale;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -13,6 +16,9 @@ import java.util.Arrays;
  * versions, so the ICU version is part of the data directory format; {@code CollationTest} pins the keys.
  */
 final class UnicodeOrder implements StringOrder {
+    private static final VarHandle BIG_ENDIAN_CHAR =
+            MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.BIG_ENDIAN);
+
     static final UnicodeOrder PRIMARY = new UnicodeOrder(Collator.getInstance(ULocale.ROOT), Collator.PRIMARY);
     static final UnicodeOrder SECONDARY = new UnicodeOrder(Collator.getInstance(ULocale.ROOT), Collator.SECONDARY);
     static final UnicodeOrder TERTIARY = new UnicodeOrder(Collator.getInstance(ULocale.ROOT), Collator.TERTIARY);
@@ -80,9 +86,8 @@ final class UnicodeOrder implements StringOrder {
             if (weight == 0) {
                 return createIcuSortKey(text);
             }
-            key[size] = (byte) (weight >> Byte.SIZE);
-            key[size + 1] = (byte) weight;
-            size += (byte) weight == 0 ? 1 : 2;
+            BIG_ENDIAN_CHAR.set(key, size, (char) weight);
+            size += 1 + Integer.signum(weight & 0xFF);
         }
         return Arrays.copyOf(key, size);
     }
