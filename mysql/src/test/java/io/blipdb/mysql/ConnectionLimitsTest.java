@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -112,6 +113,30 @@ class ConnectionLimitsTest {
         for (int i = 0; i < 1000; i++) {
             assertThat(client.readErrorNumber()).isEqualTo(i % 2 == 0 ? 0 : 1062);
         }
+    }
+
+    @Test
+    void pipelinedInputSurvivesTheReadsOfOtherConnections() throws Exception {
+        root.execute("CREATE TABLE t (id INT PRIMARY KEY)");
+        root.execute("DO GET_LOCK('gate', 60)");
+        client.logIn();
+        client.sendBytes(Bytes.concat(Stream.of("DO 1", "DO GET_LOCK('gate', 60)", "INSERT INTO t VALUES (1), (1)")
+                .map(sql -> RawClient.encodePacket(RawClient.encodeCommand(COM_QUERY, sql)))
+                .toArray(byte[][]::new)));
+        assertThat(client.readErrorNumber()).isZero();
+
+        root.execute("DO RELEASE_LOCK('gate') /* " + "x".repeat(200) + " */");
+
+        assertThat(client.readErrorNumber()).isZero();
+        assertThat(client.readErrorNumber()).isEqualTo(1062);
+    }
+
+    @Test
+    void commitReleaseIsAnsweredBeforeTheConnectionCloses() throws Exception {
+        client.logIn();
+        client.sendPayload(RawClient.encodeCommand(COM_QUERY, "COMMIT RELEASE"));
+        assertThat(client.readErrorNumber()).isZero();
+        assertThat(client.readToEnd()).isEmpty();
     }
 
     @Test

@@ -89,7 +89,7 @@ public final class ReplicaCore {
         var validator = new Validator(appliedState, evaluator, locks.getContention(), workers, counters);
         services = new TransactionServices(
                 appliedState,
-                new ReadBarrier(group, appliedState),
+                new ReadBarrier(group::requestBarrier, appliedState),
                 validator,
                 new Committer(group, validator, workers, counters, ticker),
                 locks,

@@ -2,10 +2,10 @@ package io.blipdb.replication.snapshot;
 
 import com.google.common.collect.ImmutableList;
 import io.blipdb.group.BarrierCallback;
-import io.blipdb.group.Group;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,15 +15,15 @@ import org.jspecify.annotations.Nullable;
 public final class ReadBarrier {
     private static final int MAX_ROUNDS_IN_FLIGHT = 2;
 
-    private final Group group;
+    private final Consumer<BarrierCallback> roundRequester;
     private final AppliedState appliedState;
     /** About one waiter for each executor. The list is immutable, and is replaced before its round is requested. */
     private volatile List<Waiter> queuedWaiters = ImmutableList.of();
 
     private int roundsInFlight;
 
-    public ReadBarrier(Group group, AppliedState appliedState) {
-        this.group = group;
+    public ReadBarrier(Consumer<BarrierCallback> roundRequester, AppliedState appliedState) {
+        this.roundRequester = roundRequester;
         this.appliedState = appliedState;
     }
 
@@ -60,7 +60,7 @@ public final class ReadBarrier {
             waiters = queuedWaiters;
             queuedWaiters = ImmutableList.of();
         }
-        group.requestBarrier(new Round(waiters));
+        roundRequester.accept(new Round(waiters));
     }
 
     private final class Round implements BarrierCallback {
