@@ -28,14 +28,10 @@ final class ConnectionOutput implements Client {
 
     private final Connection connection;
     private final SocketChannel channel;
-    private final BatchingEventLoop eventLoop;
     private final InetSocketAddress address;
     private final PacketWriter packets = new PacketWriter();
     private final Session session;
     private final ResponseWriter responses;
-    private final Runnable sendTask = this::sendResponse;
-    private boolean isResponsePending;
-
     private @Nullable DirectSocketWriter directWriter;
 
     /** The latest write through the pipeline, which a direct write must not overtake. */
@@ -47,7 +43,6 @@ final class ConnectionOutput implements Client {
     ConnectionOutput(Connection connection, SocketChannel channel, SqlEngine engine) {
         this.connection = connection;
         this.channel = channel;
-        eventLoop = (BatchingEventLoop) channel.eventLoop();
         address = channel.remoteAddress();
         directWriter = DirectSocketWriter.forChannel(channel);
         session = engine.openSession(this);
@@ -68,16 +63,15 @@ final class ConnectionOutput implements Client {
 
     @Override
     public ScheduledExecutorService getEventLoop() {
-        return eventLoop;
+        return channel.eventLoop();
     }
 
     @Override
     public void runOnEventLoop(Runnable task) {
-        if (eventLoop.inEventLoop()) {
-
+        if (channel.eventLoop().inEventLoop()) {
             task.run();
         } else {
-            eventLoop.execute(task);
+            channel.eventLoop().execute(task);
         }
     }
 
@@ -160,29 +154,18 @@ final class ConnectionOutput implements Client {
 
     @Override
     public void disconnect() {
-        runOnEventLoop(() -> {
-            if (isResponsePending) {
-                sendPackets();
-            }
-            channel.close();
-        });
+        channel.close();
     }
 
     void finishWithOk() {
         finishUpdate(UpdateResult.EMPTY, false);
     }
 
-    /** Sends the response, if the command has one, with the event loop's next batch, and then accepts the next command. */
+    /** Sends the response, if the command has one, and accepts the next command. */
     void finishRequest() {
         if (hasPartialResponse) {
             hasPartialResponse = false;
         }
-        isResponsePending = true;
-        eventLoop.deferSend(sendTask);
-    }
-
-    private void sendResponse() {
-        isResponsePending = false;
         sendPackets();
         packets.releaseBuffer();
         connection.expectCommand();

@@ -13,8 +13,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoEventLoop;
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -34,7 +32,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -57,17 +54,10 @@ public final class MySqlServer implements AutoCloseable {
         resources = new ServerResources(engine, options);
         engine.getGlobalVariables().setValue(SystemVariable.MAX_CONNECTIONS, (long) options.maxConnections());
         engine.getGlobalVariables().setValue(SystemVariable.REQUIRE_SECURE_TRANSPORT, options.requireTls());
-        eventLoops =
-                new MultiThreadIoEventLoopGroup(
-                        options.eventLoopThreadCount(),
-                        new DefaultThreadFactory("sql-event-loop"),
-                        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
-                    @Override
-                    protected IoEventLoop newChild(
-                            Executor executor, IoHandlerFactory ioHandlerFactory, Object... arguments) {
-                        return new BatchingEventLoop(this, executor, ioHandlerFactory);
-                    }
-                };
+        eventLoops = new MultiThreadIoEventLoopGroup(
+                options.eventLoopThreadCount(),
+                new DefaultThreadFactory("sql-event-loop"),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
         eventLoops.forEach(this::scheduleTimeoutChecks);
         eventLoops.forEach(eventLoop -> loginQueueByEventLoop.put(eventLoop, new LoginQueue(eventLoop)));
         ChannelFuture binding = createBootstrap().bind(options.address()).awaitUninterruptibly();

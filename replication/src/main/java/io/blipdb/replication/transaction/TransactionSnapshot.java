@@ -79,7 +79,10 @@ final class TransactionSnapshot {
     /** After {@code prerequisite}, takes the latest local snapshot as the first one. */
     CompletableFuture<@Nullable Void> takeLatestAfter(CompletableFuture<@Nullable Void> prerequisite) {
         int expectedGeneration = generation;
-        return prerequisite.<@Nullable Void>thenApply(_ -> { takeFirst(expectedGeneration); return null; });
+        return prerequisite.<@Nullable Void>thenApply(_ -> {
+            takeFirst(expectedGeneration);
+            return null;
+        });
     }
 
     /** After {@code prerequisite}, moves to the latest snapshot, or fails if that conflicts with {@code accesses}. */
