@@ -3,7 +3,7 @@
 ## Problem
 
 Every node certifies, applies, flushes and compacts every writeset: 66 to 71 µs with its reads, or 2 cores at 30,000/s. The target was half of that.
-**The result is 56 µs.** The method is that of [the storage engine entry](storage-engine.md), on an 8-vCPU VM. Totals are now the CPU time of the process, which includes
+**The result is 54 to 57 µs.** The method is that of [the storage engine entry](storage-engine.md), on an 8-vCPU VM. Totals are now the CPU time of the process, which includes
 about 6 µs of the benchmark's own work. Earlier totals missed the threads of subcompactions, a third of compaction.
 
 Roofline. The apply thread runs a batch each millisecond, and profiles suggest that it finds its CPU caches cold each time: a load from a 64 KiB table cost about 150 ns. A writeset
@@ -35,7 +35,10 @@ One run of 270 s on 2 GB each, on one machine, with [the new compaction settings
 | | Apply | Reads and page loads | Drain and flush | Compaction | Collector | Total |
 |---|---|---|---|---|---|---|
 | Before (`c5969ab`) | 13.2 | 18.4 | 9.4 | 19 | 1.8 | 65.7 |
-| After (`23f65d6`) | 11.9 | 18.0 | 8.1 | 13 | 0.7 | 55.6 |
+| After (`23f65d6`) | 11.9 | 18.0 | 8.2 | 14 | 0.7 | 56.7 |
+
+A second machine gave 71.0 and, over 180 s, 54.4. Catch-up on the first fell from 120,000 to 148,000 writesets/s to 108,000 to 122,000, and a 2 GB bulk load from
+398,000 to 286,000 rows/s, probably because one thread now does what the drain and the flush did in parallel. The slowest backlog with ingestion ran at 98,000/s.
 
 In this long run the reads gained nothing, probably because level 0 now holds about three times as many files. Through SQL, one of three nodes on one VM at 3,000 transactions/s, from
 20 s profiles. The newer build also has unrelated changes, and one of the three older runs saw no whole flush.

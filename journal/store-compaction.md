@@ -101,8 +101,9 @@ The limit now follows the measured CPU time of the compaction threads. Cores in 
 | One core per 100 MB/s (`4e24155`) | 0.41 | 0.31 | 0.81 | 1.34 | 3.5; 10.3 |
 | One core per 80 MB/s, level 0 in the page cache (`23f65d6`) | 0.39 | 0.36 | 0.58 | 0.92 | 1.8; 3.9 to 6.0 |
 
-On 10 GB, the six minutes after a bulk load cost 62 µs in all, of which compaction took 19. With a 4 GiB node and about 1.4 GB for block cache and page cache they cost 68 and 22.
-Both ran on 4 vCPUs, before level 0 was read back. The effect on the latency of SQL clients was not measured.
+On 10 GB, the six minutes after a bulk load cost 62 µs in all against 70 before, of which compaction took 19. With a 4 GiB node and about 1.4 GB for block cache and page cache they cost 68 and 22.
+Both ran on 4 vCPUs, before level 0 was read back. On 15 GB and 8 vCPUs, three minutes of `23f65d6` cost 63 µs, with intervals of 51 to 90: the backlog of a bulk load is not smooth.
+The effect on the latency of SQL clients was not measured.
 
 ## Native memory
 
