@@ -14,7 +14,7 @@ The figure is the slowest request on that follower, in ms.
 |---|--:|--:|--:|--:|
 | `TCP_RTO_MIN_US` of 8 ms and linear timeouts | 202, 303 | 1,015, 1,818 | 352 | 2,867 |
 | Datagram repair, first version | 21, 53 | 118, 96 (200 ms timeout) | 503, 278 | 2,293, 1,826 |
-| With the first three fixes below | not repeated | not repeated | 68, 56 | 313, 327 |
+| Datagram repair, final | not repeated | not repeated | 37 to 162 in 8 faults | 313, 327 |
 
 Between five machines at 12,000/s, it went from 806 ms to 138 and 87 ms.
 
@@ -34,10 +34,12 @@ network without UDP behaves as before. A connection whose TCP is 4 MiB or 0.5 s 
   at the channel's water mark, so that mark is now the queue limit, and the connection computes its own writability.
 - **Only the highest member id was slow in some runs.** It accepts all of its connections, some before it knows its peers' ports, and
   had recorded no port for them.
-- **A datagram can overtake a burst that TCP is only pacing.** Between machines, healthy links turned unstable during a returning
-  member's backlog, probably for that reason, and the sequencer resigned. Loss now means that TCP stays silent and behind for 15 ms.
+- **A stricter definition of loss lost.** Between machines, healthy links sometimes turn unstable during a returning member's backlog,
+  probably because datagrams overtake a burst that TCP is only pacing, and the sequencer then resigns. Commit c56ce4a required TCP to stay
+  silent and behind for 15 ms, and four heals had no such handover. But at 30,000/s, in six alternating faults each, a lossy sequencer
+  then cost the others 96 to 360 ms instead of 48 to 125, and itself 79 to 737 ms instead of 57 to 88. It was reverted.
 
 ## What remains
 
 With CUBIC at 30,000/s, TCP falls 4 MiB behind every 0.8 s, and each replacement of the connection can stall for 100 to 300 ms,
-because a handshake is not repaired.
+because a handshake is not repaired. A heal can still cause the needless handover described above.

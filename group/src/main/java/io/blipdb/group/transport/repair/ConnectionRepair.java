@@ -38,8 +38,9 @@ public final class ConnectionRepair {
     public void onTick(int idleTickCount) {
         sender.onTick();
         receiver.onTick(idleTickCount);
-        hasTcpFailed |= receiver.getTcpState() == TcpState.FAILED;
-        lossyTickCount = receiver.isLossEvident() ? LOSSY_TICK_COUNT : Math.max(0, lossyTickCount - 1);
+        TcpState tcpState = receiver.getTcpState();
+        hasTcpFailed |= tcpState == TcpState.FAILED;
+        lossyTickCount = tcpState == TcpState.CURRENT ? Math.max(0, lossyTickCount - 1) : LOSSY_TICK_COUNT;
     }
 
     /** Sends the datagrams that are due. Call it after the connection's own flush. */

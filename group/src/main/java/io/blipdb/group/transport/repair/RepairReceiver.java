@@ -11,7 +11,6 @@ final class RepairReceiver {
     private static final long MIN_REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
     private static final int STALL_TICK_COUNT = 2;
     private static final long STALL_LAG_BYTES = 128 << 10;
-    private static final int LOSS_TICK_COUNT = 3;
     private static final int FAILURE_TICK_COUNT = 100;
     private static final long FAILURE_LAG_BYTES = 4 << 20;
 
@@ -25,10 +24,6 @@ final class RepairReceiver {
     private long silentTickCount;
 
     private long tcpSilentTickCount;
-
-    /** Consecutive ticks in which TCP was silent although datagrams had shown that it has more to deliver. */
-    private long stalledTickCount;
-
     private long lastReportNanos;
     private boolean hasUnreportedSegments;
 
@@ -47,14 +42,8 @@ final class RepairReceiver {
         if (tcpSilentTickCount >= FAILURE_TICK_COUNT || merger.getTcpLagBytes() > FAILURE_LAG_BYTES) {
             return TcpState.FAILED;
         }
-        boolean isStalled = (tcpSilentTickCount >= STALL_TICK_COUNT && stalledTickCount > 0)
-                || merger.getTcpLagBytes() > STALL_LAG_BYTES;
+        boolean isStalled = tcpSilentTickCount >= STALL_TICK_COUNT || merger.getTcpLagBytes() > STALL_LAG_BYTES;
         return isStalled ? TcpState.STALLED : TcpState.CURRENT;
-    }
-
-    /** Returns whether TCP has stalled for longer than its pacing of a burst explains. */
-    boolean isLossEvident() {
-        return stalledTickCount >= LOSS_TICK_COUNT;
     }
 
     void onTcpBytes(ByteBuf bytes) {
@@ -70,7 +59,6 @@ final class RepairReceiver {
     /** Asks for whatever may have been sent, once the stream has been silent for {@code idleTickCount} ticks. */
     void onTick(int idleTickCount) {
         tcpSilentTickCount++;
-        stalledTickCount = tcpSilentTickCount > 0 && merger.isTcpBehind() ? stalledTickCount + 1 : 0;
         if (++silentTickCount >= idleTickCount) {
             sendReport(true);
         }

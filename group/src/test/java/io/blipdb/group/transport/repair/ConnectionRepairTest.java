@@ -68,16 +68,6 @@ class ConnectionRepairTest {
     }
 
     @Test
-    void onlyALastingStallCountsAsPacketLoss() {
-        runForMillis(100, 5000);
-        isTcpStalled = true;
-        runForMillis(20, 5000);
-        assertThat(receiver.isLossy()).isFalse();
-        runForMillis(10, 5000);
-        assertThat(receiver.isLossy()).isTrue();
-    }
-
-    @Test
     void mirroringEndsAfterTcpHasRecovered() {
         isTcpStalled = true;
         runForMillis(100, 5000);
