@@ -40,3 +40,9 @@ UPDATE priced_orders SET total = 1
 INSERT INTO priced_orders (id, net) VALUES (9, 9)
 DELETE FROM priced_orders WHERE EXISTS (SELECT 1 FROM migrated m WHERE m.id = 1 AND total < 3)
 SELECT * FROM orders
+CREATE TABLE holds (id INT PRIMARY KEY, scan INT, seat INT, UNIQUE (scan, seat), FOREIGN KEY (scan) REFERENCES migrated (id))
+SET foreign_key_checks = 0
+INSERT INTO holds VALUES (1, 7, 1)
+SET foreign_key_checks = 1
+INSERT INTO holds VALUES (2, 7, 1) ON DUPLICATE KEY UPDATE seat = 1
+INSERT INTO holds VALUES (1, 8, 1) ON DUPLICATE KEY UPDATE seat = 1

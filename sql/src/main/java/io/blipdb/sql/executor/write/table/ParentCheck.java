@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.write.table;
 
+import com.google.common.collect.Iterables;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
@@ -18,9 +19,13 @@ import org.jspecify.annotations.Nullable;
 public final class ParentCheck {
     private final ResolvedForeignKey foreignKey;
     private final long columnMask;
+    private final int firstIndexPosition;
 
     public ParentCheck(ResolvedForeignKey foreignKey) {
         this.foreignKey = foreignKey;
+        this.firstIndexPosition = Iterables.indexOf(
+                foreignKey.child().table().getIndexes(),
+                index -> index.startsWithColumns(foreignKey.child().columnPositions()));
         this.columnMask = TableWriter.getColumnMask(
                 foreignKey.child().table(), foreignKey.child().columnPositions());
     }
@@ -38,6 +43,11 @@ public final class ParentCheck {
     /** The foreign key that cascades an update needs no check: its parent row is written next. */
     boolean isNeeded(long changedMask, CascadePath path) {
         return (changedMask & columnMask) != 0 && !foreignKey.definition().equals(path.lastKey());
+    }
+
+    /** Returns whether an index at or before {@code indexPosition} starts with the key's columns. */
+    boolean precedesIndex(int indexPosition) {
+        return firstIndexPosition <= indexPosition;
     }
 
     static @Nullable Object[] extractKey(Side side, @Nullable Object[] row) {

@@ -111,12 +111,12 @@ public final class TableWriter {
         Transaction transaction = context.getTransaction();
         byte[] key = layout.encodePrimaryKey(row);
         if (!transaction.insert(key, layout.encodeRow(row))) {
-            return new KeyConflict(layout.getPrimaryLayout(), key);
+            return reportConflict(layout.getPrimaryLayout(), key, row, context);
         }
         for (SecondaryIndex index : secondaryIndexes) {
             IndexEntry entry = index.layout().encodeEntry(row, key);
             if (!insertEntry(entry, transaction)) {
-                return new KeyConflict(index.layout(), entry.key());
+                return reportConflict(index.layout(), entry.key(), row, context);
             }
         }
         checkParents(row, ColumnMask.ALL, context, CascadePath.EMPTY);
@@ -186,6 +186,16 @@ public final class TableWriter {
             }
         }
         return null;
+    }
+
+    /** InnoDB checks a foreign key on reaching its index, so a missing parent can precede a duplicate key. */
+    private KeyConflict reportConflict(IndexLayout index, byte[] key, @Nullable Object[] row, WriteContext context) {
+        for (ParentCheck check : parentChecks) {
+            if (check.precedesIndex(layout.getIndexLayouts().indexOf(index)) && context.checksForeignKeys()) {
+                check.requireParent(row, context.getTransaction());
+            }
+        }
+        return new KeyConflict(index, key);
     }
 
     private void checkParents(@Nullable Object[] row, long changedMask, WriteContext context, CascadePath path) {
