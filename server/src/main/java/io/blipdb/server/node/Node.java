@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import io.blipdb.group.runtime.GroupRuntime;
 import io.blipdb.mysql.MySqlServer;
 import io.blipdb.mysql.MySqlServerOptions;
+import io.blipdb.replication.ReplicationStatus;
 import io.blipdb.replication.node.Replica;
 import io.blipdb.server.admin.AdminServer;
 import io.blipdb.server.admin.ControlEndpoint;
@@ -19,6 +20,7 @@ import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -58,11 +60,7 @@ public final class Node {
         sqlServer = MySqlServer.start(engine, serverOptions);
         closer.register(sqlServer::close);
         startAdminServer(engine, timeline);
-        closer.register(WarmUp.start(
-                config.dataDirectory().resolve("warm-up"),
-                config.sql().warmUpTimeout(),
-                () -> engine.getStatementCount()
-                        + replica.getTransactionManager().getStatus().appliedSeqno()));
+        startWarmUp(engine, resources);
         LOGGER.info(
                 "Started {} on {} with {}, sized for {} cores, {} MiB of memory and {} MiB of log",
                 config.local().name(),
@@ -95,6 +93,15 @@ public final class Node {
                 new LocalControl(runtime.getGroup(), replica, engine.getCatalogService()), config.dataDirectory());
         closer.register(AdminServer.start(
                 config.resolveListenAddress(config.local().ports().admin()), monitor, control));
+    }
+
+    /** With one core, or while colocated members are still starting, a warm-up would take CPU that is needed. */
+    private void startWarmUp(SqlEngine engine, NodeResources resources) {
+        Duration timeout = resources.coreCount() > 1 ? config.sql().warmUpTimeout() : Duration.ZERO;
+        closer.register(WarmUp.start(config.dataDirectory().resolve("warm-up"), timeout, () -> {
+            ReplicationStatus status = replica.getTransactionManager().getStatus();
+            return status.isReady() ? engine.getStatementCount() + status.appliedSeqno() : System.nanoTime();
+        }));
     }
 
     private Observation observeLayers() {

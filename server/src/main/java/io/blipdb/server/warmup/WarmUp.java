@@ -54,7 +54,7 @@ public final class WarmUp implements Closeable {
      * Starts in the background.
      *
      * @param directory is deleted before and after the warm-up
-     * @param activityCount changes whenever the node executes a statement or applies a commit
+     * @param activityCount keeps changing while the node has other work
      */
     public static WarmUp start(Path directory, Duration timeout, LongSupplier activityCount) {
         WarmUp warmUp = new WarmUp(directory, timeout, activityCount);
