@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 /** Requests the missing chunks of one checkpoint through a sliding window, within a rate limit. */
 final class ChunkDownloader {
     /** Bounds the queue that a copy builds in the network, behind which the protocol's messages may have to wait. */
-    private static final int MAX_OUTSTANDING_CHUNK_COUNT = 24;
+    private static final int MAX_OUTSTANDING_CHUNK_COUNT = 16;
 
     /** Includes chunks that have overtaken others, so that one slow connection does not idle the rest. */
     private static final int WINDOW_CHUNK_COUNT = 96;

@@ -2,16 +2,12 @@ package io.blipdb.replication.transfer;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.LogPin;
 import io.blipdb.replication.metrics.Counter;
 import io.blipdb.storage.Directories;
-import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,15 +20,12 @@ final class DonorSession implements AutoCloseable {
     /** A joiner that restarts within this time resumes its transfer. */
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
 
-    private static final long PREFETCH_BYTES = 64L * TransferMessage.CHUNK_BYTES;
-
     private final TransferContext context;
     private final int joinerId;
     private final long checkpointId;
     private final Path directory;
     private final LogPin logPin;
     private @Nullable Manifest manifest;
-    private CompletableFuture<?> prefetch = CompletableFuture.completedFuture(true);
     private boolean finished;
     private long lastActivityNanos;
     private long checkpointSeqno;
@@ -82,9 +75,6 @@ final class DonorSession implements AutoCloseable {
         lastActivityNanos = context.ticker().read();
         Path file = directory.resolve(
                 requireNonNull(manifest).files().get(request.fileIndex()).name());
-        if (request.offset() % PREFETCH_BYTES == 0) {
-            prefetchAfter(request, requireNonNull(manifest).files());
-        }
         byte[] bytes = Directories.executeUnchecked(() -> MoreFiles.asByteSource(file)
                 .slice(request.offset(), TransferMessage.CHUNK_BYTES)
                 .read());
@@ -121,22 +111,6 @@ final class DonorSession implements AutoCloseable {
                                 >= Math.max(checkpointSeqno, context.store().getDurableSeqno())
                         && status.view().memberIds().contains(joinerId))
                 || context.ticker().read() - lastActivityNanos > IDLE_TIMEOUT_NANOS;
-    }
-
-    /** Has a worker read the next part into the page cache, so that the link does not idle while the disk is read. */
-    private void prefetchAfter(TransferMessage.ChunkRequest request, List<Manifest.FileEntry> files) {
-        boolean isLastPart = request.offset() + PREFETCH_BYTES
-                >= files.get(request.fileIndex()).sizeBytes();
-        int fileIndex = request.fileIndex() + (isLastPart ? 1 : 0);
-        if (fileIndex < files.size() && prefetch.isDone()) {
-            ByteSource part = MoreFiles.asByteSource(
-                            directory.resolve(files.get(fileIndex).name()))
-                    .slice(isLastPart ? 0 : request.offset() + PREFETCH_BYTES, PREFETCH_BYTES);
-            // A failure is ignored, because the chunk's own read repeats and reports it.
-            prefetch = CompletableFuture.runAsync(
-                    () -> Directories.executeUnchecked(() -> part.copyTo(OutputStream.nullOutputStream())),
-                    context.workerExecutor());
-        }
     }
 
     @Override
