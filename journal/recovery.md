@@ -21,6 +21,8 @@ answered 1047 and named A and B as missing. Once B started, all three returned t
 
 ## Full copies
 
+These runs predate [the current design](full-copies.md).
+
 Five 6-core nodes with 20 GB of bookings, which is 16 to 17 GiB in the store. The raw figures are three 5 s runs of one TCP
 stream on the idle link.
 
@@ -66,6 +68,17 @@ A 20,000-row `INSERT ... SELECT` committed, and one of 500,000 rows failed with 
 machine. The last found a bug: only transactional reads stopped the node on a bad checksum, and the planner's row estimate read the
 block first, so the node stayed ready and answered with internal errors. The store now reports corruption to its writer,
 whichever reader finds it.
+
+## Following the manual
+
+`docs/deployment.md` was followed from the release archive under systemd 252, in private namespaces on a VM: start, restart, SIGKILL
+(ready again after 9 s) and stop. That, and moving data directories around, found four traps, all fixed:
+
+- A backup to `/tmp` reported success, but lay in the unit's private `/tmp`, which systemd deletes when the service stops.
+- `node recover`, run as root, left a log segment that the service's user could not open.
+- A stack trace pushed the reason for a fatal error out of the last lines of the log.
+- The intact directory of a single-node cluster became ready inside a three-node configuration, since it is a quorum by itself. The
+  first fix also refused a founder's restored backup, which a simulator test caught.
 
 ## Open
 
