@@ -1,17 +1,13 @@
 package io.blipdb.server.node;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import com.google.common.base.CharMatcher;
 import java.io.IOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,20 +33,16 @@ final class NativeMemoryTrimmer {
         }
     }
 
-    /** Calls glibc directly, because the JVM's own command for it delays safepoints by 40 to 60 ms. */
-    @SuppressWarnings("restricted")
     private static void trimAbove(long thresholdBytes) {
         try {
-            Linker linker = Linker.nativeLinker();
-            MemorySegment trimFunction = linker.defaultLookup().findOrThrow("malloc_trim");
-            MethodHandle trim = linker.downcallHandle(trimFunction, FunctionDescriptor.of(JAVA_INT, JAVA_LONG));
+            ObjectName commands = new ObjectName("com.sun.management:type=DiagnosticCommand");
             while (true) {
                 Thread.sleep(CHECK_INTERVAL);
                 if (readUnreclaimableBytes() > thresholdBytes) {
-                    trim.invoke(0L);
+                    ManagementFactory.getPlatformMBeanServer().invoke(commands, "systemTrimNativeHeap", null, null);
                 }
             }
-        } catch (Throwable e) {
+        } catch (IOException | JMException | InterruptedException e) {
             LOGGER.warn("Cannot return unused native memory to the operating system: {}", e.toString());
         }
     }
