@@ -95,7 +95,7 @@ On two saturated cores, the default compiler commits 12 and 16% more than the tw
 A limit of 0 also disables each intrinsic that has a trap as its slow path, and one of them allocates every capturing lambda: 54 ns
 instead of 3, and 1.6% of the event loops and 4.5% of the group thread in a profile. The limit is not applied to a method that has no
 profile. The launcher therefore excludes `DirectMethodHandle.allocateInstance` from the first-tier compiler, has the optimizing one inline it, and raises
-its thresholds out of reach. Its share fell to 0.3%. Throughput did not change beyond the noise of 15% between the halves of a VM.
+its thresholds out of reach. Its share fell to 0.3%. Throughput did not measurably change: eight pairs ranged from -15 to +14%, with a mean of -1%.
 
 ## The first seconds
 

@@ -19,10 +19,9 @@ scheduler settings were switched every 4 s within one run, and JVM settings ran 
 | Prefaulting the heap, in the node and in the client | A whole core for up to 0.6 s; the host needs 4 ms for each new MiB | `HeapPrefaulter` takes a tenth of a core, and stays up to 1 GiB ahead |
 | Filling a spare log segment | 0.6 cores for 0.5 s, on all members at once | The file is filled in step with the log's writes |
 | All plans expired together | A burst on the SQL workers and a p99 of 147 to 221 ms in second 31 of both first runs | Lifetimes vary from 15 to 30 s |
-| Type speculation and omitted exception handlers | 96 traps in a minute in spite of the trap limit; a cache miss or lock wait discarded compiled code | Three more compiler options, at no measurable cost (event loops 1.12 / 0.95 cores against 1.00 / 1.06) |
-| Trimming malloc through the diagnostic command | Safepoints of 40 to 90 ms every few seconds in 1 GiB | A direct call |
+| Type speculation and omitted exception handlers | 96 traps in one run in spite of the trap limit; a cache miss or lock wait discarded compiled code | Three more compiler options, at no measurable cost (event loops 1.12 / 0.95 cores against 1.00 / 1.06) |
 
-The first four were timed only together, alternating with their parent at 4,000 transactions a second while the host was slow:
+These were timed only together, alternating with their parent at 4,000 transactions a second while the host was slow:
 
 | | p99 of the run | Median and 90th percentile of the seconds' p99 |
 |---|---|---|
@@ -112,3 +111,6 @@ With 10,000 busy connections, the node commits 5,319 / 4,822 transactions a seco
 
 In a 1 GiB cgroup, the node ran 160 s of a closed loop at 3,290 transactions a second and passed verification, with at most 868 MiB resident.
 The collector took 0.55 cores. With `memory = "8GiB"`, it reached 3.4 GB in four minutes at 4,500 a second.
+
+The 1 GiB run had 70 safepoints of 40 to 90 ms. The wrong guess was the diagnostic command that trims malloc: calling glibc directly
+(commit `ce8ae05`, removed) gave 99 of them, at 3,114 a second and 891 MiB. Their cause is unknown.

@@ -22,7 +22,11 @@ Hundreds of transactions in each of the first seconds of a closed loop, with a c
 | Load at once, median of three runs | 5 | 11 | 12 | 16 | 16 | 16 | 17 | 15 |
 | After 50 idle seconds, one run | 12 | 22 | 26 | 33 | 40 | 40 | 43 | 44 |
 
-The warm-up takes 19 s on four cores, and 40 s when five nodes share eight.
+The warm-up takes 19 s on four cores, and 40 s when five nodes share eight. Its profiles cost little later: after 35 s of load,
+paired nodes committed 3,850 / 4,411 / 4,235 / 3,897 transactions a second with it and 4,083 / 4,313 / 4,355 / 3,938 without.
+
+A single 4-core node that gets 2,000 a second from a cold client gains nothing: the p99 of its first three seconds is 386, 135 and
+17 ms after the whole warm-up, and 323, 174 and 14 ms when the data is loaded at once.
 
 ## Design
 
@@ -31,7 +35,8 @@ would need certificates, ports and a log whose syncs compete with the node's. Th
 as text and prepared, with schema changes and an error.
 
 The first version stopped only above 500 statements a second. A light load on nodes that share a machine would then compete with five
-warm-ups, so it now pauses at every statement or commit.
+warm-ups, so it now pauses at every statement or commit. Five idle nodes that warmed up on two cores changed their sequencer four
+times, so a node with one core skips it. On eight cores that happened once in three starts.
 
 ## What it does not solve
 
