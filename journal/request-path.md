@@ -19,7 +19,7 @@ VMs an event loop under the on-sale spends 22 to 43 µs on a statement, dependin
 | Netty, the session, the barrier and the codec | 21% |
 
 The kernel alone takes 0.9 to 1.7 cores. In the last row no method exceeds 1.5%, and the largest are first accesses to a
-connection's objects, which suggests cache misses.
+connection's objects, which suggests [cache misses](event-loop-cache-misses.md).
 
 ## Changes
 
