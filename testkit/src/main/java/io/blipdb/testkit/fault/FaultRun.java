@@ -1,5 +1,6 @@
 package io.blipdb.testkit.fault;
 
+import com.google.common.collect.Comparators;
 import io.blipdb.bench.load.LoadGenerator;
 import io.blipdb.bench.load.LoadOptions;
 import io.blipdb.bench.onsale.OnSale;
@@ -37,9 +38,14 @@ public record FaultRun(
 
     public FaultRunResult runBlips(String title, List<Blip> blips, PrintStream output)
             throws IOException, SQLException, InterruptedException {
-        Duration duration = blips.stream()
-                .map(blip -> observation.plus(BACKLOG_TIMEOUT).plusMillis(blip.durationMillis()))
-                .reduce(warmup, Duration::plus);
+        return runBlips(title, blips, Duration.ofMillis(Long.MAX_VALUE), output);
+    }
+
+    /** Injects the first of {@code blips}, and as many of the next as certainly end within {@code loadLimit}. */
+    FaultRunResult runBlips(String title, List<Blip> blips, Duration loadLimit, PrintStream output)
+            throws IOException, SQLException, InterruptedException {
+        Duration duration = Comparators.max(
+                computeMaximumDuration(blips.subList(0, 1)), Comparators.min(loadLimit, computeMaximumDuration(blips)));
         try (TestHosts hosts = new TestHosts(nodeCount, workDirectory)) {
             ClusterUnderTest cluster =
                     launcher.startCluster(hosts, blips.stream().anyMatch(blip -> blip.fault() == FaultType.DISK_STALL));
@@ -55,6 +61,11 @@ public record FaultRun(
                     new SplittableRandom(load.seed()));
             List<InjectedBlip> injected = new ArrayList<>();
             for (Blip blip : blips) {
+                if (!injected.isEmpty()
+                        && generator.getElapsedMillis()
+                                > loadLimit.minus(computeMaximumDuration(blip)).toMillis()) {
+                    break;
+                }
                 long waitedMillis = waitForEmptyBacklog(generator);
                 output.println("Injecting " + blip.formatLabel() + " after waiting " + waitedMillis
                         + " ms for queued requests");
@@ -91,6 +102,14 @@ public record FaultRun(
                 yield hosts.getNetwork()::healLinks;
             }
         };
+    }
+
+    private Duration computeMaximumDuration(List<Blip> blips) {
+        return blips.stream().map(this::computeMaximumDuration).reduce(warmup, Duration::plus);
+    }
+
+    private Duration computeMaximumDuration(Blip blip) {
+        return observation.plus(BACKLOG_TIMEOUT).plusMillis(blip.durationMillis());
     }
 
     private static long waitForEmptyBacklog(LoadGenerator generator) throws InterruptedException {

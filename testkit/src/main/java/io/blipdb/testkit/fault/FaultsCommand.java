@@ -12,20 +12,28 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The {@code faults} command. Each fault type and seed gets a new cluster, which bounds the disk space. */
+/** The {@code faults} command. A cluster takes one blip after another, and is replaced before it fills the disk. */
 @Command(
         name = "faults",
         sortOptions = false,
         description =
                 "Runs the fault matrix under the on-sale on local clusters, and writes a table and a latency timeline. Needs root, iproute2 and nftables.")
 public final class FaultsCommand implements Callable<Integer> {
+    /** The log entry, the stored rows and their copy during a compaction, on one node. */
+    private static final int DISK_BYTES_PER_WRITE = 2200;
+
+    /** Bounds the memory for the clients' samples and bookings. */
+    private static final int MAXIMUM_WRITES_PER_CLUSTER = 10_000_000;
+
     @Option(names = "--nodes", description = "Cluster size (default: ${DEFAULT-VALUE}).")
     private int nodeCount = 5;
 
@@ -84,23 +92,50 @@ public final class FaultsCommand implements Callable<Integer> {
         checkArgument(Arrays.stream(durationsSeconds).allMatch(seconds -> seconds > 0), "--durations must be positive");
         List<FaultRunResult> results = new ArrayList<>();
         for (long seed : seeds) {
-            for (FaultType fault : faults) {
-                String title = fault.name().toLowerCase(Locale.ROOT) + "-seed" + seed;
-                FaultRun run = new FaultRun(
-                        new BlipDbLauncher(outputDirectory.resolve("logs").resolve(title)),
-                        nodeCount,
-                        LoadOptions.forRate(writeRate, seed).withThreadsPerNode(nodeCount),
-                        (long) (historyGigabytes * 1e9),
-                        Duration.ofSeconds(warmupSeconds),
-                        FaultRun.STANDARD_OBSERVATION,
-                        outputDirectory);
-                results.add(run.runBlips(title, listBlips(fault), System.out));
-                System.out.println(MatrixTable.formatTable(List.of(results.getLast())));
-                writeReports(results);
+            // Rotated, so that another fault is the first on a new cluster with each seed.
+            List<FaultType> orderedFaults = new ArrayList<>(List.of(faults));
+            Collections.rotate(orderedFaults, (int) (1 - seed));
+            // A disk stall needs loop volumes; the other faults run on the real disk.
+            Map<Boolean, List<Blip>> blipsByDisk = orderedFaults.stream()
+                    .flatMap(fault -> listBlips(fault).stream())
+                    .collect(Collectors.partitioningBy(blip -> blip.fault() == FaultType.DISK_STALL));
+            for (List<Blip> blips : blipsByDisk.values()) {
+                runBlips(blips, seed, results);
             }
         }
         System.out.println("Wrote matrix.md, timeline.svg and runs.json to " + outputDirectory);
+        System.out.print(MatrixTable.formatSummary(results));
         return results.stream().allMatch(result -> result.failedRequestCount() + result.violationCount() == 0) ? 0 : 1;
+    }
+
+    private void runBlips(List<Blip> blips, long seed, List<FaultRunResult> results)
+            throws IOException, SQLException, InterruptedException {
+        for (int index = 0;
+                index < blips.size();
+                index += results.getLast().measurements().size()) {
+            String title = "cluster" + (results.size() + 1) + "-seed" + seed;
+            FaultRun run = new FaultRun(
+                    new BlipDbLauncher(outputDirectory.resolve("logs").resolve(title)),
+                    nodeCount,
+                    LoadOptions.forRate(writeRate, seed).withThreadsPerNode(nodeCount),
+                    (long) (historyGigabytes * 1e9),
+                    Duration.ofSeconds(warmupSeconds),
+                    FaultRun.STANDARD_OBSERVATION,
+                    outputDirectory);
+            results.add(run.runBlips(title, blips.subList(index, blips.size()), computeLoadLimit(), System.out));
+            System.out.println(MatrixTable.formatTable(List.of(results.getLast())));
+            writeReports(results);
+        }
+    }
+
+    /** Returns how long a cluster takes to fill three quarters of the free disk space. */
+    private Duration computeLoadLimit() throws IOException {
+        double bytesPerNode = 0.75
+                * Files.getFileStore(Files.createDirectories(outputDirectory)).getUsableSpace()
+                / nodeCount;
+        double writeCount = Math.clamp(
+                (bytesPerNode - historyGigabytes * 1e9) / DISK_BYTES_PER_WRITE, 0, MAXIMUM_WRITES_PER_CLUSTER);
+        return Duration.ofSeconds((long) (writeCount / writeRate));
     }
 
     private List<Blip> listBlips(FaultType fault) {
@@ -112,7 +147,9 @@ public final class FaultsCommand implements Callable<Integer> {
     }
 
     private void writeReports(List<FaultRunResult> results) throws IOException {
-        Files.writeString(outputDirectory.resolve("matrix.md"), MatrixTable.formatTable(results));
+        Files.writeString(
+                outputDirectory.resolve("matrix.md"),
+                MatrixTable.formatSummary(results) + "\n" + MatrixTable.formatTable(results));
         Files.writeString(outputDirectory.resolve("timeline.svg"), TimelinePlot.renderSvg(results));
         JsonMapper.shared().writeValue(outputDirectory.resolve("runs.json"), results);
     }
