@@ -216,6 +216,8 @@
         <configuration>
           <argLine>-Xmx6g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- The default is the directory order, which differs between machines. -->
+          <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <blipdb.home>${maven.multiModuleProjectDirectory}</blipdb.home>
           </systemPropertyVariables>

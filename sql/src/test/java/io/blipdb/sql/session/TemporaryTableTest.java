@@ -63,7 +63,10 @@ class TemporaryTableTest {
         String insert = "INSERT INTO big VALUES (REPEAT('a', 1000000))";
         List.of(owner, other).forEach(connection -> connection.execute("CREATE TEMPORARY TABLE big (b LONGBLOB)"));
         SessionMemory otherSessions = new SessionMemory();
-        otherSessions.addUsage(SessionMemory.PROCESS_LIMIT_BYTES - 1_500_000);
+        // The limit belongs to the process, so sessions of other test classes may already use a part of it.
+        while (otherSessions.canHold(1_500_000)) {
+            otherSessions.addUsage(10_000);
+        }
         try {
             owner.execute("BEGIN; " + insert + "; ROLLBACK; " + insert + "; DELETE FROM big; " + insert
                     + "; TRUNCATE big; " + insert);

@@ -50,11 +50,14 @@ class DonorDiskTest {
 
             joiner.start();
             waitForLogMessage(joiner, "Receiving a full copy");
+            // Otherwise the copy could end first, if filling the disks is slow.
+            Operator.sendSignal("STOP", List.of(joiner));
             for (LocalNode donor : donors) {
                 long freeBytes =
                         Files.getFileStore(donor.getConfig().dataDirectory()).getUsableSpace();
                 SystemCommands.runCommand("fallocate", "--length", freeBytes - REMAINING_BYTES, getFillerFile(donor));
             }
+            Operator.sendSignal("CONT", List.of(joiner));
             for (LocalNode donor : donors) {
                 waitForLogMessage(joiner, "from " + donor.getName() + " failed: its disk is nearly full");
                 assertThat(donor.getConfig().dataDirectory().resolve("transfer/outgoing"))
