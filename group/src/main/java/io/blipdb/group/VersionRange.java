@@ -32,7 +32,9 @@ public record VersionRange(int oldest, int newest) {
         return oldest <= other.newest && other.oldest <= newest;
     }
 
-    /** Throws {@link IllegalArgumentException}, naming the remedy, unless this release can run {@code clusterVersion}. */
+    /**
+     * Throws {@link IllegalArgumentException}, naming the remedy, unless this release can run {@code clusterVersion}.
+     */
     public static void checkSupported(int clusterVersion) {
         checkArgument(
                 SUPPORTED.overlapsRange(new VersionRange(clusterVersion, clusterVersion)),

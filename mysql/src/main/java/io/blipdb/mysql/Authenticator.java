@@ -16,7 +16,10 @@ import io.blipdb.sql.type.Collation;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 
-/** Runs the connection phase: greeting, optional TLS upgrade, login and plugin switch. Any failure closes the connection. */
+/**
+ * Runs the connection phase: greeting, optional TLS upgrade, login and plugin switch. Any failure closes the
+ * connection.
+ */
 final class Authenticator {
     private final Connection connection;
     private final ConnectionOutput output;

@@ -78,6 +78,16 @@ public interface Transaction extends AutoCloseable {
         return scan(from, to, reverse, columnMask, mode, LockWaitPolicy.WAIT);
     }
 
+    /** Opens a plain scan of a whole keyspace, which depends only on the existence of its keys. */
+    default Cursor scanKeyspace(int keyspaceId, boolean reverse) {
+        return scan(
+                Keys.getKeyspaceStart(keyspaceId),
+                Keys.getKeyspaceEnd(keyspaceId),
+                reverse,
+                ColumnMask.EXISTENCE,
+                LockMode.PLAIN);
+    }
+
     /** Locks and certifies a row in SHARED or EXCLUSIVE {@code mode}. Returns false if SKIP_LOCKED skips it. */
     boolean lockRow(byte[] key, LockMode mode, LockWaitPolicy waitPolicy);
 

@@ -10,6 +10,8 @@ public interface CheckpointFormat {
     /** Reads all of {@code file}, and throws if it is damaged. */
     void verifyFile(Path file);
 
-    /** Throws unless the files of {@code directory}, each already verified, are a whole checkpoint of a known format. */
+    /**
+     * Throws unless the files of {@code directory}, each already verified, are a whole checkpoint of a known format.
+     */
     void verifyDirectory(Path directory);
 }

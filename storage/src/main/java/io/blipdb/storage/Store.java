@@ -53,7 +53,9 @@ public interface Store extends AutoCloseable {
 
     CheckpointFormat getCheckpointFormat();
 
-    /** Atomically replaces the contents by the checkpoint in {@code directory}, and removes it. Snapshots stay valid. */
+    /**
+     * Atomically replaces the contents by the checkpoint in {@code directory}, and removes it. Snapshots stay valid.
+     */
     void installCheckpoint(Path directory);
 
     /** Discards unflushed writes. Native resources are released once the last snapshot is closed. */

@@ -55,7 +55,10 @@ public final class OnSale implements AutoCloseable {
         return new OnSale(target, options, new DataLoader(target, output).loadRun(historyBytes, writeCount));
     }
 
-    /** Starts the traffic, whose rate rises linearly during {@code ramp}. {@link LoadGenerator#stop} on the returned generator ends it. */
+    /**
+     * Starts the traffic, whose rate rises linearly during {@code ramp}. {@link LoadGenerator#stop} on the returned
+     * generator ends it.
+     */
     public LoadGenerator startLoad(Duration ramp) throws SSLException {
         openConnections().startArrivals(ramp);
         return generator;

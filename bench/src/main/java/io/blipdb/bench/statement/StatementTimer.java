@@ -23,7 +23,9 @@ import java.util.stream.IntStream;
 public final class StatementTimer implements AutoCloseable {
     private static final int FETCH_ROW_COUNT = 1000;
 
-    /** The median time on each server, and whether all executions had the same rows, in any order, and update counts. */
+    /**
+     * The median time on each server, and whether all executions had the same rows, in any order, and update counts.
+     */
     public record Timing(List<Double> medianMillis, boolean hasEqualAnswers) {}
 
     private final List<Connection> connections = new ArrayList<>();
@@ -31,7 +33,9 @@ public final class StatementTimer implements AutoCloseable {
     private final Path dataFile;
     private final String valueList;
 
-    /** {@code rowCount} replaces {@code {rows}}. {@code {file}} has a tenth as many rows, {@code {values}} a hundredth. */
+    /**
+     * {@code rowCount} replaces {@code {rows}}. {@code {file}} has a tenth as many rows, {@code {values}} a hundredth.
+     */
     public StatementTimer(Target target, int rowCount) throws SQLException, IOException {
         this.rowCount = rowCount;
         for (int index = 0; index < target.endpoints().size(); index++) {

@@ -18,7 +18,9 @@ public record Metadata(long clusterId, int memberId, long incarnation, long prom
         return target.array();
     }
 
-    /** Decodes {@code encoded}; if it is empty, returns the state of a member {@code localId} that has promised nothing. */
+    /**
+     * Decodes {@code encoded}; if it is empty, returns the state of a member {@code localId} that has promised nothing.
+     */
     public static Metadata decode(byte[] encoded, int localId) {
         if (encoded.length == 0) {
             return new Metadata(Membership.NO_CLUSTER, localId, 0, 0);

@@ -9,7 +9,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** A graceful leave: hand over the sequencer role, let pending broadcasts finish, then withdraw from the view. */
 public final class Departure {
-    /** A member that cannot complete these steps, as when it has no quorum, gives up after this many contact periods. */
+    /**
+     * A member that cannot complete these steps, as when it has no quorum, gives up after this many contact periods.
+     */
     private static final int TIMEOUT_CONTACT_PERIODS = 2;
 
     private final NodeContext context;

@@ -6,7 +6,9 @@ import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
 import io.blipdb.group.state.Replica;
 
-/** Derives the commit position. Acknowledgements go to everyone, so no member waits for the sequencer to announce it. */
+/**
+ * Derives the commit position. Acknowledgements go to everyone, so no member waits for the sequencer to announce it.
+ */
 public final class CommitTracker {
     private final NodeContext context;
     private final Replica replica;

@@ -87,7 +87,9 @@ final class FetchWindow {
         }
     }
 
-    /** Returns a cost for asking {@code source}: a recent timeout is worse than being the sequencer, then load counts. */
+    /**
+     * Returns a cost for asking {@code source}: a recent timeout is worse than being the sequencer, then load counts.
+     */
     int computeCost(Peer source) {
         int cost = source.getStatus().role() == Role.SEQUENCER ? MAX_REQUEST_COUNT : 0;
         if (!context.clock()

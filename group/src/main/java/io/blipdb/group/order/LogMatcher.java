@@ -29,7 +29,9 @@ final class LogMatcher {
                 entries);
     }
 
-    /** Appends what is new in {@code source}, which must leave no gap, and removes local entries that conflict with it. */
+    /**
+     * Appends what is new in {@code source}, which must leave no gap, and removes local entries that conflict with it.
+     */
     static void mergeEntries(Replica replica, Message.Entries source) {
         if (!source.sourceLast().isAfter(replica.getLast())) {
             return;

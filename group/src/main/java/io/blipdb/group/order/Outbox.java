@@ -112,7 +112,7 @@ public final class Outbox {
     public void flushOutput() {
         fillWindow();
         // Submitting to a candidate overlaps the resend with the sync of the promises.
-        Peer sequencer = context.findClaimant();
+        Peer sequencer = context.findSequencerOrCandidate();
         if (sequencer == null) {
             return;
         }

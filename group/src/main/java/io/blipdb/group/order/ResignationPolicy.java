@@ -28,7 +28,7 @@ final class ResignationPolicy {
 
     boolean shouldResign(long timeoutNanos) {
         int fitness = context.peers().getLocal().getStatus().fitness();
-        int comparedFitness = isOverloadGeneral() ? Fitness.assumeHealthy(fitness) : fitness;
+        int comparedFitness = isClusterOverloaded() ? Fitness.assumeHealthy(fitness) : fitness;
         boolean successorExists = false;
         for (Peer peer : context.peers().getRemotes()) {
             successorExists |= peer.isHeard()
@@ -38,8 +38,11 @@ final class ResignationPolicy {
         return unfitTimer.hasHeld(successorExists, getDelayNanos(fitness, timeoutNanos));
     }
 
-    /** Returns whether half of the other members have recently been unhealthy too, so that a successor would do no better. */
-    private boolean isOverloadGeneral() {
+    /**
+     * Returns whether half of the other members have recently been unhealthy too, so that a successor would do no
+     * better.
+     */
+    private boolean isClusterOverloaded() {
         ProtocolClock clock = context.clock();
         long steadyNanos = STEADY_HEALTH_TIMEOUTS * context.timeouts().handoverNanos();
         int unsteadyCount = 0;

@@ -57,7 +57,7 @@ public record NodeContext(
     }
 
     /** Returns the owner of the promised epoch if it is known to be its sequencer or a candidate for it. */
-    public @Nullable Peer findClaimant() {
+    public @Nullable Peer findSequencerOrCandidate() {
         return findEpochOwner(Role::claimsEpoch);
     }
 

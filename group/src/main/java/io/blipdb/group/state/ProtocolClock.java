@@ -20,7 +20,9 @@ public final class ProtocolClock {
     private long lastPauseNanos = NEVER;
     private long recentPauseNanos;
 
-    /** {@code timestampBase} is random, so that an echo meant for an earlier process is not mistaken for a recent one. */
+    /**
+     * {@code timestampBase} is random, so that an echo meant for an earlier process is not mistaken for a recent one.
+     */
     public ProtocolClock(Timeouts timeouts, long timestampBase) {
         this.maxStepNanos = 2 * timeouts.heartbeatNanos();
         this.starvationNanos = 2 * timeouts.handoverNanos();

@@ -56,7 +56,9 @@ public final class Topology {
         return branchMasks[neighborId];
     }
 
-    /** Returns the links of the routes to the members in {@code destinationMask}, each once and after those before it. */
+    /**
+     * Returns the links of the routes to the members in {@code destinationMask}, each once and after those before it.
+     */
     List<RelayTree.Hop> listHops(long destinationMask) {
         List<RelayTree.Hop> hops = new ArrayList<>();
         long reachedMask = 1L << localId;

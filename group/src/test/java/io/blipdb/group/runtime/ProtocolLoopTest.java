@@ -109,13 +109,13 @@ class ProtocolLoopTest {
 
     @Test
     void transferPathRefusesACertificateThatNamesNoMember() throws Exception {
-        LoopbackMember stranger = startMember(0, "node7", authority);
+        LoopbackMember unknownMember = startMember(0, "node7", authority);
         second.loop.getTransferPath().setReceiver((_, payload) -> second.frames.add(payload));
-        stranger.setPeer(1, second.loop.getPort());
+        unknownMember.setPeer(1, second.loop.getPort());
 
         for (int attempt = 0; attempt < 300; attempt++) {
-            stranger.loop.getTransferPath().trySend(1, new byte[] {1});
-            stranger.awaitTicks(1);
+            unknownMember.loop.getTransferPath().trySend(1, new byte[] {1});
+            unknownMember.awaitTicks(1);
         }
 
         assertThat(second.frames).isEmpty();

@@ -58,7 +58,9 @@ final class FakeMesh {
         }
     }
 
-    /** Sends a frame and returns how many links it crossed, or 0 unless just the receivers got it, once and in order. */
+    /**
+     * Sends a frame and returns how many links it crossed, or 0 unless just the receivers got it, once and in order.
+     */
     int countHops(int senderId, int... receiverIds) {
         deliveries.clear();
         transports[senderId].multicast(

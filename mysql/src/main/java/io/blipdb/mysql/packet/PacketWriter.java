@@ -92,7 +92,10 @@ public final class PacketWriter {
         writeBytes(bytes);
     }
 
-    /** Writes the non-negative {@code unscaledValue}, with {@code scale} digits after a point, as a length-encoded string. */
+    /**
+     * Writes the non-negative {@code unscaledValue}, with {@code scale} digits after a point, as a length-encoded
+     * string.
+     */
     public void writeLengthEncodedDigits(long unscaledValue, int scale) {
         int digitCount = 1;
         for (long rest = unscaledValue; rest >= 10; rest /= 10) {

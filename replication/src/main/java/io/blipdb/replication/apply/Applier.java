@@ -49,7 +49,9 @@ public final class Applier {
 
         void onCertified(long seqno, long runningHash);
 
-        /** Reports the final verdict on a transaction of any node, before the snapshot at {@code seqno} is published. */
+        /**
+         * Reports the final verdict on a transaction of any node, before the snapshot at {@code seqno} is published.
+         */
         void onTransactionDecided(long transactionId, long seqno);
     }
 

@@ -61,7 +61,9 @@ final class ChainTable {
         heads.setRelease(getChainIndex(hash), createNode(hash, seqno, interval, accessOffset, next));
     }
 
-    /** Returns the seqno of an access in the chain after {@code sinceSeqno} that fails {@code probe}, or NO_CONFLICT. */
+    /**
+     * Returns the seqno of an access in the chain after {@code sinceSeqno} that fails {@code probe}, or NO_CONFLICT.
+     */
     long findConflict(int hash, long interval, Access probe, long sinceSeqno) {
         int node = heads.getAcquire(getChainIndex(hash));
         long[] words = nodes;

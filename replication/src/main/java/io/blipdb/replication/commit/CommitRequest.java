@@ -13,6 +13,8 @@ public interface CommitRequest {
     /** Called once. */
     Encoded encodeWriteset();
 
-    /** Frees locks and memory. Called once; {@code commitSeqno} is 0 unless the transaction is committed and applied. */
+    /**
+     * Frees locks and memory. Called once; {@code commitSeqno} is 0 unless the transaction is committed and applied.
+     */
     void releaseResources(long commitSeqno, CompletionBatch completions);
 }

@@ -151,7 +151,9 @@ public final class LockManager {
         }
     }
 
-    /** Passes a lock of {@code transactionId}, whose final verdict is at {@code seqno}, to its successor on this node. */
+    /**
+     * Passes a lock of {@code transactionId}, whose final verdict is at {@code seqno}, to its successor on this node.
+     */
     public void onTransactionDecided(long transactionId, long seqno) {
         LockMessage.Reply grant = conditionalGrants.isEmpty() ? null : conditionalGrants.remove(transactionId);
         if (grant == null) {
@@ -168,7 +170,10 @@ public final class LockManager {
         }
     }
 
-    /** Restarts the statements in the local queue of {@code key}, which has become contended, so that they ask the server. */
+    /**
+     * Restarts the statements in the local queue of {@code key}, which has become contended, so that they ask the
+     * server.
+     */
     synchronized void requeueAtServer(RowKey key, CompletionBatch completions) {
         for (LockOwner waiter : List.copyOf(table.getWaiters(key))) {
             if (client.isAvailable() && getAvailability(waiter, key, RowLockMode.EXCLUSIVE) != Availability.HELD) {

@@ -19,7 +19,9 @@ import org.slf4j.LoggerFactory;
 final class SnapshotDonor {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotDonor.class);
 
-    /** The pinned log and the checkpoint's links grow with the load, and must not stop the donor by filling its disk. */
+    /**
+     * The pinned log and the checkpoint's links grow with the load, and must not stop the donor by filling its disk.
+     */
     private static final long MIN_FREE_BYTES = 1L << 30;
 
     private final TransferContext context;

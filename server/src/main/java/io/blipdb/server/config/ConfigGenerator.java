@@ -24,7 +24,9 @@ public final class ConfigGenerator {
 
     private ConfigGenerator() {}
 
-    /** Generates a new cluster. {@code settings} maps top-level keys to TOML values, such as {@code "1GiB"} in quotes. */
+    /**
+     * Generates a new cluster. {@code settings} maps top-level keys to TOML values, such as {@code "1GiB"} in quotes.
+     */
     public static void generateCluster(
             Path outputDirectory, List<MemberConfig> members, String rootPassword, Map<String, String> settings)
             throws IOException {

@@ -40,7 +40,10 @@ public final class LocalCluster implements Closeable {
         this.nodes = List.copyOf(nodes);
     }
 
-    /** Generates {@code nodeCount} members on free loopback ports, with a random root password and no warm-up. Starts nothing. */
+    /**
+     * Generates {@code nodeCount} members on free loopback ports, with a random root password and no warm-up. Starts
+     * nothing.
+     */
     public static LocalCluster create(Path directory, int nodeCount) throws IOException {
         return create(
                 directory,

@@ -54,7 +54,9 @@ public final class LocalNode {
         return new AdminClient(config.local().getAdminAddress());
     }
 
-    /** Sets a wrapper for later starts, such as {@code taskset} or {@code ip netns exec}. It must exec its arguments. */
+    /**
+     * Sets a wrapper for later starts, such as {@code taskset} or {@code ip netns exec}. It must exec its arguments.
+     */
     public void setCommandPrefix(List<String> commandPrefix) {
         this.commandPrefix = List.copyOf(commandPrefix);
     }

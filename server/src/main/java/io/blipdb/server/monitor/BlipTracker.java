@@ -30,7 +30,9 @@ final class BlipTracker {
     private long endMillis;
     private long slowestCommitMicros;
 
-    /** Returns the report of a blip that has just ended. {@code maxCommitMicros} covers the time since the last call. */
+    /**
+     * Returns the report of a blip that has just ended. {@code maxCommitMicros} covers the time since the last call.
+     */
     Optional<Report> trackSample(NodeStatus status, List<Symptom> symptoms, long maxCommitMicros, long nowMillis) {
         NodeStatus before = statusBefore;
         if (before == null || (symptoms.isEmpty() && subjectsByKind.isEmpty())) {

@@ -8,10 +8,9 @@ import java.time.Duration;
 import javax.management.NotificationEmitter;
 
 /**
- * Raises ZGC's soft heap limit by one step per collection while they are frequent.
- * ZGC fills whatever limit it has before it reuses memory, and
- * the first touch of a page costs several times the work that allocates it. With the final limit from the start, a node
- * runs at half speed until it has touched gigabytes (journal/jvm-settings.md).
+ * Raises ZGC's soft heap limit by one step per collection while they are frequent. ZGC fills whatever limit it has
+ * before it reuses memory, and the first touch of a page costs several times the work that allocates it. With the final
+ * limit from the start, a node runs at half speed until it has touched gigabytes (journal/jvm-settings.md).
  */
 public final class HeapSizer {
     private static final long INITIAL_BYTES = 384L << 20;
@@ -23,7 +22,9 @@ public final class HeapSizer {
     private static final long RESERVE_BYTES = 128L << 20;
     private static final long MAX_PREFAULT_BYTES = 1L << 30;
 
-    /** A young collection takes about 0.1 s of CPU whatever the limit, so beyond this interval more memory gains little. */
+    /**
+     * A young collection takes about 0.1 s of CPU whatever the limit, so beyond this interval more memory gains little.
+     */
     private static final Duration SUFFICIENT_INTERVAL = Duration.ofSeconds(8);
 
     private static final HeapSizer INSTANCE = new HeapSizer();

@@ -76,7 +76,9 @@ public final class Node {
         return layers.getFailure();
     }
 
-    /** Fails the health checks, lets open transactions finish, hands over the sequencer, leaves the view and flushes. */
+    /**
+     * Fails the health checks, lets open transactions finish, hands over the sequencer, leaves the view and flushes.
+     */
     public void shutDown() throws IOException {
         LOGGER.info("Shutting down");
         isDraining = true;

@@ -30,7 +30,9 @@ public record Credential(
         return new Credential(CACHING_SHA2_PASSWORD, digest, null, true);
     }
 
-    /** Returns the form to store. It is slow for caching_sha2_password; mysql_native_password is unsalted, as in MySQL. */
+    /**
+     * Returns the form to store. It is slow for caching_sha2_password; mysql_native_password is unsalted, as in MySQL.
+     */
     public static Credential ofPassword(AuthenticationPlugin plugin, String user, String password) {
         if (password.isEmpty()) {
             return ofDigest(plugin, new byte[0]);

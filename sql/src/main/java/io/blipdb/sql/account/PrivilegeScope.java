@@ -23,7 +23,9 @@ public record PrivilegeScope(
                         && (table == null || table.equals(object.table)));
     }
 
-    /** Like {@link #containsScope} for the scope of a new grant: {@code a_} matches the text {@code a%} but is narrower. */
+    /**
+     * Like {@link #containsScope} for the scope of a new grant: {@code a_} matches the text {@code a%} but is narrower.
+     */
     boolean containsPattern(PrivilegeScope granted) {
         boolean isPattern = granted.database != null
                 && granted.table == null

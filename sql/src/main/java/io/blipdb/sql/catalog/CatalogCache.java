@@ -30,7 +30,9 @@ public final class CatalogCache {
         this.loader = new CatalogLoader(Account.createRoot(initialRootCredential));
     }
 
-    /** Returns the catalog at the snapshot of {@code transaction}. Only a version that is not cached reads the store. */
+    /**
+     * Returns the catalog at the snapshot of {@code transaction}. Only a version that is not cached reads the store.
+     */
     public Catalog getCatalog(Transaction transaction) {
         long version = transaction.getCatalogVersion();
         Catalog newest = newestCatalog;

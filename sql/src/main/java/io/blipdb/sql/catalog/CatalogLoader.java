@@ -14,7 +14,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Builds a {@link Catalog} from keyspace 0. It decodes only the records that changed since its last load. Thread-safe. */
+/**
+ * Builds a {@link Catalog} from keyspace 0. It decodes only the records that changed since its last load. Thread-safe.
+ */
 final class CatalogLoader {
     private final Account initialRoot;
     private volatile Map<ByteBuffer, Object> objectsByEncoding = Map.of();

@@ -76,7 +76,9 @@ public final class IndexLayout {
                 .array();
     }
 
-    /** Returns a decoder of {@code columnPositions} from this secondary index, or null if the index does not cover them. */
+    /**
+     * Returns a decoder of {@code columnPositions} from this secondary index, or null if the index does not cover them.
+     */
     public @Nullable RowDecoder createCoveringDecoder(BitSet columnPositions) {
         BitSet remaining = (BitSet) columnPositions.clone();
         long keySelection = keyColumns.selectDecodableParts(remaining);

@@ -15,7 +15,9 @@ public record ResolvedForeignKey(
         ForeignKey definition, Side child, @Nullable Side parent) {
     /** The key's columns in one table, and an index that starts with them. */
     public record Side(Table table, List<Integer> columnPositions, IndexLayout index) {
-        /** Returns null if {@code table} lacks a column or a suitable index. Prefers the shortest, then a unique, index. */
+        /**
+         * Returns null if {@code table} lacks a column or a suitable index. Prefers the shortest, then a unique, index.
+         */
         public static @Nullable Side find(Table table, List<String> columnNames) {
             List<Integer> positions =
                     columnNames.stream().map(table::findColumnPosition).toList();

@@ -13,7 +13,9 @@ import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.planner.PlanningContext;
 import java.util.List;
 
-/** CREATE TABLE ... AS SELECT: creates the table, inserts in a second transaction, and drops the table if that fails. */
+/**
+ * CREATE TABLE ... AS SELECT: creates the table, inserts in a second transaction, and drops the table if that fails.
+ */
 final class CreateTableAsSelect {
 
     private final SchemaStatement.CreateTable statement;

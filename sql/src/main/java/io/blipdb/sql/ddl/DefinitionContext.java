@@ -105,7 +105,9 @@ record DefinitionContext(
         }
     }
 
-    /** Executes and commits {@code body}, after any pending change of the tables that it affects. It may run repeatedly. */
+    /**
+     * Executes and commits {@code body}, after any pending change of the tables that it affects. It may run repeatedly.
+     */
     <T> T computeEdit(Function<CatalogEditor, T> body) {
         while (true) {
             try {

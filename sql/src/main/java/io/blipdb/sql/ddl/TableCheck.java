@@ -1,9 +1,6 @@
 package io.blipdb.sql.ddl;
 
-import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
-import io.blipdb.replication.Keys;
-import io.blipdb.replication.LockMode;
 import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.catalog.IndexEntry;
 import io.blipdb.sql.catalog.IndexLayout;
@@ -14,7 +11,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** CHECK TABLE: verifies, on the statement's snapshot, that each secondary index has exactly the entries of the rows. */
+/**
+ * CHECK TABLE: verifies, on the statement's snapshot, that each secondary index has exactly the entries of the rows.
+ */
 record TableCheck(Table table, StatementContext context) {
     List<String> findProblems() {
         List<String> problems = new ArrayList<>();
@@ -37,13 +36,7 @@ record TableCheck(Table table, StatementContext context) {
 
     private long countEntries(Index index, Predicate<Cursor> filter) {
         long count = 0;
-        try (Cursor cursor = context.getTransaction()
-                .scan(
-                        Keys.getKeyspaceStart(index.keyspaceId()),
-                        Keys.getKeyspaceEnd(index.keyspaceId()),
-                        false,
-                        ColumnMask.EXISTENCE,
-                        LockMode.PLAIN)) {
+        try (Cursor cursor = context.getTransaction().scanKeyspace(index.keyspaceId(), false)) {
             while (cursor.next()) {
                 context.countExaminedRow();
                 count += filter.test(cursor) ? 1 : 0;

@@ -39,7 +39,9 @@ public final class MemoryAccount {
         this.availableBytes = availableBytes;
     }
 
-    /** Reserves {@code sizeBytes}, or fails the statement. The first chunk is free, so short statements share nothing. */
+    /**
+     * Reserves {@code sizeBytes}, or fails the statement. The first chunk is free, so short statements share nothing.
+     */
     public void reserve(long sizeBytes) {
         usedBytes += sizeBytes;
         if (usedBytes > borrowedBytes + CHUNK_BYTES) {

@@ -60,7 +60,9 @@ public interface StatementContext extends EvaluationContext {
     /** Sets the value that LAST_INSERT_ID() has once the statement succeeds. */
     void setGeneratedId(long id);
 
-    /** Returns the client's file for LOAD DATA LOCAL. The session buffers it, so a repeated execution may call again. */
+    /**
+     * Returns the client's file for LOAD DATA LOCAL. The session buffers it, so a repeated execution may call again.
+     */
     InputStream openLocalFile(String name);
 
     /** Executes and commits {@code statement} on behalf of a DEFINITION statement. Returns the affected row count. */

@@ -48,7 +48,10 @@ final class HotKeyRows {
         }
     }
 
-    /** Collation keys cannot be decoded, so the values come from a row that has the key or prefix; else it is hexadecimal. */
+    /**
+     * Collation keys cannot be decoded, so the values come from a row that has the key or prefix; else it is
+     * hexadecimal.
+     */
     private static String formatKey(Transaction snapshot, Table table, IndexLayout layout, byte[] key) {
         @Nullable Object[] row = findRow(snapshot, table, layout, key);
         if (row == null) {

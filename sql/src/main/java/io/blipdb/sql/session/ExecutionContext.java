@@ -4,14 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import io.blipdb.replication.BlockingTransactions;
-import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
-import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Accounts;
-import io.blipdb.sql.account.Privilege;
-import io.blipdb.sql.account.PrivilegeScope;
 import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
@@ -83,13 +79,7 @@ final class ExecutionContext implements CommandContext {
             Plan plan, @Nullable Object[] planParameters, @Nullable Transaction planTransaction, ResultSink sink) {
         // Privileges come from the latest catalog, so a REVOKE also reaches transactions with an older snapshot.
         account = session.getAccount(session.getEngine().getLocalCatalog().getLatest(control.canBlock()));
-        AccessControl.checkPrivileges(account, plan.requiredPrivileges());
-        if (plan.changesData()) {
-            checkWritable();
-        }
-        if (planTransaction != null) {
-            certifyDescriptors(plan, planTransaction);
-        }
+        PlanPreconditions.checkExecutable(plan, state, account, planTransaction);
         if (planTransaction != null && !plan.tableLockNames().isEmpty()) {
             checkTableLocks(plan, planTransaction);
         }
@@ -382,16 +372,6 @@ final class ExecutionContext implements CommandContext {
         session.getPreparedStatements().closeNamedStatement(name);
     }
 
-    /** RENAME TABLE and ALTER VIEW change what a name denotes without writing any row that was read through it. */
-    private void certifyDescriptors(Plan plan, Transaction planTransaction) {
-        boolean mayWrite = plan.changesData() || !state.getTransaction().isAutocommitted();
-        if (mayWrite && planTransaction.getIsolationLevel() == IsolationLevel.SERIALIZABLE) {
-            for (byte[] key : plan.descriptorKeys()) {
-                planTransaction.requireUnchanged(key);
-            }
-        }
-    }
-
     /** A read within a transaction does not wait, because it may be impossible to move its snapshot afterwards. */
     private void checkTableLocks(Plan plan, Transaction planTransaction) {
         if (!plan.changesData()
@@ -409,19 +389,6 @@ final class ExecutionContext implements CommandContext {
                 }
                 throw getTableLocks().createWait(planTransaction, catalogs.getLatest(control.canBlock()), name);
             }
-        }
-    }
-
-    private void checkWritable() {
-        if (state.getTransaction().getCharacteristics().readOnly()) {
-            throw new SqlException(ErrorCode.CANT_EXECUTE_IN_READ_ONLY_TRANSACTION);
-        }
-        if (state.getVariables().isEnabled(SystemVariable.SUPER_READ_ONLY)) {
-            throw new SqlException(ErrorCode.OPTION_PREVENTS_STATEMENT, "--super-read-only");
-        }
-        if (state.getVariables().isEnabled(SystemVariable.READ_ONLY)
-                && !getAccount().hasPrivilege(Privilege.SUPER, PrivilegeScope.GLOBAL)) {
-            throw new SqlException(ErrorCode.OPTION_PREVENTS_STATEMENT, "--read-only");
         }
     }
 }

@@ -21,7 +21,9 @@ enum CharacterOrder implements StringOrder {
             "AAAA\\[\\CEEEEIIIIDNOOOO]×ØUUUYYÞß" + "AAAA\\[\\CEEEEIIIIDNOOOO]÷ØUUUYYÞÿ";
     private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
-    /** The characters that follow {@code @} in latin1_general_cs. The others follow them in the order of their bytes. */
+    /**
+     * The characters that follow {@code @} in latin1_general_cs. The others follow them in the order of their bytes.
+     */
     private static final String LATIN1_GENERAL_ORDER =
             "AaÀàÁáÂâÃãÄäÅåÆæBbCcÇçDdÐðEeÈèÉéÊêËëFfGgHhIiÌìÍíÎîÏïJjKkLlMmNnÑñ"
                     + "OoÒòÓóÔôÕõÖöØøPpQqRrSsßTtUuÙùÚúÛûÜüVvWwXxYyÝýÿZzÞþ[\\]^_`{|}~×÷";

@@ -50,7 +50,9 @@ final class BufferDrain {
                 .toArray();
     }
 
-    /** Flushes, and returns a backing snapshot for each version. The last inherits the cache of {@code previousBase}. */
+    /**
+     * Flushes, and returns a backing snapshot for each version. The last inherits the cache of {@code previousBase}.
+     */
     NavigableMap<Long, CachedSnapshot> writeStages(CachedSnapshot previousBase, RecoveryPoint recoveryPoint) {
         NavigableMap<Long, CachedSnapshot> baseByVersion = new TreeMap<>();
         List<ImmutableLongArray.Builder> stages = partitionEntries();

@@ -6,7 +6,9 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** One version of a key in an {@link EntryArena}: the previous version's address, two lengths, the key and the value. */
+/**
+ * One version of a key in an {@link EntryArena}: the previous version's address, two lengths, the key and the value.
+ */
 record Entry(byte[] chunk, int offset) {
     private static final VarHandle LONG_VIEW =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());

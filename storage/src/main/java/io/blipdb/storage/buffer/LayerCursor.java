@@ -62,14 +62,18 @@ final class LayerCursor {
         }
         Layer layer = layers[cursor.layerIndex];
         return cursor.order > 0
-                ? skipEntries(cursor.olderLayer, baseCursor, layers, findLowerBound(bound, cursor.entryKey), maxCount)
+                ? skipEntries(
+                        cursor.olderLayer, baseCursor, layers, chooseLesserBound(bound, cursor.entryKey), maxCount)
                 : layer.buffer()
                         .skipLiveEntries(
-                                cursor.treeCursor, layer.version(), findLowerBound(bound, cursor.olderKey), maxCount);
+                                cursor.treeCursor,
+                                layer.version(),
+                                chooseLesserBound(bound, cursor.olderKey),
+                                maxCount);
     }
 
     /** Returns the lesser of two bounds, of which null is the greatest. */
-    private static byte @Nullable [] findLowerBound(byte @Nullable [] first, byte @Nullable [] second) {
+    private static byte @Nullable [] chooseLesserBound(byte @Nullable [] first, byte @Nullable [] second) {
         return first == null || (second != null && Arrays.compareUnsigned(second, first) < 0) ? second : first;
     }
 

@@ -64,7 +64,10 @@ final class ScanStartCache {
         return null;
     }
 
-    /** Tracks {@code start} once its seeks are often slow, which those delayed by a disk read or a cold CPU cache are not. */
+    /**
+     * Tracks {@code start} once its seeks are often slow, which those delayed by a disk read or a cold CPU cache are
+     * not.
+     */
     private synchronized void recordSlowSeek(byte[] start) {
         int hash = Arrays.hashCode(start);
         int slot = Math.floorMod(hash, SLOW_SEEK_SLOT_COUNT);

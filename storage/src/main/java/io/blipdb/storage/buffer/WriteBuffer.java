@@ -98,7 +98,9 @@ final class WriteBuffer {
         return address;
     }
 
-    /** Returns whether a range that contains {@code key} was deleted after {@code address} and before {@code version}. */
+    /**
+     * Returns whether a range that contains {@code key} was deleted after {@code address} and before {@code version}.
+     */
     boolean isRangeDeleted(byte[] key, long address, long version) {
         ImmutableList<RangeTombstone> tombstones = rangeTombstones;
         for (int index = 0; index < tombstones.size(); index++) {
@@ -120,7 +122,10 @@ final class WriteBuffer {
         return false;
     }
 
-    /** Moves {@code cursor} over up to {@code maxCount} consecutive live keys below {@code bound}, and returns their count. */
+    /**
+     * Moves {@code cursor} over up to {@code maxCount} consecutive live keys below {@code bound}, and returns their
+     * count.
+     */
     int skipLiveEntries(TreeCursor cursor, long version, byte @Nullable [] bound, int maxCount) {
         for (int skipCount = 0; skipCount < maxCount; skipCount++) {
             long address = findNextAddress(cursor, version);

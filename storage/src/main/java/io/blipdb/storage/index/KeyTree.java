@@ -88,7 +88,9 @@ public final class KeyTree {
         return SearchKey.of(resolver.readKey(reference));
     }
 
-    /** Returns the node of {@code level} whose range holds {@code key} if {@code inclusive}, or else its predecessor. */
+    /**
+     * Returns the node of {@code level} whose range holds {@code key} if {@code inclusive}, or else its predecessor.
+     */
     int findNode(SearchKey key, boolean inclusive, int level) {
         Root start = root;
         int node = start.node();
@@ -190,8 +192,7 @@ public final class KeyTree {
         int parent = findNode(key, true, parentLevel);
         int searchResult = nodes.findRank(parent, nodes.getPermutation(parent), key);
         int rank = searchResult < 0 ? ~searchResult - 1 : searchResult;
-        // In this order every key is covered at every instant: the full node serves the left range until it is
-        // replaced.
+        // This order keeps every key reachable: the full node serves the left range until it is replaced.
         if (nodes.isFull(parent)) {
             Split parents = splitNode(key, parent, parentLevel, rank + 1, nodes.createSeparator(right));
             int leftCount = NodeTable.getKeyCount(nodes.getPermutation(parents.left()));

@@ -15,7 +15,9 @@ final class NodePool {
     private static final int CHUNK_SHIFT = 10;
     private static final int NODES_PER_CHUNK = 1 << CHUNK_SHIFT;
 
-    /** Large enough that searches are seldom repeated, and small enough that reused nodes are still in the CPU cache. */
+    /**
+     * Large enough that searches are seldom repeated, and small enough that reused nodes are still in the CPU cache.
+     */
     private static final int MIN_RECYCLED_COUNT = 32;
 
     private volatile long[][] chunks = new long[0][];

@@ -15,12 +15,12 @@ public enum Compression {
 
     private final CompressionType rocksType;
     private final int fastLevel;
-    private final int thoroughLevel;
+    private final int bottommostLevel;
 
-    Compression(CompressionType rocksType, int fastLevel, int thoroughLevel) {
+    Compression(CompressionType rocksType, int fastLevel, int bottommostLevel) {
         this.rocksType = rocksType;
         this.fastLevel = fastLevel;
-        this.thoroughLevel = thoroughLevel;
+        this.bottommostLevel = bottommostLevel;
     }
 
     /** Returns the compression level of files that will soon be compacted again. */
@@ -28,8 +28,8 @@ public enum Compression {
         return fastLevel;
     }
 
-    int getThoroughLevel() {
-        return thoroughLevel;
+    int getBottommostLevel() {
+        return bottommostLevel;
     }
 
     CompressionType getRocksType() {

@@ -60,7 +60,7 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
         // The options keep their own native references to the cache and the filter.
         try (var blockCache = new HyperClockCache(getBlockCacheBytes(), 0, -1, false);
                 var lastLevelCompression = new CompressionOptions()
-                        .setLevel(compression.getThoroughLevel())
+                        .setLevel(compression.getBottommostLevel())
                         .setEnabled(true)) {
             var tableConfig = new BlockBasedTableConfig()
                     .setBlockCache(blockCache)

@@ -55,7 +55,9 @@ public final class RocksStore implements Store {
         return new RocksStore(directory, settings);
     }
 
-    /** Verifies {@code checkpoint}, copies it into {@code directory}, which must hold no store, and returns its seqno. */
+    /**
+     * Verifies {@code checkpoint}, copies it into {@code directory}, which must hold no store, and returns its seqno.
+     */
     @CanIgnoreReturnValue
     public static long restoreCheckpoint(Path checkpoint, Path directory) {
         RocksLibrary.loadLibrary();

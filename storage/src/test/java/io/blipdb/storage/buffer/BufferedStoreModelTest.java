@@ -81,7 +81,7 @@ class BufferedStoreModelTest {
             }
         }
         for (SnapshotPair pair : snapshots) {
-            compareScan(pair, new byte[0], createKey(keyCount), random.nextBoolean(), false);
+            compareScans(pair, new byte[0], createKey(keyCount), random.nextBoolean(), false);
             pair.actual().close();
         }
     }
@@ -108,39 +108,33 @@ class BufferedStoreModelTest {
             try {
                 assertThat(pair.actual().get(key, cacheOnly))
                         .isEqualTo(pair.expected().get(key, false));
-                compareScan(pair, key, end, random.nextInt(3) == 0, cacheOnly);
+                compareScans(pair, key, end, random.nextInt(3) == 0, cacheOnly);
             } catch (CacheMissException miss) {
                 assertThat(cacheOnly).isTrue();
             }
         }
     }
 
-    private static void compareScan(SnapshotPair pair, byte[] from, byte[] to, boolean reverse, boolean cacheOnly) {
-        try (StoreCursor actual = pair.actual().scan(from, to, reverse, cacheOnly);
-                StoreCursor expected = pair.expected().scan(from, to, reverse, false)) {
-            while (expected.next()) {
-                assertThat(actual.next()).isTrue();
-                assertThat(actual.getKey()).isEqualTo(expected.getKey());
-                assertThat(actual.getValue()).isEqualTo(expected.getValue());
-            }
-            assertThat(actual.next()).isFalse();
-        }
-        compareSkippingScan(pair, from, to, reverse, cacheOnly);
+    private static void compareScans(SnapshotPair pair, byte[] from, byte[] to, boolean reverse, boolean cacheOnly) {
+        compareScan(pair, from, to, reverse, cacheOnly, /* skipsEntries= */ false);
+        compareScan(pair, from, to, reverse, cacheOnly, /* skipsEntries= */ true);
     }
 
-    private static void compareSkippingScan(
-            SnapshotPair pair, byte[] from, byte[] to, boolean reverse, boolean cacheOnly) {
+    private static void compareScan(
+            SnapshotPair pair, byte[] from, byte[] to, boolean reverse, boolean cacheOnly, boolean skipsEntries) {
         try (StoreCursor actual = pair.actual().scan(from, to, reverse, cacheOnly);
                 StoreCursor expected = pair.expected().scan(from, to, reverse, false)) {
             while (expected.next()) {
                 assertThat(actual.next()).isTrue();
                 assertThat(actual.getKey()).isEqualTo(expected.getKey());
                 assertThat(actual.getValue()).isEqualTo(expected.getValue());
-                int maxCount = Math.floorMod(Arrays.hashCode(expected.getKey()), 40);
-                int skipCount = actual.skipEntries(null, maxCount);
-                assertThat(skipCount).isBetween(0, maxCount);
-                for (int index = 0; index < skipCount; index++) {
-                    assertThat(expected.next()).isTrue();
+                if (skipsEntries) {
+                    int maxCount = Math.floorMod(Arrays.hashCode(expected.getKey()), 40);
+                    int skipCount = actual.skipEntries(null, maxCount);
+                    assertThat(skipCount).isBetween(0, maxCount);
+                    for (int index = 0; index < skipCount; index++) {
+                        assertThat(expected.next()).isTrue();
+                    }
                 }
             }
             assertThat(actual.next()).isFalse();

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** How a statement is sent to a server. */
 enum Protocol {
     TEXT,
-    /** A server-side prepared statement, whose parameters are the literals that follow a comparison or an assignment. */
+    /**
+     * A server-side prepared statement, whose parameters are the literals that follow a comparison or an assignment.
+     */
     BINARY;
 
     /**

@@ -174,7 +174,9 @@ class DataDirectoryTest {
         }
     }
 
-    /** Flips a bit in a block of rows. The catalog and the recovery record, which a start reads, lie at the file's ends. */
+    /**
+     * Flips a bit in a block of rows. The catalog and the recovery record, which a start reads, lie at the file's ends.
+     */
     private static void corruptLargestTableFile(LocalNode node) throws IOException {
         try (Stream<Path> files = Files.walk(node.getConfig().dataDirectory())) {
             Path file = files.filter(path -> path.toString().endsWith(".sst"))

@@ -3,7 +3,6 @@ package io.blipdb.sql.ddl.edit;
 import com.google.common.primitives.Ints;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
-import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.Account;
@@ -93,12 +92,7 @@ public final class CatalogEditor {
 
     public boolean hasRows(Table table) {
         int keyspaceId = table.getPrimaryIndex().keyspaceId();
-        try (Cursor rows = transaction.scan(
-                Keys.getKeyspaceStart(keyspaceId),
-                Keys.getKeyspaceEnd(keyspaceId),
-                false,
-                ColumnMask.EXISTENCE,
-                LockMode.PLAIN)) {
+        try (Cursor rows = transaction.scanKeyspace(keyspaceId, false)) {
             return rows.next();
         }
     }

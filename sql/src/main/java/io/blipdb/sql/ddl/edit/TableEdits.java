@@ -93,7 +93,9 @@ public final class TableEdits {
         }
     }
 
-    /** Returns the other tables in which {@code replacement} changes a foreign key that refers to {@code parentName}. */
+    /**
+     * Returns the other tables in which {@code replacement} changes a foreign key that refers to {@code parentName}.
+     */
     private List<Table> replaceReferences(
             QualifiedName parentName, BiFunction<Table, ForeignKey, ForeignKey> replacement) {
         List<Table> children = new ArrayList<>();

@@ -64,7 +64,9 @@ final class BatchExecutor {
         locksRows = false;
     }
 
-    /** Columns can share a mask bit, so a row can conflict without being backfilled. The batch then queues for its lock. */
+    /**
+     * Columns can share a mask bit, so a row can conflict without being backfilled. The batch then queues for its lock.
+     */
     void recordConflict() {
         locksRows = rowLimit == 1;
         rowLimit = Math.max(rowLimit / 4, 1);

@@ -96,12 +96,7 @@ public final class SchemaChanges {
                 table.getLayout().getIndexLayouts(), layout -> layout.getIndex().startsWithColumns(List.of(position)));
         KeyPart part = index.getKeyParts().getFirst();
         int keyspaceId = index.getIndex().keyspaceId();
-        try (Cursor cursor = transaction.scan(
-                Keys.getKeyspaceStart(keyspaceId),
-                Keys.getKeyspaceEnd(keyspaceId),
-                !part.descending(),
-                ColumnMask.EXISTENCE,
-                LockMode.PLAIN)) {
+        try (Cursor cursor = transaction.scanKeyspace(keyspaceId, !part.descending())) {
             if (cursor.next()
                     && new KeyReader(cursor.getKey(), Keys.KEYSPACE_ID_BYTES).readValue(part) instanceof Long maximum) {
                 long nextValue = AutoIncrementCounter.readNextValue(transaction, table, LockMode.EXCLUSIVE);

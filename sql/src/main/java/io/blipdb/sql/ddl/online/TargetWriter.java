@@ -5,7 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Fills the new keyspaces of a pending change. Once a row is backfilled, its writers keep it current. Immutable. */
 interface TargetWriter {
-    /** Returns the {@link ColumnMask} of the source columns that the new keyspaces depend on, or 0 if there are none. */
+    /**
+     * Returns the {@link ColumnMask} of the source columns that the new keyspaces depend on, or 0 if there are none.
+     */
     long getColumnMask();
 
     /** Applies a client's write of the source table, and returns {@code newRow} as a row of the target. */

@@ -45,13 +45,13 @@ final class ColumnAlteration {
     void applyActions(List<AlterAction> actions) {
         for (AlterAction action : actions) {
             switch (action) {
-                case DropColumn(String name) -> dropColumn(claimName(name));
+                case DropColumn(String name) -> dropColumn(markRedefined(name));
                 case ChangeColumn change ->
                     replaceColumn(
-                            claimName(change.oldName()),
+                            markRedefined(change.oldName()),
                             column -> redefineColumn(column, draft.createColumn(change.column(), context)));
                 case RenameColumn rename ->
-                    replaceColumn(claimName(rename.oldName()), column -> column.withName(rename.newName()));
+                    replaceColumn(markRedefined(rename.oldName()), column -> column.withName(rename.newName()));
                 default -> {}
             }
         }
@@ -73,7 +73,7 @@ final class ColumnAlteration {
     }
 
     /** Returns {@code name}. A statement can drop, rename or redefine each column only once. */
-    private String claimName(String name) {
+    private String markRedefined(String name) {
         if (!redefinedNames.add(name)) {
             throw new SqlException(ErrorCode.BAD_FIELD_ERROR, name, source.getName());
         }
@@ -178,7 +178,9 @@ final class ColumnAlteration {
         return draft.columns.get(position).name();
     }
 
-    /** Expressions are stored as text, so the ones that the statement keeps must not refer to a name that it removes. */
+    /**
+     * Expressions are stored as text, so the ones that the statement keeps must not refer to a name that it removes.
+     */
     private void checkUnreferenced(String name) {
         for (Column column : draft.columns) {
             String text = column.source().expression();

@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class FunctionalKeyParts {
     private FunctionalKeyParts() {}
 
-    /** Adds one column per distinct expression. One that {@code source} has keeps its slot, and so its stored values. */
+    /**
+     * Adds one column per distinct expression. One that {@code source} has keeps its slot, and so its stored values.
+     */
     static void addColumns(TableDraft draft, @Nullable Table source) {
         List<Column> oldColumns = source == null ? List.of() : source.getColumns();
         for (IndexDraft index : draft.constraints.indexes) {

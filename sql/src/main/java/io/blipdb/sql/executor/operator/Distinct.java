@@ -4,8 +4,6 @@ import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
-import io.blipdb.sql.executor.spill.ExternalSorter;
-import io.blipdb.sql.executor.spill.KeyedRows;
 import io.blipdb.sql.type.SqlType;
 import java.util.HashSet;
 import java.util.Set;

@@ -7,8 +7,6 @@ import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
-import io.blipdb.sql.executor.spill.KeyedRows;
-import io.blipdb.sql.executor.spill.SpilledHashTable;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;

@@ -2,7 +2,6 @@ package io.blipdb.sql.executor.operator;
 
 import com.google.common.math.IntMath;
 import com.google.common.primitives.Ints;
-import io.blipdb.sql.executor.spill.KeyedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -16,7 +16,10 @@ import io.blipdb.sql.type.json.JsonValue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** JSON_TABLE: one row for each value that {@code rowPath} selects in {@code document}. The value goes to {@code rowSlot}. */
+/**
+ * JSON_TABLE: one row for each value that {@code rowPath} selects in {@code document}. The value goes to {@code
+ * rowSlot}.
+ */
 public record JsonTableRows(Operand<JsonValue> document, JsonPath rowPath, int rowSlot, List<Field> fields)
         implements RowSource {
     /** A column, whose value goes to the frame at {@code slot}. */

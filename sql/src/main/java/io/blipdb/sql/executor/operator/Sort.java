@@ -4,7 +4,6 @@ import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
-import io.blipdb.sql.executor.spill.ExternalSorter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

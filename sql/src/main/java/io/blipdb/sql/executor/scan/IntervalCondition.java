@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.blipdb.replication.Keys;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.expression.Expression;
-import io.blipdb.sql.expression.IndexProbe;
 import io.blipdb.sql.expression.operator.LikePattern;
 import io.blipdb.sql.type.codec.KeyPart;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,6 @@ package io.blipdb.sql.executor.scan;
 import com.google.common.primitives.Ints;
 import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
-import io.blipdb.sql.expression.IndexProbe;
 import io.blipdb.sql.type.codec.KeyPart;
 import io.blipdb.sql.type.codec.KeyWriter;
 import java.util.ArrayList;

@@ -2,7 +2,6 @@ package io.blipdb.sql.executor.scan;
 
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
-import io.blipdb.sql.expression.IndexProbe;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

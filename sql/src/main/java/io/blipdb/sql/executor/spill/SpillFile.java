@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An append-only temporary file of rows, each preceded by its length. */
 public final class SpillFile implements AutoCloseable {
-    static final int READ_BUFFER_BYTES = 16 * 1024;
+    public static final int READ_BUFFER_BYTES = 16 * 1024;
     private static final int WRITE_BUFFER_BYTES = 256 * 1024;
 
     private final SpillDirectory directory;
@@ -32,11 +32,11 @@ public final class SpillFile implements AutoCloseable {
         return channel.isOpen();
     }
 
-    long getSizeBytes() {
+    public long getSizeBytes() {
         return sizeBytes;
     }
 
-    void appendRow(@Nullable Object[] row) {
+    public void appendRow(@Nullable Object[] row) {
         byte[] encoded = TaggedValues.encodeValues(row);
         sizeBytes += Integer.BYTES + encoded.length;
         while (reservedBytes < sizeBytes) {
@@ -52,7 +52,7 @@ public final class SpillFile implements AutoCloseable {
     }
 
     /** Returns the rows between two earlier results of {@link #getSizeBytes()}. */
-    Iterator<@Nullable Object[]> readRows(long startOffset, long endOffset) {
+    public Iterator<@Nullable Object[]> readRows(long startOffset, long endOffset) {
         return new RowReader(startOffset, endOffset);
     }
 

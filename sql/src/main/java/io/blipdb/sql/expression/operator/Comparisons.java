@@ -4,7 +4,6 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.CachedValue;
 import io.blipdb.sql.expression.Coercions;
-import io.blipdb.sql.expression.ComparisonOperands;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.parser.tree.ComparisonOperator;

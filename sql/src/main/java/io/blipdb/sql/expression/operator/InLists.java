@@ -2,7 +2,6 @@ package io.blipdb.sql.expression.operator;
 
 import io.blipdb.sql.expression.CachedValue;
 import io.blipdb.sql.expression.Coercions;
-import io.blipdb.sql.expression.ComparisonOperands;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;

@@ -2,14 +2,16 @@ package io.blipdb.sql.function.aggregate;
 
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.operator.HashKey;
+import io.blipdb.sql.executor.operator.KeyedRows;
 import io.blipdb.sql.executor.operator.MemoryReservation;
-import io.blipdb.sql.executor.spill.KeyedRows;
 import io.blipdb.sql.expression.EvaluationContext;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** COUNT(DISTINCT). Keys that do not fit in memory wait on disk. It is never a window function, so it has one result. */
+/**
+ * COUNT(DISTINCT). Keys that do not fit in memory wait on disk. It is never a window function, so it has one result.
+ */
 final class DistinctCountAccumulator implements Accumulator {
     private final HashKey key;
     private final Set<Object> seenKeys = new HashSet<>();

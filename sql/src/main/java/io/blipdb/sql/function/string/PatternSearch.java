@@ -30,7 +30,9 @@ final class PatternSearch {
         this.matcher = pattern.matcher(new MeteredText(text));
     }
 
-    /** Compiles {@code pattern} with the flags of a {@code match_type} argument; a later flag overrides an earlier one. */
+    /**
+     * Compiles {@code pattern} with the flags of a {@code match_type} argument; a later flag overrides an earlier one.
+     */
     static Pattern compilePattern(String pattern, String options, String functionName) {
         int flags = Pattern.UNICODE_CHARACTER_CLASS;
         for (int i = 0; i < options.length(); i++) {

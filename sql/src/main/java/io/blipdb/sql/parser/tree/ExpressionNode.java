@@ -111,7 +111,9 @@ public sealed interface ExpressionNode {
             @Nullable String separator)
             implements ExpressionNode {}
 
-    /** {@code function OVER window}; the function is an {@link AggregateCall} or a {@link FunctionCall} such as RANK. */
+    /**
+     * {@code function OVER window}; the function is an {@link AggregateCall} or a {@link FunctionCall} such as RANK.
+     */
     record WindowCall(ExpressionNode function, WindowSpecification window) implements ExpressionNode {}
 
     /** {@code (a, b)} or {@code ROW(a, b)}. */

@@ -20,7 +20,10 @@ public sealed interface TableReference {
         VALUE
     }
 
-    /** {@code onEmpty} and {@code onError} are JSON texts; {@code null} as a text stands for SQL NULL. NESTED PATH has only {@code path} and {@code nestedColumns}. */
+    /**
+     * {@code onEmpty} and {@code onError} are JSON texts; {@code null} as a text stands for SQL NULL. NESTED PATH has
+     * only {@code path} and {@code nestedColumns}.
+     */
     record JsonColumn(
             String name,
             JsonColumnKind kind,
@@ -30,7 +33,9 @@ public sealed interface TableReference {
             String onError,
             List<JsonColumn> nestedColumns) {}
 
-    /** CROSS JOIN and a comma inside parentheses are INNER; STRAIGHT is an inner join that reads its left side first. */
+    /**
+     * CROSS JOIN and a comma inside parentheses are INNER; STRAIGHT is an inner join that reads its left side first.
+     */
     enum JoinType {
         INNER,
         STRAIGHT,

@@ -1,12 +1,12 @@
 package io.blipdb.sql.planner.binder;
 
+import io.blipdb.sql.executor.scan.IndexProbe;
 import io.blipdb.sql.executor.scan.IntervalCondition;
 import io.blipdb.sql.executor.scan.KeyCondition;
 import io.blipdb.sql.executor.scan.PointCondition;
-import io.blipdb.sql.expression.ComparisonOperands;
 import io.blipdb.sql.expression.Expression;
-import io.blipdb.sql.expression.IndexProbe;
 import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.expression.operator.ComparisonOperands;
 import io.blipdb.sql.expression.operator.InLists;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.parser.tree.ExpressionNode;
@@ -209,7 +209,9 @@ final class ConditionBinder {
         return Optional.ofNullable(IndexProbe.create(columnType, scope.bindExpression(operand), isEquality));
     }
 
-    /** If {@code node} is a column of this block, restricts it by the condition that {@code factory} makes for its type. */
+    /**
+     * If {@code node} is a column of this block, restricts it by the condition that {@code factory} makes for its type.
+     */
     private Restriction restrictColumn(ExpressionNode node, Function<SqlType, Optional<KeyCondition>> factory) {
         TableColumn column = node instanceof ExpressionNode.ColumnReference
                 ? scope.findColumn(node)

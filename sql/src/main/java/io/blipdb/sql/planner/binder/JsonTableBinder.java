@@ -62,11 +62,11 @@ final class JsonTableBinder {
                 fields);
         return nestedLevels.isEmpty()
                 ? rows
-                : new NestedLoopJoin(rows, uniteLevels(nestedLevels, FrameSlots.of(nestedSlots)));
+                : new NestedLoopJoin(rows, concatenateLevels(nestedLevels, FrameSlots.of(nestedSlots)));
     }
 
     /** The columns of each level are NULL in the rows of its siblings. */
-    private static RowSource uniteLevels(List<RowSource> levels, FrameSlots slots) {
+    private static RowSource concatenateLevels(List<RowSource> levels, FrameSlots slots) {
         List<RowSource> siblings = levels.stream()
                 .<RowSource>map(level -> (frame, context, consumer) -> {
                     slots.clearValues(frame);

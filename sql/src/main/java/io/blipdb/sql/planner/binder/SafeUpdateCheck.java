@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Fails an UPDATE or DELETE that has neither a LIMIT nor a condition on a key if {@code sql_safe_updates} is on. */
 record SafeUpdateCheck(RowSource input) implements RowSource {
-    /** Returns whether one of {@code conjuncts} restricts the first column of an index of the base table {@code target}. */
+    /**
+     * Returns whether one of {@code conjuncts} restricts the first column of an index of the base table {@code target}.
+     */
     static boolean restrictsKey(List<Conjunct> conjuncts, SourceTable target) {
         List<Integer> keySlots = requireNonNull(target.getTable()).getIndexes().stream()
                 .map(index -> target.getOffset() + index.parts().getFirst().columnPosition())

@@ -199,7 +199,9 @@ final class TableBinder {
                 state.allocateSlot());
     }
 
-    /** Binds a query. One with RAND() or a side effect is evaluated as written, and only once unless it is correlated. */
+    /**
+     * Binds a query. One with RAND() or a side effect is evaluated as written, and only once unless it is correlated.
+     */
     private Relation materializeIfVolatile(Supplier<Relation> binding, int resultSlot) {
         BlockScope.Tracked<Relation> bound = scope.trackDependencies(binding);
         Relation query = bound.value();

@@ -47,7 +47,9 @@ final class JoinPlanner {
                 .orElseThrow();
     }
 
-    /** Returns a plan for a join that is read to its end. A range that proves to be wide is replaced by a table scan. */
+    /**
+     * Returns a plan for a join that is read to its end. A range that proves to be wide is replaced by a table scan.
+     */
     Plan planExhaustiveJoin() {
         Plan indexed = planJoin(1);
         IndexPath path = indexed.drivingPath();

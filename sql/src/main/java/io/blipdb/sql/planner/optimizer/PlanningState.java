@@ -82,7 +82,9 @@ public final class PlanningState {
         return readsData ? ExecutableStatement.Kind.READ : ExecutableStatement.Kind.LOCAL;
     }
 
-    /** Lets the DECIMAL results of {@code query} keep the digits beyond their types, for a variable or an expression. */
+    /**
+     * Lets the DECIMAL results of {@code query} keep the digits beyond their types, for a variable or an expression.
+     */
     public void disableRounding(Query query) {
         if (query.body() instanceof QueryBody.Select select && !select.distinct()) {
             unroundedBlocks.add(select);

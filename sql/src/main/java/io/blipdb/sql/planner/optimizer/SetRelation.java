@@ -25,7 +25,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** UNION of any number of operands, or INTERSECT or EXCEPT of two. Each operand's row is converted to common columns. */
+/**
+ * UNION of any number of operands, or INTERSECT or EXCEPT of two. Each operand's row is converted to common columns.
+ */
 public final class SetRelation implements Relation {
     private final QueryBody.SetOperator operator;
     private final List<Relation> operands;

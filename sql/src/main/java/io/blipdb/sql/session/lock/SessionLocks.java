@@ -27,7 +27,9 @@ public final class SessionLocks {
     private final Runnable lockLossHandler;
     private final Multiset<String> heldNames = HashMultiset.create();
 
-    /** {@code lockLossHandler} runs on another thread when the node has lost a lock of the session by leaving the view. */
+    /**
+     * {@code lockLossHandler} runs on another thread when the node has lost a lock of the session by leaving the view.
+     */
     public SessionLocks(NamedLockService service, long connectionId, Runnable lockLossHandler) {
         this.service = service;
 

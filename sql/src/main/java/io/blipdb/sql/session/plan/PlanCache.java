@@ -107,7 +107,9 @@ public final class PlanCache {
         return getPlan(key, request, () -> createUncachedPlan(syntax, key.settings(), key.parameterTypes(), request));
     }
 
-    /** After a schema change, hundreds of sessions miss the same plan at once. One plans, and the others wait for it. */
+    /**
+     * After a schema change, hundreds of sessions miss the same plan at once. One plans, and the others wait for it.
+     */
     Plan getPlan(Key key, PlanRequest request, Supplier<Plan> planFactory) {
         Plan plan = findPlan(key, request);
         if (plan != null) {

@@ -39,7 +39,9 @@ public final class StatementPlanner {
         this.catalogService = catalogService;
     }
 
-    /** Planning samples the store, and a node may be non-primary because of a hung disk. It must still refuse at once. */
+    /**
+     * Planning samples the store, and a node may be non-primary because of a hung disk. It must still refuse at once.
+     */
     boolean canRefreshPlans() {
         return transactionManager.isPrimary();
     }

@@ -16,7 +16,9 @@ import io.blipdb.sql.session.command.CommandContext;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** CREATE TEMPORARY TABLE. As in MySQL it does not commit, and a rollback removes the selected rows but not the table. */
+/**
+ * CREATE TEMPORARY TABLE. As in MySQL it does not commit, and a rollback removes the selected rows but not the table.
+ */
 record CreateTemporaryTable(
         QualifiedName name,
         boolean ifNotExists,

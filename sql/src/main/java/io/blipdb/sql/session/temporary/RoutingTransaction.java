@@ -13,7 +13,10 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the keys of temporary tables to {@code store}, without locks or certification, and all others to {@code replicated}. */
+/**
+ * Sends the keys of temporary tables to {@code store}, without locks or certification, and all others to {@code
+ * replicated}.
+ */
 record RoutingTransaction(Transaction replicated, TemporaryStore store) implements Transaction {
     @Override
     public IsolationLevel getIsolationLevel() {

@@ -20,7 +20,9 @@ public final class SessionMemory {
         return usedBytes;
     }
 
-    /** Returns whether {@code additionalBytes} fit in the limit. Concurrent sessions can exceed it by one value each. */
+    /**
+     * Returns whether {@code additionalBytes} fit in the limit. Concurrent sessions can exceed it by one value each.
+     */
     public boolean canHold(long additionalBytes) {
         return additionalBytes <= 0
                 || usedBytes + additionalBytes <= UNSHARED_BYTES

@@ -38,7 +38,9 @@ public record ColumnAssigner(String columnName, SqlType type) {
         };
     }
 
-    /** Assigns a part of a document, as JSON_TABLE and JSON_VALUE do: null is SQL NULL, and a string loses its quotes. */
+    /**
+     * Assigns a part of a document, as JSON_TABLE and JSON_VALUE do: null is SQL NULL, and a string loses its quotes.
+     */
     public @Nullable Object assignJsonScalar(JsonValue value, ConversionContext context) {
         if (value == JsonValue.Literal.NULL) {
             return null;

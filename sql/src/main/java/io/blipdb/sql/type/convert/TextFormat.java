@@ -51,7 +51,9 @@ public final class TextFormat {
         };
     }
 
-    /** Returns the bytes of a text protocol cell: binary strings and BIT unchanged, all else in {@code characterSet}. */
+    /**
+     * Returns the bytes of a text protocol cell: binary strings and BIT unchanged, all else in {@code characterSet}.
+     */
     public static byte[] formatBytes(SqlType type, Object value, ZoneId timeZone, CharacterSet characterSet) {
         if (value instanceof byte[] bytes) {
             return bytes;

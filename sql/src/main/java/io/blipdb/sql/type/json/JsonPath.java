@@ -49,7 +49,9 @@ public record JsonPath(List<Step> steps) {
         return current;
     }
 
-    /** Returns {@code document} with the value at this wildcard-free path, if there is one, changed by {@code change}. */
+    /**
+     * Returns {@code document} with the value at this wildcard-free path, if there is one, changed by {@code change}.
+     */
     public JsonValue replaceValue(JsonValue document, UnaryOperator<JsonValue> change) {
         return replaceFrom(0, document, change);
     }

@@ -17,7 +17,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each transaction applies one statement to the altered table and to an unaltered copy, which is the expected result. */
+/**
+ * Each transaction applies one statement to the altered table and to an unaltered copy, which is the expected result.
+ */
 class ChangeUnderWritesTest {
     private static final int ROW_COUNT = 4000;
     private static final int HOT_ROW_INTERVAL = 500;

@@ -120,7 +120,7 @@ class CodecTest {
         List<RowField> fields = new ArrayList<>();
         for (int i = 0; i < row.length; i++) {
             SqlType type = Values.inferType(row[i], Collation.DEFAULT);
-            key.writeValue(KeyPart.ofAscending(type), row[i]);
+            key.writeValue(createAscendingPart(type), row[i]);
             fields.add(new RowField(i, type, i, null));
         }
         assertThat(HexFormat.of().formatHex(key.toByteArray()))
@@ -132,5 +132,9 @@ class CodecTest {
     private static <T> Arbitrary<Sample> createSamples(SqlType type, Arbitrary<T> values) {
         return Combinators.combine(values.injectNull(0.1), values.injectNull(0.1))
                 .as((first, second) -> new Sample(type, first, second));
+    }
+
+    private static KeyPart createAscendingPart(SqlType type) {
+        return new KeyPart(type, false, 0);
     }
 }

@@ -21,7 +21,9 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Runs one {@link Scenario} at a time, with random target nodes and durations. Half of them hit the sequencer first. */
+/**
+ * Runs one {@link Scenario} at a time, with random target nodes and durations. Half of them hit the sequencer first.
+ */
 public final class ScenarioRunner {
     private static final ImmutableSet<FaultType> ISOLATING_FAULTS = Sets.immutableEnumSet(
             FaultType.NODE_ISOLATION,

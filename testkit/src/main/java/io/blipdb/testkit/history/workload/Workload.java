@@ -36,7 +36,9 @@ public interface Workload {
     default void checkHistory(List<Operation> history, SqlConnection connection, Violations violations)
             throws SQLException {}
 
-    /** Returns an INSERT of {@code rowCount} rows, where {@code formatValues} gives the values of the row at an index. */
+    /**
+     * Returns an INSERT of {@code rowCount} rows, where {@code formatValues} gives the values of the row at an index.
+     */
     static String formatInsert(String table, int rowCount, IntFunction<String> formatValues) {
         return IntStream.range(0, rowCount)
                 .mapToObj(formatValues)

@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** What each incarnation has ever synced, as observed below the protocol core, and the voter sets that logs have held. */
+/**
+ * What each incarnation has ever synced, as observed below the protocol core, and the voter sets that logs have held.
+ */
 public final class DiskLedger {
     private record Incarnation(int nodeId, long id) {}
 

@@ -8,7 +8,9 @@ import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A broadcast is ordered at most once, FIFO per origin and never after a definite failure; its origin gets one result. */
+/**
+ * A broadcast is ordered at most once, FIFO per origin and never after a definite failure; its origin gets one result.
+ */
 public final class ExactlyOnce {
     private final long[] lastOrderedIds = new long[Member.ID_LIMIT];
     private final Set<Long> orderedIds = new HashSet<>();

@@ -1,5 +1,10 @@
-package io.blipdb.sql.expression;
+package io.blipdb.sql.executor.scan;
 
+import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.EvaluationContext;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.expression.operator.ComparisonOperands;
 import io.blipdb.sql.type.Members;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;

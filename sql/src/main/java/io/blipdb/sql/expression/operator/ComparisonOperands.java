@@ -1,9 +1,13 @@
-package io.blipdb.sql.expression;
+package io.blipdb.sql.expression.operator;
 
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.expression.operator.Casts;
-import io.blipdb.sql.expression.operator.Conditionals;
+import io.blipdb.sql.expression.CachedValue;
+import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.JsonOperands;
+import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;

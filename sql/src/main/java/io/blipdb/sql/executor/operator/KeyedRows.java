@@ -1,9 +1,8 @@
-package io.blipdb.sql.executor.spill;
+package io.blipdb.sql.executor.operator;
 
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.executor.StatementContext;
-import io.blipdb.sql.executor.operator.HashKey;
 import io.blipdb.sql.type.SqlType;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,8 @@
-package io.blipdb.sql.executor.spill;
+package io.blipdb.sql.executor.operator;
 
 import com.google.common.collect.Iterators;
 import io.blipdb.sql.executor.StatementContext;
-import io.blipdb.sql.executor.operator.HashKey;
-import io.blipdb.sql.executor.operator.MemoryReservation;
+import io.blipdb.sql.executor.spill.SpillFile;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package io.blipdb.sql.executor.spill;
+package io.blipdb.sql.executor.operator;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
@@ -6,9 +6,7 @@ import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
-import io.blipdb.sql.executor.operator.MemoryReservation;
-import io.blipdb.sql.executor.operator.RowOrder;
-import io.blipdb.sql.executor.operator.SortKey;
+import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;

@@ -1,0 +1,2 @@
+/** A minimal asynchronous MySQL client, and the cluster that it connects to. */
+package io.blipdb.bench.client;

@@ -1,0 +1,2 @@
+/** The on-sale workload, and the verification of its answers and stored rows. */
+package io.blipdb.bench.onsale;

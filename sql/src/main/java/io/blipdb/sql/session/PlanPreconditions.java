@@ -1,0 +1,52 @@
+package io.blipdb.sql.session;
+
+import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.Transaction;
+import io.blipdb.sql.account.AccessControl;
+import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.account.PrivilegeScope;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.plan.Plan;
+import io.blipdb.sql.session.state.SessionState;
+import io.blipdb.sql.session.variable.SystemVariable;
+import org.jspecify.annotations.Nullable;
+
+/** What each execution of a shared plan requires of its session: privileges, write access and unchanged names. */
+final class PlanPreconditions {
+    private PlanPreconditions() {}
+
+    static void checkExecutable(Plan plan, SessionState state, Account account, @Nullable Transaction transaction) {
+        AccessControl.checkPrivileges(account, plan.requiredPrivileges());
+        if (plan.changesData()) {
+            checkWritable(state, account);
+        }
+        if (transaction != null) {
+            certifyDescriptors(plan, state, transaction);
+        }
+    }
+
+    private static void checkWritable(SessionState state, Account account) {
+        if (state.getTransaction().getCharacteristics().readOnly()) {
+            throw new SqlException(ErrorCode.CANT_EXECUTE_IN_READ_ONLY_TRANSACTION);
+        }
+        if (state.getVariables().isEnabled(SystemVariable.SUPER_READ_ONLY)) {
+            throw new SqlException(ErrorCode.OPTION_PREVENTS_STATEMENT, "--super-read-only");
+        }
+        if (state.getVariables().isEnabled(SystemVariable.READ_ONLY)
+                && !account.hasPrivilege(Privilege.SUPER, PrivilegeScope.GLOBAL)) {
+            throw new SqlException(ErrorCode.OPTION_PREVENTS_STATEMENT, "--read-only");
+        }
+    }
+
+    /** RENAME TABLE and ALTER VIEW change what a name denotes without writing any row that was read through it. */
+    private static void certifyDescriptors(Plan plan, SessionState state, Transaction transaction) {
+        boolean mayWrite = plan.changesData() || !state.getTransaction().isAutocommitted();
+        if (mayWrite && transaction.getIsolationLevel() == IsolationLevel.SERIALIZABLE) {
+            for (byte[] key : plan.descriptorKeys()) {
+                transaction.requireUnchanged(key);
+            }
+        }
+    }
+}

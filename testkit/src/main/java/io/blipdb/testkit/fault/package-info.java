@@ -1,0 +1,2 @@
+/** Injects blips into a cluster of real processes under load. */
+package io.blipdb.testkit.fault;
