@@ -19,8 +19,8 @@ exactly when it fails over.
 
 ## A wrong conclusion
 
-A review concluded that no salted form exists: the client masks `SHA256(password)` with a hash of the unsalted digest and the nonce,
-so the server needs exactly that digest. That is true, but it needs it only in memory. The review overlooked that the server chooses
+The first analysis concluded that no salted form exists: the client masks `SHA256(password)` with a hash of the unsalted digest and the nonce,
+so the server needs exactly that digest. That is true, but it needs it only in memory. The analysis overlooked that the server chooses
 the nonce and may ask twice. The answer to a *fixed* nonce is a function of the password alone, so it can serve as a key.
 
 1. The client answers the greeting's random nonce. The server cannot check that yet.

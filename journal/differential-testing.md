@@ -56,7 +56,7 @@ Eight cases differed. Five are MySQL's: three unchanged upserts counted as chang
 parameter, where MySQL contradicts its own text protocol. FIND_IN_SET ignored trailing spaces, and is fixed. Two are documented: ALTER TABLE
 refuses 0 for an ENUM, and a quotient as a string has fewer digits.
 
-Hand-written application SQL found worse defects than the seeds did, because the grammars have no session state and run no tools:
+Scripted application SQL found worse defects than the seeds did, because the grammars have no session state and run no tools:
 
 - `SET @t = 0; SELECT @t := @t + price` rounded the running total to an integer at each row.
 - `mysqldump --all-databases` succeeded with an empty dump, because `mysql` was not listed after the application's database.

@@ -51,4 +51,4 @@ was blocked behind a flush. Planning precedes the primary check. A non-primary n
 **The fix is partial.** In the last run the durations show that statements blocked about 10 s before the node became
 non-primary. Nothing fails a statement whose worker is already blocked in the store, and one with no cached plan blocks too. The
 open connections also keep the client queueing for that node, and the queue moves to the other nodes when the disk returns. A
-full fix must answer or disconnect such a session without its worker.
+full fix must answer or disconnect such a session without its worker. `WorkerWatchdog` has since added that.

@@ -18,7 +18,8 @@ In process, on the memory store, best of 25 rounds of 30,000 executions of the o
 | 20-row range, four columns | 507 ns | 2,445 ns | 29 µs |
 
 The range misses the aim of 1 µs above the store. Decoding and boxing lead its profile, followed by the filter, which repeats the
-conditions of the range. The filter stays: it makes a range that is too wide harmless.
+conditions of the range. The filter stayed at first, because it makes a range that is too wide harmless. It is now omitted
+where the range is exact, which `ExactRangeTest` checks.
 
 ## Beside MySQL 8.4
 
