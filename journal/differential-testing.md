@@ -24,8 +24,8 @@ client sees. Filters cannot fail, because an overflow in WHERE would depend on t
   on BlipDB only, which also checks that our indexes change no answer. The grammars avoid the other MySQL defects in `docs/compatibility.md`.
 - **That conda's build has stock defaults.** Its server character set is utf8mb3, which showed when it accepted VARCHAR(20000).
 - **That warning numbers were worth matching.** The first run had 197 differences in 2,000 assignments, mostly 1264 against 1265 and the like. The test
-  now compares only whether there is a warning. Likewise the constraint test accepts any violation error, because MySQL's choice among several depends
-  on InnoDB's index order. Both relaxations are listed as differences.
+  then compared only whether there was a warning. Likewise the constraint test accepted any violation error, because MySQL's choice among several depends
+  on InnoDB's index order. Both relaxations were too wide; see below.
 
 ## Result on unseen seeds
 
@@ -65,3 +65,41 @@ Scripted application SQL found worse defects than the seeds did, because the gra
 
 MySQL gave two wrong, empty answers through functional indexes: `YEAR(d) BETWEEN 1991 AND 3000`, and `IFNULL(b.x, 0) = 0` above an outer
 join. The script uses 2100, and `PlanChoiceTest` has the outer join.
+
+## Removing relaxations
+
+Random seeds reach a given pair of operand types rarely, so two spaces were enumerated, with scripts that are not in the repository:
+22,512 assignments of a value to a column type, and about 9,900 combinations of an operator with operand types. Of the combinations, 614 differed
+and 201 still do, mostly with BIT, YEAR or TIME operands.
+
+| Relaxation | Now |
+|---|---|
+| Warning 1264 equals 1265; error 1406 equals 1265 in ALTER TABLE | Removed. |
+| Four key errors are equal; 1138 equals 1265 in ALTER TABLE | Kept: they reflect InnoDB's index order and whether it copied the table. |
+| Widths of computed values; TIME parameters stay literals | Kept. |
+| Row counts of schema changes are ignored | Extended to CREATE INDEX and DROP INDEX. |
+| Negative values compared with an unsigned column stay literals | New: MySQL's two protocols disagree. |
+
+Short seeds (`-Ddifferential.lengthPercent=10`) cover more schemas in the same time. Wrong answers fixed in this round include JSON values in CASE and BETWEEN,
+quotients read through views, months in TIMESTAMPDIFF, invalid dates in BETWEEN and IN, and an upsert that updated a row where MySQL reports a missing parent.
+In the last batch before the final one, 13 of 15 differences were defects of MySQL: the type of `NULLIF(constant, bigint)`, a binary collation in the argument
+of SHA2, GROUP_CONCAT of empty strings, and a fractional bound rounded by an index. The grammars now avoid them, so they do not test those forms.
+
+The final batch was 640 unseen short seeds (160 each from 21000, 22000, 23000 and 24000), or 5,760 generated test cases. Two differed.
+Seed 21006 has equal values but DECIMAL instead of BIGINT for `FLOOR((i DIV n) / 2147483647)`, which is not fixed. In seed 21048 MySQL matches
+the integer 3 with `'2.5'` in a nested outer join.
+
+## Real applications
+
+Applications found what no grammar did, because they parse the server's metadata: Rails, for example, depends on the parentheses of a CHECK clause.
+These were run by hand against both servers, and are not part of the suite.
+
+| Software | Result |
+|---|---|
+| SQLAlchemy's and Alembic's dialect suites | 788 tests passed at first. Now 1,428 pass and 95 fail, as on MySQL. |
+| Rails (218 migrations of Redmine), WordPress, Laravel, Knex, Sequelize, TypeORM, MikroORM, Liquibase, jOOQ | Work. |
+| Django | Works, except `Chr`, which needs utf16, and EXPLAIN ANALYZE. |
+| Schemas of Icinga, Roundcube, Zabbix and MediaWiki | Load, except triggers and full-text indexes. |
+| 23 variants of a dump and 68 of a CSV file | As on MySQL, except dates such as `22.01.2020`. |
+
+Prisma and graphical clients were not run; only hand-written queries in their style were.
