@@ -1,6 +1,8 @@
 package io.blipdb.sql.ddl.online;
 
+import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.planner.PlanningContext;
 import java.util.ArrayList;
@@ -17,9 +19,14 @@ public final class SchemaChangeListeners implements RowChangeListener {
 
     /** Returns the listener for writes of {@code table}, or null in the usual case that none is needed. */
     public static @Nullable RowChangeListener create(Table table, PlanningContext context) {
+        // Changes are matched by name, which a temporary table may share with a permanent one.
+        if (table.isTemporary()) {
+            return null;
+        }
+        Catalog catalog = context.getCatalog().withTemporarySchema(TemporarySchema.EMPTY);
         List<RowChangeListener> listeners = new ArrayList<>();
-        for (Table changingTable : context.getCatalog().getChangingTables()) {
-            ChangePlan plan = new ChangePlan(changingTable, context.getCatalog());
+        for (Table changingTable : catalog.getChangingTables()) {
+            ChangePlan plan = new ChangePlan(changingTable, catalog);
             if (changingTable.getQualifiedName().equals(table.getQualifiedName())) {
                 listeners.add(plan);
             }

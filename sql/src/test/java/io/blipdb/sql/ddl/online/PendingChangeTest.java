@@ -62,6 +62,33 @@ class PendingChangeTest {
                 .containsExactly("1|7");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"CREATE INDEX i ON t (a)", "ALTER TABLE t MODIFY b VARCHAR(9), ADD INDEX i (a)"})
+    void writesOfATemporaryTableDoNotReachTheChangingTableThatItHides(String alteration) {
+        PausedChange change = new PausedChange(database, alteration);
+        change.executeStep();
+
+        database.connect()
+                .execute("CREATE TEMPORARY TABLE t (id INT PRIMARY KEY, a INT, b INT);"
+                        + " INSERT INTO t VALUES (1, 1, 0), (9, 9, 0); DELETE FROM t WHERE id = 1");
+
+        assertThat(change.finishChange()).isZero();
+        assertThat(client.query("SELECT id, a FROM t FORCE INDEX (i) WHERE a > 0"))
+                .containsExactly("1|1", "2|2");
+    }
+
+    @Test
+    void temporaryTableIsNotTheParentOfAPendingForeignKey() {
+        PausedChange change = new PausedChange(database, "ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES parent (id)");
+        change.executeStep();
+        change.executeStep();
+        client.execute("CREATE TEMPORARY TABLE parent (id INT PRIMARY KEY); INSERT INTO parent VALUES (1), (9)");
+
+        assertThat(client.getErrorNumber("INSERT INTO t VALUES (9, 9, 0)")).isEqualTo(1452);
+        assertThat(client.getErrorNumber("INSERT INTO t VALUES (3, 3, 0)")).isZero();
+        assertThat(client.getErrorNumber("DELETE FROM parent")).isZero();
+    }
+
     @Test
     void batchSurvivesAWriteOfAnUnindexedColumn() {
         Transaction batch = new PausedChange(database, "CREATE INDEX i ON t (a)").prepareBatch();
