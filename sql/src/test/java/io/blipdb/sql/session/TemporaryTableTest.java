@@ -36,6 +36,19 @@ class TemporaryTableTest {
     }
 
     @Test
+    void autoIncrementContinuesAcrossStatementsAndAfterAnExplicitValue() {
+        owner.execute("CREATE TEMPORARY TABLE cart (id BIGINT AUTO_INCREMENT PRIMARY KEY)");
+        for (int id = 1; id <= 100; id++) {
+            assertThat(owner.queryRow("DELETE FROM cart; INSERT INTO cart VALUES (NULL); SELECT id FROM cart"))
+                    .isEqualTo(Integer.toString(id));
+        }
+
+        owner.execute("INSERT INTO cart VALUES (5000); INSERT INTO cart VALUES (NULL); INSERT INTO cart VALUES (NULL)");
+        assertThat(owner.queryRow("SELECT GROUP_CONCAT(id ORDER BY id) FROM cart"))
+                .isEqualTo("100,5000,5001,5002");
+    }
+
+    @Test
     void lostCertificationRollsBackTemporaryRows() {
         owner.execute("CREATE TEMPORARY TABLE copy (n INT); BEGIN; INSERT INTO copy SELECT n FROM t");
         owner.execute("UPDATE t SET n = 0 WHERE id = 1");

@@ -15,6 +15,7 @@ import io.blipdb.sql.executor.write.sequence.ValueBlock;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The temporary tables of one session. They live in its node's heap, and nothing about them is replicated. */
@@ -86,11 +87,14 @@ public final class TemporaryTables {
         }
     }
 
-    /** Creates a sequence whose first block has all values from {@code firstValue} on. */
+    /** Creates a sequence that takes consecutive blocks from a counter in memory, which starts at {@code firstValue}. */
     static AutoIncrementSequence createSequence(@Nullable Long firstValue) {
-        ValueBlock block =
-                new ValueBlock(firstValue == null || firstValue == 0 ? 1 : firstValue, UnsignedLongs.MAX_VALUE);
-        return new AutoIncrementSequence((_, _) -> CompletableFuture.completedFuture(block));
+        AtomicLong counter = new AtomicLong(firstValue == null || firstValue == 0 ? 1 : firstValue);
+        return new AutoIncrementSequence((minimum, valueCount) -> {
+            ValueBlock block = ValueBlock.ofSize(UnsignedLongs.max(counter.get(), minimum), valueCount);
+            counter.set(block.end());
+            return CompletableFuture.completedFuture(block);
+        });
     }
 
     private void setSchema(TemporarySchema newSchema) {
