@@ -49,6 +49,15 @@ class TemporaryTableTest {
     }
 
     @Test
+    void unlockTablesEndsTheSnapshotOfASessionWithATemporaryTable() {
+        owner.execute("CREATE TEMPORARY TABLE cart (n INT); LOCK TABLES t READ; UNLOCK TABLES");
+        other.execute("UPDATE t SET n = 11 WHERE id = 1");
+
+        assertThat(owner.queryRow("SELECT n FROM t WHERE id = 1")).isEqualTo("11");
+        assertThat(owner.getErrorNumber("DELETE FROM t")).isZero();
+    }
+
+    @Test
     void lostCertificationRollsBackTemporaryRows() {
         owner.execute("CREATE TEMPORARY TABLE copy (n INT); BEGIN; INSERT INTO copy SELECT n FROM t");
         owner.execute("UPDATE t SET n = 0 WHERE id = 1");

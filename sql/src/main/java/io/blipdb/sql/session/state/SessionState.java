@@ -105,7 +105,7 @@ public final class SessionState {
 
     /** Marks the open transaction as the one that LOCK TABLES started, which UNLOCK TABLES ends. */
     public void markTableLockSnapshot() {
-        tableLockSnapshot = transaction.getTransaction();
+        tableLockSnapshot = transaction.findTransaction();
     }
 
     public boolean isInTableLockSnapshot() {
