@@ -45,6 +45,26 @@ Both runs used `6f20ab2`, which precedes that fix. Five nodes passed 63 rounds w
 with 4.2 million operations and **failed** with one `UNAVAILABLE`; the joiner's log shows the same 12 s wait for a killed donor.
 Neither run had a wrong answer. The full hour has not been repeated since the fix.
 
+## Review of the changes from `c5969ab` to `a19523d`
+
+Someone who wrote none of them read the changes to loss repair, ordering, locks, barriers, plan reuse, buffers, storage, full copies,
+accounts, temporary tables and spilling.
+
+**One bug corrupted data** (`9aaac13`). Writers found pending schema changes by table name, and a temporary table can share its name
+with a permanent one. During an online `CREATE INDEX`, writes to the temporary table added and deleted entries of the permanent table's new index. A temporary
+table could also stand in for the parent of a foreign key that was being added. No checker could see it: the workloads have no temporary
+tables, and the differential test has one session. It was found by reading every lookup by name, and `PendingChangeTest` now covers it.
+
+Wrong guesses: spilling a NULL group key, and rolling back across the creation of a temporary table, both work. Their tests remain.
+
+| Changed test | Verdict |
+|---|---|
+| The load generator gives each node its own threads (`a174b0f`) | Bookings are still shared across nodes. With the barrier removed from autocommit queries, 25 s at 500 writes/s reported 3 stale reads. |
+| The differential grammars avoid defects of MySQL | Weaker: they dropped whole forms, such as a text column compared with a number and an upsert that changes nothing. `grammar-exclusions.sql` compares their common cases again, and all match. |
+| An idle cursor may retain one chunk (`6f6aacd`) | As strict. The test used to track every second chunk, without that of the current row, and now tracks all. |
+| A new donor sends over half of the data, not all | As strict: equal files are now reused, and the replicas must still be identical. A new case changes a file's content but not its size. |
+| Handshake versions, root's password, spilling instead of error 1038 | They follow the new behavior and assert as much or more. |
+
 ## Mistakes
 
 - **The serial replay was nearly blind.** 10,000 random interleavings passed, but with read certification off it took 62 s to find

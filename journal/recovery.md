@@ -16,6 +16,13 @@ after its third process had started.
 A second run, after the store gained its heap buffers, used three nodes with 32 MiB of log and small write buffers, so that flushes
 and segment recycling were in progress. Four power losses lost none of 147,279 transactions. One bare quorum first needed a full copy.
 
+A third run, at `a19523d`, tested drains that ingest table files. Five 2-core nodes had `memory = "512MiB"`, and 20 clients committed about
+250 transactions/s, each with a 16 KB row, an indexed row and a counter. The clients kept comparing all three with their acknowledged
+commits, on every node. Each of seven power losses interrupted a drain on at least two nodes, and one came during recovery. A bare quorum
+always started first; three times it shared only one node with the previous one. None of 157,740 transactions was lost or partial,
+no node logged a warning or needed a full copy, and `blipdb verify` found five identical replicas. In the first five restarts a quorum served
+after 9 to 25 s, the longer times with two members far behind. Clock jumps of +24 h, +1 h and -10 min and back changed no answer.
+
 Commit on A, B and C only, kill all, start C, D and E. With C restored from an older copy, and again with C wiped, all three
 answered 1047 and named A and B as missing. Once B started, all three returned the commit.
 

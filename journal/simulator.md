@@ -71,3 +71,11 @@ other members down, commits can wait although a majority of the old and of the n
 
 The star test's earlier form was never committed, so only its present form was judged. No test held a partial cut for the promised
 60 s. Star, chain, bridge and one-way cut now do, each aimed at the sequencer and at another member.
+
+## After the changes to failure detection and handovers
+
+Seeds 7,000,000 to 7,099,999 passed at `a19523d`: 697,000 simulated seconds. The simulator has no sockets, so it does not cover
+the repair datagrams or the connections of full copies. The history check does.
+
+`2bf67a7` stops the load before the divergent-log test isolates its node. Someone other than its author put the defect back: the test
+still fails, with different entries at seqno 781.
