@@ -64,3 +64,16 @@ One thread runs one batch per commit round, which limits the load on the cluster
   `ChangeUnderWritesTest` then hit the 50 s lock timeout. After publication, a new transaction held a row lock and waited
   for a block reservation, the reservation waited for an old transaction's lock on the counter, and that one waited for
   the row. The deadlock detector cannot see the first wait. The copy now has a temporary counter.
+
+## An unfinished build on 18 GB
+
+Commit `c5969ab`, three 4-core VMs 2 ms apart, 18.1 million bookings, and the on-sale at 1,000 writes/s on two nodes. Without a
+build, its write p99 was 28 ms.
+
+- The index on `(status, updated_at)` advanced by 34,000 rows/s on the node without clients.
+- That node got SIGKILL after 30 s. Another resumed within 5 s, at 14,000 to 26,000 rows/s.
+- About two minutes later the on-sale began to queue. Its p99 had reached 37 s when the run was stopped, at 7.3 million rows.
+  The building node's VM was losing 33% of its CPU time to the host, and the build was 18% of that node's profile. Their shares
+  in the overload were not separated. A build does not slow down when its node's clients queue.
+
+The index was never published, so this run does not show that it misses no row.

@@ -128,3 +128,27 @@ and 2.6 ms for 10,000 (MySQL: 2.5 and 6.6 ms). At 5,000 it takes 2.3 ms, probabl
 A run of 60,000 generated queries differed on 11. Each agreed once MySQL 8.4.2 got an equivalent form that its optimizer does not
 rewrite. They involved `IN` or `NOT IN` over a derived table, a row comparison above an outer join, an integer key compared with a decimal
 subquery, and `ALL` or `ANY` under two negations. The last reproduces on MySQL alone.
+
+## Statements that nobody had tuned for
+
+`bench statements` has 64 cases. One node (`memory = "8GiB"`) and MySQL 8.4 (2 GB buffer pool, no binary log) ran alternately on a
+machine with a load average of 30 to 85. All answers were equal. These cases exceeded 2x in either of two runs on 1,000,000 rows.
+The causes are read from the planner and the store, not profiled.
+
+| Case | Ratios | Likely cause |
+|---|---|---|
+| distinct index; count distinct; group maximum | 361, 369; 28, 28; 25, 28 | No loose index scan |
+| not equal | 175, 122 | `<>` selects no range |
+| narrow interval; skewed indexes | 120, 164; 7.1, 3.6 | A shared plan chooses its index without the parameters |
+| join narrow interval; join 5; join 4 rare | 13, 15; 3.3, 2.7; 0.8, 8.3 | The same for the join order |
+| OR of indexes | 41, 2.0 | The same for a union of indexes |
+| exists rare; exists | 18, 12; 2.3, 1.8 | No semijoin |
+| large rows scan; large rows update | 13, 13; 2.8, 3.5 | A row is read and written whole |
+| create index | 5.1, 6.3 | One thread, and a commit per 1,000 rows |
+
+On 1,000 rows, in one run on a cold JVM, 13 cases exceeded 2x, by up to 4.4x. `mysqldump`, a restore and a full range cache were not timed.
+
+**Counting without decoding.** The planner omits a filter that the range enforces, and `COUNT(*)` and `OFFSET` then skip runs of
+entries in a page or a write buffer. Counting 1,000,000 rows takes 13 to 26 ms, 0.08 to 0.16 of MySQL's time; the earlier
+cached ratio was 0.3 to 0.5. An offset of 500,000 takes 15 to 17 ms. A count of 900,000 entries of a text index still took 160 to 211 ms,
+which is unexplained. `ExactRangeTest` compares ranges with their conditions for the types that qualify.

@@ -59,3 +59,40 @@ that timer restarted after a pause, the same six faults cost 4 aborts in all, wi
 A cycle with one local and one cluster-wide wait is visible in neither table. Sending all local waits to the sequencer would
 cost every transaction. Since locks are advisory, a transaction that has waited locally for 100 ms releases its
 cluster-wide locks instead, which leaves a purely local cycle or an ordinary conflict.
+
+## A handoff without messages
+
+On a quiet machine, lock and count made 427 sales/s with 2.4% aborts, against Galera's 680 ([comparison.md](comparison.md)).
+A sale took four client round trips, the count, a commit round, a release to the sequencer and a grant from it.
+
+| Option | Verdict |
+|---|---|
+| The next holder reads the pending writes | Rejected: `COUNT(*)` would show a client rows that can still be rolled back. |
+| Pass the lock within a node for a batch | Not built. It saves the two hops only within a batch, and gives up FIFO order. |
+| Release at broadcast | Not built. The next holder needs the ids of recent verdicts, and a timeout for a lost broadcast. |
+| **A conditional grant** | The sequencer tells the first waiter the holder's transaction id. The waiter's node decides that writeset anyway, and then takes the lock. After a rollback or a lost message, the ordinary grant follows. |
+
+Five nodes and 160 connections on one 8-core VM, `bench hot-event --patterns LOCK_AND_COUNT --warmup 4 --duration 8`, three
+alternating rounds. The VM became slower from round to round. No run had aborts, the old version's included.
+
+| Version | Sales/s |
+|---|---|
+| Before | 256 / 177 / 174 |
+| Conditional grant | 354 / 271 / 219 |
+| Also counting without decoding ([query-execution.md](query-execution.md)) | 347 / 187 / 187 |
+
+The last row is worse, and the cause is not established. Each build also had the unrelated commits made meanwhile; the last
+one had the new start-up warm-up. At 2,000 to 4,000 orders the count is also a smaller part of a sale than on the faster machine.
+Galera did not run on this VM, so these figures do not show that its rate is reached.
+
+**Aborts.** A key stayed contended only while new waiters found a holder of another node. In a closed loop the queue keeps its order.
+If each node's buyers are adjacent in it, one request in 32 sees such a holder, the contention can expire, and all nodes lock locally again.
+Any holder or waiter of another node now counts. Local waiters also move to the sequencer when their key becomes contended. Both
+causes were found by reading and have tests in `RowLockTest`; that they explain the 2.4% is an inference.
+
+**A shorter lease.** The lease is now 60 ms instead of 130. The pause experiment above, on a machine with a load average above 50, gave
+gaps of 76, 81 and 74 ms for a member and 73, 57 and 50 ms for the sequencer, with 18 aborts in all. The counter equalled the
+5,031 acknowledged commits. A cut of the holder's links was tested only on the fake group.
+
+**Uncontended cost.** The lock manager was 2% of the event loops' samples in the ordinary on-sale, which locks each row three times.
+A repeated lock now takes no monitor. Capacity with and without locks has not been compared.
