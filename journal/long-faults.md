@@ -52,3 +52,29 @@ was blocked behind a flush. Planning precedes the primary check. A non-primary n
 non-primary. Nothing fails a statement whose worker is already blocked in the store, and one with no cached plan blocks too. The
 open connections also keep the client queueing for that node, and the queue moves to the other nodes when the disk returns. A
 full fix must answer or disconnect such a session without its worker. `WorkerWatchdog` has since added that.
+
+## Answering without the worker
+
+A thread in a RocksDB call cannot be interrupted. The event loop's sweep of connections now notices a request that is on a worker
+in two consecutive seconds on a non-primary node. It sends 1047 from a buffer of its own and closes the connection, because the worker
+still owns the session; the statement never commits afterwards. A schema change commits by itself and a partly answered request
+has no place for the error, so both are only disconnected. The price is that a long query ends too when its node turns non-primary.
+
+With this and the next change, a disk stall of 200 s at 1,500 a second gave a p99 of 50 ms on the unaffected nodes and 1,081 ms over
+all clients, in one run.
+
+## The gaps after an eviction were the client's
+
+The client put an evicted node's whole queue in front of the other nodes' arrivals, in their own pools. A proxy does not: it moves
+connections, not requests. Now the clients of a node keep their queue, and their failed connections are reopened to other nodes
+until a health check finds the node ready. Pause of a member for 60 s at 1,000 a second, once on each of two VMs:
+
+| Client | p99, unaffected nodes | Commit gap | p99, all clients |
+|---|--:|--:|--:|
+| Moves the queue | 3,922 and 4,661 ms | 4,454 and 5,171 ms | 58 and 59 s |
+| Moves the connections | 24 and 23 ms | 58 and 52 ms | 59 and 58 s |
+
+With the old client, the other nodes' arrivals of five consecutive seconds all finished at the same moment as the moved queue, which is
+the signature of one FIFO queue. The second row also has a slightly newer server. Its paused node is ready again after about 2 s and then
+serves most of its queue itself, so the others get less of that load than before. `docs/performance.md` has the long faults at `fd34ed9`. There a
+60 s disk stall does cost two views, and memory still grew by about 45 MiB a minute on every node after ten minutes.
