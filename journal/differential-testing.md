@@ -89,6 +89,17 @@ The final batch was 640 unseen short seeds (160 each from 21000, 22000, 23000 an
 Seed 21006 has equal values but DECIMAL instead of BIGINT for `FLOOR((i DIV n) / 2147483647)`, which is not fixed. In seed 21048 MySQL matches
 the integer 3 with `'2.5'` in a nested outer join.
 
+## Second independent review
+
+| Relaxation | Judgement |
+|---|---|
+| Row counts of CREATE INDEX and DROP INDEX | Kept. It hides a harmless difference: on a temporary table MySQL counts the copied rows, and BlipDB reports 0. |
+| Negative values for an unsigned column stay literals | Not confirmed: with `PREPARE` and `EXECUTE`, MySQL answered as for the literal. |
+| TIME parameters stay literals | It hid a second difference besides rounding: in MySQL an invalid time parameter is NULL, or error 1292 in a write. |
+| No `-0.5` in filters; digests only of a `CONCAT` | Kept. Both defects reproduce on MySQL alone, the second also for MD5 and SHA1. |
+
+The other narrowed grammar rules were read, but their defects were not reproduced again.
+
 ## Real applications
 
 Applications found what no grammar did, because they parse the server's metadata: Rails, for example, depends on the parentheses of a CHECK clause.
