@@ -53,7 +53,7 @@ accounts, temporary tables and spilling.
 **One bug corrupted data** (`9aaac13`). Writers found pending schema changes by table name, and a temporary table can share its name
 with a permanent one. During an online `CREATE INDEX`, writes to the temporary table added and deleted entries of the permanent table's new index. A temporary
 table could also stand in for the parent of a foreign key that was being added. No checker could see it: the workloads have no temporary
-tables, and the differential test has one session. It was found by reading every lookup by name, and `PendingChangeTest` now covers it.
+tables, and the differential test has one session. It was found by reading, and `PendingChangeTest` now covers it.
 
 Wrong guesses: spilling a NULL group key, and rolling back across the creation of a temporary table, both work. Their tests remain.
 

@@ -18,8 +18,8 @@ and segment recycling were in progress. Four power losses lost none of 147,279 t
 
 A third run, at `a19523d`, tested drains that ingest table files. Five 2-core nodes had `memory = "512MiB"`, and 20 clients committed about
 250 transactions/s, each with a 16 KB row, an indexed row and a counter. The clients kept comparing all three with their acknowledged
-commits, on every node. Each of seven power losses interrupted a drain on at least two nodes, and one came during recovery. A bare quorum
-always started first; three times it shared only one node with the previous one. None of 157,740 transactions was lost or partial,
+commits, on every node. Each of seven power losses interrupted a drain on at least one node, and one came during recovery. A bare quorum
+always started first; three times it shared only one node with the previous one. None of 149,943 verified transactions was lost or partial,
 no node logged a warning or needed a full copy, and `blipdb verify` found five identical replicas. In the first five restarts a quorum served
 after 9 to 25 s, the longer times with two members far behind. Clock jumps of +24 h, +1 h and -10 min and back changed no answer.
 
