@@ -37,3 +37,10 @@ share. It must also prove that each answer was right, or a fast wrong system wou
 - The client was the limit several times before anyone looked at its CPU. A request costs it 12 to 25 µs, three quarters in
   the kernel, and more at low rates, where each response wakes the thread. Three threads saturated at 11,000 transactions a
   second, and one thread built a backlog at 2,000. The default is now a thread for each 750, up to seven.
+- That did not end it. `compare` kept six threads on seven cores, so a client utilization of 86% looked like headroom and was
+  saturation. It showed when a server that used 8% less CPU per transaction was no faster: 20,136 / 21,523 / 20,124 a second at
+  `8732fe6`, with 3.7 of each node's 5 cores busy. The first published on-sale figure, 23,114, was therefore a lower bound.
+  The client's profile is 67% kernel (`send` 47%), so bypassing Netty was not built. The comparison now gives the nodes four
+  cores and the client twelve, and prints how many the client used.
+- Three test JVMs each chose free ports from a random start in one range. The ranges overlapped in one run of the suite, and
+  nodes failed to bind. A process now reserves a block of ports by listening on its first.
