@@ -4,7 +4,7 @@ import io.blipdb.sql.type.SqlType;
 import org.jspecify.annotations.Nullable;
 
 /** A placeholder of a prepared statement, or a literal lifted out of a cached statement. */
-public record ParameterValue(int index, SqlType type) implements Expression {
+public record ParameterValue(int index, SqlType type, boolean isPlaceholder) implements Expression {
     @Override
     public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
         return context.getParameter(index);

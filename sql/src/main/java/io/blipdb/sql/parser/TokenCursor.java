@@ -200,7 +200,8 @@ final class TokenCursor {
         if (parameterCount == MAX_PARAMETER_COUNT) {
             throw new SqlException(ErrorCode.PS_MANY_PARAM);
         }
-        return new Parameter(parameterCount++);
+        // A lifted literal has the same token, but its source text never ends with a question mark.
+        return new Parameter(parameterCount++, reader.getSql().startsWith("?", previousEnd - 1));
     }
 
     int getParameterCount() {

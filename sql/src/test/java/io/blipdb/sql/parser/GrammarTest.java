@@ -91,7 +91,7 @@ class GrammarTest {
         String tree = shape.parse().toString();
         for (int index = 0; index < shape.getLiterals().size(); index++) {
             tree = tree.replace(
-                    new ExpressionNode.Parameter(index).toString(),
+                    new ExpressionNode.Parameter(index, false).toString(),
                     shape.getLiterals().get(index).toString());
         }
         // A lifted binary string has no literal form to compare with.

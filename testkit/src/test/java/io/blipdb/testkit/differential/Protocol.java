@@ -17,12 +17,9 @@ enum Protocol {
      */
     BINARY;
 
-    /**
-     * Omits TIME columns: BlipDB rounds a parameter to their precision, which MySQL does only to a literal. Also omits a
-     * negative value for the column that may be unsigned, where MySQL contradicts its own text protocol.
-     */
-    private static final Pattern OPERAND = Pattern.compile("(?<!tm [!=<>]{1,3} )(?!(?<=\\.i [!=<>]{1,3} )-)"
-            + "(?<=[=<>] |LIKE )('[^'\\\\]*'|-?\\d+(\\.\\d+)?(e\\d+)?|NULL)(?=[ ,)]|$)");
+    /** Omits an empty string for a TIME column: as a parameter it is NULL in MySQL, and a literal in BlipDB. */
+    private static final Pattern OPERAND = Pattern.compile(
+            "(?!(?<=tm = )'')" + "(?<=[=<>] |LIKE )('[^'\\\\]*'|-?\\d+(\\.\\d+)?(e\\d+)?|NULL)(?=[ ,)]|$)");
 
     /** Returns the executed statement, which the caller closes. MySQL cannot prepare BEGIN or savepoints. */
     Statement executeStatement(Connection connection, String sql) throws SQLException {

@@ -105,13 +105,23 @@ public final class Arithmetic {
 
     private static SqlType getResultType(NumericOperator operator, SqlType left, SqlType right, boolean isUnsigned) {
         if (isResultInteger(operator, left, right)) {
-            long digitCount = operator == NumericOperator.MULTIPLY
-                    ? left.length() + right.length()
-                    : Math.max(left.length(), right.length()) + 1;
             SqlType widest = isUnsigned ? SqlType.BIGINT_UNSIGNED : SqlType.BIGINT;
-            return operator.isDivision() ? widest : widest.withLength(Math.min(digitCount, widest.length()));
+            return widest.withLength(Math.clamp(countResultDigits(operator, left, right), 1, widest.length()));
         }
         return getFractionalType(operator, left, right).withUnsigned(isUnsigned);
+    }
+
+    /** Returns an upper bound on the digits of an integer result, which decides whether FLOOR of it fits BIGINT. */
+    private static long countResultDigits(NumericOperator operator, SqlType left, SqlType right) {
+        return switch (operator) {
+            case ADD, SUBTRACT -> Math.max(left.length(), right.length()) + 1;
+            case MULTIPLY -> left.length() + right.length();
+            case MODULO -> Math.max(left.length(), right.length());
+            case DIVIDE, INTEGER_DIVIDE ->
+                left.kind() == TypeKind.DOUBLE || right.kind() == TypeKind.DOUBLE
+                        ? Long.MAX_VALUE
+                        : CommonTypes.countIntegerDigits(left) + right.scale();
+        };
     }
 
     private static SqlType getFractionalType(NumericOperator operator, SqlType left, SqlType right) {

@@ -8,6 +8,7 @@ import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.JsonOperands;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.ParameterValue;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
@@ -34,8 +35,9 @@ public final class ComparisonOperands {
             return Derivation.of(SqlType.JSON).apply(JsonOperands.asScalar(operand), (value, _) -> value);
         }
         if (comparisonType.kind() == TypeKind.TIME && !operand.type().isTemporal()) {
-            // Unlike a DATETIME constant, a TIME constant is rounded to the precision of the column.
-            return convertToTime(operand, otherType);
+            // Unlike a DATETIME constant or a placeholder, a TIME constant is rounded to the column's precision.
+            boolean isPlaceholder = operand instanceof ParameterValue parameter && parameter.isPlaceholder();
+            return convertToTime(operand, isPlaceholder ? comparisonType : otherType);
         }
         boolean isYear = otherType.kind() == TypeKind.YEAR
                 && operand.variability().isFixedInStatement()

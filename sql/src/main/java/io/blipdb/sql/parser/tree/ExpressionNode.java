@@ -22,7 +22,7 @@ public sealed interface ExpressionNode {
     record IntroducedLiteral(String characterSet, Literal literal) implements ExpressionNode {}
 
     /** A {@code ?} placeholder or a literal lifted by the statement shape, numbered from 0 in source order. */
-    record Parameter(int index) implements ExpressionNode {}
+    record Parameter(int index, boolean isPlaceholder) implements ExpressionNode {}
 
     record ColumnReference(
             @Nullable String database, @Nullable String table, String name) implements ExpressionNode {}
