@@ -100,6 +100,11 @@ the integer 3 with `'2.5'` in a nested outer join.
 
 The other narrowed grammar rules were read, but their defects were not reproduced again.
 
+The type of FLOOR of a quotient and the rounding of TIME parameters were then fixed. Valid times, and negative values for unsigned columns,
+are now bound as parameters. On 100 unseen short seeds (50 each from 31000 and 32000), 525 of 900 test cases ran before a timeout; text queries,
+text writes, temporary tables and most prepared writes were not reached. One differed, and is not fixed: in seed 31048, `JSON_TYPE` of a
+TIMESTAMP value is `DATETIME` instead of `TIMESTAMP`.
+
 ## Real applications
 
 Applications found what no grammar did, because they parse the server's metadata: Rails, for example, depends on the parentheses of a CHECK clause.

@@ -75,7 +75,8 @@ public final class ExpressionBinder {
             case ExpressionNode.Literal literal -> Literals.toConstant(literal, context.getConnectionCollation());
             case ExpressionNode.IntroducedLiteral literal ->
                 Literals.toIntroducedConstant(literal, context.getConnectionCollation());
-            case ExpressionNode.Parameter(int index, boolean isPlaceholder) -> new ParameterValue(index, context.getParameterType(index), isPlaceholder);
+            case ExpressionNode.Parameter(int index, boolean isPlaceholder) ->
+                new ParameterValue(index, context.getParameterType(index), isPlaceholder);
             case ExpressionNode.UserVariable(String name) -> Variables.bindUserVariable(name, context);
             case ExpressionNode.UserVariableAssignment assignment ->
                 Variables.bindAssignment(assignment.name(), bind(assignment.value()));
