@@ -77,3 +77,10 @@ build, its write p99 was 28 ms.
   in the overload were not separated. A build does not slow down when its node's clients queue.
 
 The index was never published, so this run does not show that it misses no row.
+
+## A finished build on 15 GB
+
+Commit `8784e5c`, three 8-core VMs, and the on-sale at 1,000 writes/s on all of them. An index on `bookings (email)` took 677 s; the
+on-sale ran during the first 626 s. The median second's write p99 was 48 ms and the worst 221 ms, against 54 and 311 ms in the five
+minutes before. No second had fewer than 907 commits. Afterwards, the index and the table both gave 15,544,834 rows and the same sum
+of `CRC32(CONCAT(id, email))`. No node was killed in this run.

@@ -165,3 +165,24 @@ The first driver aligned the clients before they connected. Opening 1,024 connec
 short closed-loop runs overlapped only partly. It now aligns them after connecting.
 
 One run is left out: the script wiped three nodes for the next run while a fourth node's client was still running, and its requests failed.
+
+## Second series
+
+Commit `8784e5c`, `memory = "8GiB"`, clients aligned with `bench --start-time` and merged from `--samples`. A single node with its client
+reached 5,318 to 10,279 transactions a second on nine new VMs. The five-node runs use the five fastest (9,255 and more), so **they do not
+measure a gain over the first series**. Each figure is one run.
+
+| Run | Five nodes | Nine nodes |
+|---|---|---|
+| Closed loop, 15 s | 26,373/s; p99 89 to 121 ms by node | 32,186/s; 31,366 at `b7242f4` |
+| Only writes, 2,300 connections | 39,327/s | 37,652/s |
+| 15,000/s for 25 s | p99 140, 39, 52, 26, 26; merged 94 | |
+| 20,000/s for 25 s | p99 219, 83, 107, 41, 49; merged 154 | |
+| 15,000/s for 600 s on 7 GB of history | p99 142, 75, 84, 165, 88; merged 115 | |
+| Closed loop without the two slowest | 18,786/s | |
+
+Ten 8 s blips on the sequencer at 15,000/s, 40 s apart, are in `docs/performance.md`. A first attempt missed its start time and ran no load.
+
+The ten minutes had five handovers with no injected fault. Loading the history from all five machines at once was much worse: 23
+handovers from the cluster's start to the end of the warm-up, links reported as silent, and single `INSERT`s of up to 37 s. No view changed.
+Nothing shares a saturated link fairly among origins; whether that is the cause was not examined.
