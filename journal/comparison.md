@@ -1,5 +1,54 @@
 # Comparison with Galera and Group Replication
 
+## Four-core nodes
+
+Commit `77c55a0` on an otherwise idle 32-vCPU AMD EPYC VM: five nodes with 4 cores each and 12 cores for the client. Three runs
+of each system, alternating, each on a new cluster. Cells list runs in order. The runs are short (4 s of warm-up, 8 s measured).
+
+The sections from "Method" onward are earlier measurements on five-core nodes with 7 client cores. There, a client
+utilization of 85 to 86% meant that all six of the client's threads were saturated.
+
+```sh
+./blipdb compare --rounds 1 --warmup 4 --duration 8 --systems galera --workloads \
+  onsale:256,lock_and_count,general_admission,oltp_point_select:32,oltp_read_write:128,oltp_write_only:96
+./blipdb compare --rounds 1 --warmup 4 --duration 8 --systems blipdb --workloads \
+  onsale:384,onsale:768,lock_and_count,general_admission,oltp_point_select:64,oltp_read_write:32,oltp_write_only:256
+```
+
+BlipDB's `onsale:384` is its JVM warm-up. Its 64 connections per node for `oltp_point_select` were a guess.
+The other connection counts are those of the five-core runs, without a new sweep.
+
+| Workload | System | Connections per node | Transactions/s | p99, ms | Aborts, % | Server CPU, µs per transaction | Busy client cores of 12 |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `onsale` | BlipDB, warm-up | 384 | 16,120 / 19,096 / 16,761 | 127 / 86 / 110 | 0.8 / 0.7 / 0.8 | 1,081 / 932 / 1,067 | 6.0 / 6.3 / 6.2 |
+| | BlipDB | 768 | 19,938 / 25,223 / 21,660 | 193 / 113 / 161 | 1.6 / 1.5 / 1.6 | 919 / 732 / 862 | 6.6 / 7.6 / 7.2 |
+| | Galera | 256 | 2,484 / 3,814 / 3,655 | 195 / 114 / 124 | 0.3 / 0.3 / 0.4 | 5,449 / 4,277 / 4,388 | 2.1 / 2.4 / 2.3 |
+| `oltp_write_only` | BlipDB | 256 | 39,287 / 40,008 / 37,448 | 60 / 59 / 62 | 0.4 / 0.4 / 0.4 | 383 / 385 / 406 | 10.2 / 10.4 / 10.8 |
+| | Galera | 96 | 6,123 / 6,691 / 5,990 | 201 / 197 / 197 | 0.2 / 0.2 / 0.2 | 2,500 / 2,326 / 2,596 | 2.6 / 2.7 / 2.6 |
+| `oltp_read_write` | BlipDB | 32 | 9,935 / 10,448 / 9,796 | 42 / 39 / 42 | 8.4 / 8.1 / 8.4 | 1,788 / 1,711 / 1,831 | 8.6 / 8.7 / 8.8 |
+| | Galera | 128 | 3,246 / 3,771 / 3,614 | 282 / 258 / 249 | 0.2 / 0.3 / 0.2 | 4,779 / 4,342 / 4,514 | 4.5 / 4.7 / 4.7 |
+| `oltp_point_select` | BlipDB | 64 | 261,888 / 264,219 / 245,795 | 3.0 / 2.7 / 3.0 | 0.0 / 0.0 / 0.0 | 59 / 59 / 63 | 9.8 / 9.8 / 9.9 |
+| | Galera | 32 | 131,787 / 171,447 / 158,075 | 4.2 / 2.1 / 2.5 | 0.0 / 0.0 / 0.0 | 130 / 112 / 119 | 7.6 / 8.1 / 8.0 |
+| `general_admission` | BlipDB | 32 | 21,389 / 22,509 / 21,597 | 12 / 11 / 11 | 0.0 / 0.0 / 0.0 | 376 / 323 / 353 | 7.2 / 7.3 / 7.4 |
+| | Galera | 32 | 536 / 506 / 506 | 3,699 / 230 / 2,466 | 95.6 / 96.4 / 95.4 | 16,189 / 18,637 / 16,670 | 4.4 / 4.9 / 4.3 |
+| `lock_and_count` | BlipDB | 32 | 451 / 488 / 404 | 384 / 355 / 450 | 0.4 / 0.4 / 0.5 | 6,498 / 5,332 / 6,579 | 0.6 / 0.5 / 0.5 |
+| | Galera | 32 | 511 / 640 / 624 | 1,531 / 1,213 / 1,247 | 97.5 / 97.7 / 97.6 | 20,726 / 19,307 / 19,379 | 5.2 / 6.6 / 6.3 |
+
+| Workload | Target | Ratio of medians | BlipDB's worst run over Galera's best | Verdict |
+|---|---|--:|--:|---|
+| `onsale` | 3x | 5.9x | 5.2x | Met, at a higher median p99 (161 against 124 ms) |
+| `oltp_write_only` | 3x | 6.4x | 5.6x | Met |
+| `oltp_read_write` | 2x | 2.7x | 2.6x | Met, with 8.4% aborts against 0.2% |
+| `oltp_point_select` | 2x | 1.66x | 1.43x | **Missed**, at half the server CPU per read |
+| `general_admission` | 20x | 43x | 40x | Met |
+| `lock_and_count` | Galera's rate; under 2% aborts | 0.72x | 0.63x | **Rate missed**; aborts met (0.4%) |
+
+Every on-sale and hot-event run of both systems passed verification, and no on-sale request failed.
+
+The VM's CPUs waited for the host 222, 14 and 49 s in Galera's runs and 8, 1 and 17 s in BlipDB's, against 1,720 to 2,300 s
+of CPU used per run. That favors BlipDB's ratios, and Galera's first run is probably too low. The verdicts are the same
+against Galera's best runs.
+
 ## Method
 
 An otherwise idle 32-vCPU AMD EPYC VM: five nodes with 5 cores each, 7 cores for the client, one shared disk. Three runs of
