@@ -161,6 +161,9 @@ Commit `bda2382` plus the same options. One node (for BlipDB, the sequencer) is 
 
 Five runs reported no failed request and no wrong answer. For BlipDB's first run, that line of output was not kept.
 
+With the faster failure detection (`6c4db61`), the same commands gave a blip p99 of 18 / 17 / 39 ms against Galera's 4,268 / 4,497 /
+4,440, and commit gaps of 58 / 60 / 50 ms. All six runs were verified. In the third pair the CPUs waited 236 and 112 s for the host.
+
 ## Group Replication
 
 One run at the blip's commit: MySQL 8.4, multi-primary with fresh reads, otherwise untuned, and no sweep of connection counts.
