@@ -43,7 +43,17 @@ the same seed, two with only full copies, and three with new seeds.
 
 Both runs used `6f20ab2`, which precedes that fix. Five nodes passed 63 rounds with 3.0 million operations. Three nodes ran 85 rounds
 with 4.2 million operations and **failed** with one `UNAVAILABLE`; the joiner's log shows the same 12 s wait for a killed donor.
-Neither run had a wrong answer. The full hour has not been repeated since the fix.
+Neither run had a wrong answer.
+
+After that fix and the changes reviewed below, each of these ran once, on its own 8-core VM. A round has three faults.
+
+| Commit | Nodes | Minutes | Faults | Seed | Rounds | Million operations | Violations |
+|---|--:|--:|---|--:|--:|--:|--:|
+| `a19523d` | 3 | 60 | All | 565484 | 75 | 5.5 | 0 |
+| `a19523d` | 5 | 60 | All | 587901 | 64 | 4.3 | 0 |
+| `a19523d` | 4 | 20 | Blips, cuts, handovers | 509272 | 62 | 2.9 | 0 |
+| `9f6a365` | 3 | 12 | All | 231190 | 14 | 1.4 | 0 |
+| `9f6a365` | 5 | 12 | All | 442744 | 12 | 0.7 | 0 |
 
 ## Review of the changes from `c5969ab` to `a19523d`
 
@@ -60,6 +70,7 @@ Wrong guesses: spilling a NULL group key, and rolling back across the creation o
 | Changed test | Verdict |
 |---|---|
 | The load generator gives each node its own threads (`a174b0f`) | Bookings are still shared across nodes. With the barrier removed from autocommit queries, 25 s at 500 writes/s reported 3 stale reads. |
+| On-sale clients leave a node that refuses them (`a174b0f`) | `BlipTest`'s eviction case is weaker: it sends few new reads after the first 1047. The history check's `ANSWER_WITHOUT_QUORUM` covers those. |
 | The differential grammars avoid defects of MySQL | Weaker: they dropped whole forms, such as a text column compared with a number and an upsert that changes nothing. `grammar-exclusions.sql` compares their common cases again, and all match. |
 | An idle cursor may retain one chunk (`6f6aacd`) | As strict. The test used to track every second chunk, without that of the current row, and now tracks all. |
 | A new donor sends over half of the data, not all | As strict: equal files are now reused, and the replicas must still be identical. A new case changes a file's content but not its size. |
