@@ -12,7 +12,7 @@ import io.blipdb.server.command.VerifyCommand;
 import io.blipdb.server.node.HeapSizer;
 import io.blipdb.testkit.comparison.CompareCommand;
 import io.blipdb.testkit.demo.DemoCommand;
-import io.blipdb.testkit.fault.FaultsCommand;
+import io.blipdb.testkit.fault.command.FaultsCommand;
 import io.blipdb.testkit.history.CheckCommand;
 import io.blipdb.testkit.simulation.SimulateCommand;
 import java.io.UncheckedIOException;

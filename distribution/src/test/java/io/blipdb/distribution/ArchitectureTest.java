@@ -91,7 +91,12 @@ class ArchitectureTest {
     }
 
     @Test
-    void serverPackagesOutsideTheSqlModuleFormNoCycle() {
+    void packagesFormNoCycle() {
+        slices().matching("io.blipdb.(**)").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void packageTreesOutsideTheSqlModuleFormNoCycle() {
         for (String module : List.of("group", "storage", "replication", "mysql", "server")) {
             slices().matching("io.blipdb." + module + ".(*)..")
                     .should()

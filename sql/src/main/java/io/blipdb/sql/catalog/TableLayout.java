@@ -60,6 +60,10 @@ public final class TableLayout {
 
     /** Returns the {@link ColumnMask} of {@code columnPositions}, without the existence bit. */
     public long getColumnMask(BitSet columnPositions) {
+        return getColumnMask(columnPositions.stream().boxed().toList());
+    }
+
+    public long getColumnMask(List<Integer> columnPositions) {
         return columnPositions.stream()
                 .mapToLong(position -> ColumnMask.ofSlot(fields.get(position).slot()))
                 .reduce(0, (left, right) -> left | right);

@@ -10,7 +10,7 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.edit.TableEdits;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.SchemaStatement;
-import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
 import java.util.List;
 
 /**

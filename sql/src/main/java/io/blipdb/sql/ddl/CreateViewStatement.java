@@ -15,7 +15,7 @@ import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.metadata.ViewDescriber;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.SchemaStatement;
-import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
 import java.util.List;
 import java.util.stream.IntStream;
 

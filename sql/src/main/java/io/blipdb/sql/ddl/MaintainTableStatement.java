@@ -14,7 +14,7 @@ import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.parser.tree.SchemaStatement;
-import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.type.SqlType;
 import java.util.List;
 import java.util.stream.Stream;

@@ -12,8 +12,8 @@ import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.WriteStatement;
-import io.blipdb.sql.planner.PlanningContext;
 import io.blipdb.sql.planner.QueryPlanner;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
 import java.util.List;
 
 /** The query of CREATE TABLE ... AS SELECT, and the columns that it contributes to the table. */

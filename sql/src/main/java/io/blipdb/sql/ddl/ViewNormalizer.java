@@ -11,9 +11,9 @@ import io.blipdb.sql.parser.QueryRewriter;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.TableName;
-import io.blipdb.sql.planner.PlanningContext;
-import io.blipdb.sql.planner.SourceTable;
-import io.blipdb.sql.planner.TableColumn;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
+import io.blipdb.sql.planner.optimizer.SourceTable;
+import io.blipdb.sql.planner.optimizer.TableColumn;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

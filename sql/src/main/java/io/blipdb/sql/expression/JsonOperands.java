@@ -2,9 +2,9 @@ package io.blipdb.sql.expression;
 
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.json.JsonReader;
-import io.blipdb.sql.type.json.JsonValue;
 
 /** The two ways in which a SQL value becomes JSON. */
 public final class JsonOperands {

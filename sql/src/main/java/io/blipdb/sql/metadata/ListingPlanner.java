@@ -22,7 +22,7 @@ import io.blipdb.sql.metadata.ColumnListResource.Element;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ShowStatement.ShowListing;
 import io.blipdb.sql.parser.tree.VariableScope;
-import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import java.util.List;

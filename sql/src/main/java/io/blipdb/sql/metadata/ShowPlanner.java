@@ -24,7 +24,7 @@ import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.parser.tree.ShowStatement;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.UserName;
-import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;

@@ -13,7 +13,7 @@ import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.VirtualTable;
-import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import java.util.List;

@@ -9,7 +9,7 @@ import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.catalog.View;
-import io.blipdb.sql.planner.UpdatableView;
+import io.blipdb.sql.planner.optimizer.UpdatableView;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import java.time.Instant;

@@ -24,6 +24,7 @@ import io.blipdb.sql.parser.tree.TableReference;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.planner.binder.QueryBinder;
 import io.blipdb.sql.planner.optimizer.Explanation;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.planner.optimizer.PlanningState;
 import io.blipdb.sql.planner.optimizer.Relation;
 import io.blipdb.sql.planner.optimizer.RelationColumn;

@@ -3,8 +3,6 @@ package io.blipdb.sql.type;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.CharMatcher;
-import io.blipdb.sql.type.json.JsonOrder;
-import io.blipdb.sql.type.json.JsonValue;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;

@@ -42,7 +42,7 @@ public record FaultRun(
     }
 
     /** Injects the first of {@code blips}, and as many of the next as certainly end within {@code loadLimit}. */
-    FaultRunResult runBlips(String title, List<Blip> blips, Duration loadLimit, PrintStream output)
+    public FaultRunResult runBlips(String title, List<Blip> blips, Duration loadLimit, PrintStream output)
             throws IOException, SQLException, InterruptedException {
         Duration duration = Comparators.max(
                 computeMaximumDuration(blips.subList(0, 1)), Comparators.min(loadLimit, computeMaximumDuration(blips)));

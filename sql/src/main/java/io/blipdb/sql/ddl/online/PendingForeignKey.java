@@ -12,7 +12,7 @@ import io.blipdb.sql.ddl.table.ForeignKeyRules;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.StatementContext;
-import io.blipdb.sql.executor.write.table.ParentCheck;
+import io.blipdb.sql.executor.write.constraint.ParentCheck;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

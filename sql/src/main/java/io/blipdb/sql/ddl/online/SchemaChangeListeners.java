@@ -4,7 +4,7 @@ import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.executor.StatementContext;
-import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -6,7 +6,7 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.IndexEntry;
 import io.blipdb.sql.catalog.IndexLayout;
 import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.executor.write.table.KeyConflict;
+import io.blipdb.sql.executor.write.constraint.KeyConflict;
 import io.blipdb.sql.type.ConversionContext;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -8,11 +8,11 @@ import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.StrictEvaluationContext;
 import io.blipdb.sql.parser.tree.TableReference.JsonColumnKind;
 import io.blipdb.sql.type.ConversionContext;
+import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.convert.ColumnAssigner;
 import io.blipdb.sql.type.json.JsonPath;
-import io.blipdb.sql.type.json.JsonValue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -6,9 +6,9 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.write.DeleteStatement.Target;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.WriteStatement.Delete;
-import io.blipdb.sql.planner.PlanningContext;
-import io.blipdb.sql.planner.SourceTable;
 import io.blipdb.sql.planner.binder.RowSourcePlanner;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
+import io.blipdb.sql.planner.optimizer.SourceTable;
 import java.util.ArrayList;
 import java.util.List;
 

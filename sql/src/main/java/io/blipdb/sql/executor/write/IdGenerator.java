@@ -5,9 +5,9 @@ import io.blipdb.replication.RestartStatementException;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.executor.write.constraint.KeyConflict;
 import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
 import io.blipdb.sql.executor.write.sequence.ValueBlock;
-import io.blipdb.sql.executor.write.table.KeyConflict;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -6,7 +6,7 @@ import io.blipdb.replication.Savepoint;
 import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
-import io.blipdb.sql.executor.write.table.KeyConflict;
+import io.blipdb.sql.executor.write.constraint.KeyConflict;
 import io.blipdb.sql.executor.write.table.StoredRow;
 import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.executor.write.table.WriteContext;

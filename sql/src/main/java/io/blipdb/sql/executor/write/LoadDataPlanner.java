@@ -13,7 +13,7 @@ import io.blipdb.sql.parser.tree.ExpressionNode.UserVariable;
 import io.blipdb.sql.parser.tree.WriteStatement.DuplicateHandling;
 import io.blipdb.sql.parser.tree.WriteStatement.FileFormat;
 import io.blipdb.sql.parser.tree.WriteStatement.LoadData;
-import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.type.CharacterSet;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.blipdb.sql.executor.write;
 
 import io.blipdb.replication.RowKey;
-import io.blipdb.sql.planner.SourceTable;
+import io.blipdb.sql.planner.optimizer.SourceTable;
 import java.util.HashSet;
 import java.util.Set;
 

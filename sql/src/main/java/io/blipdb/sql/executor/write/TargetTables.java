@@ -11,10 +11,10 @@ import io.blipdb.sql.executor.write.table.StoredRow;
 import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.executor.write.table.TableWriters;
 import io.blipdb.sql.parser.tree.TableReference;
-import io.blipdb.sql.planner.PlanningContext;
-import io.blipdb.sql.planner.SourceTable;
-import io.blipdb.sql.planner.UpdatableView;
 import io.blipdb.sql.planner.binder.RowSourcePlanner;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
+import io.blipdb.sql.planner.optimizer.SourceTable;
+import io.blipdb.sql.planner.optimizer.UpdatableView;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -6,7 +6,7 @@ import io.blipdb.sql.parser.tree.WriteStatement.Delete;
 import io.blipdb.sql.parser.tree.WriteStatement.Insert;
 import io.blipdb.sql.parser.tree.WriteStatement.LoadData;
 import io.blipdb.sql.parser.tree.WriteStatement.Update;
-import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
 
 /** Plans the statements that change rows. */
 public final class WritePlanner {

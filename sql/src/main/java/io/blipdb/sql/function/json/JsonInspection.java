@@ -13,12 +13,12 @@ import io.blipdb.sql.expression.operator.Logic;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.convert.ColumnAssigner;
 import io.blipdb.sql.type.json.JsonReader;
-import io.blipdb.sql.type.json.JsonValue;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -8,7 +8,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.LockingClause;
 import io.blipdb.sql.parser.tree.TableName;
-import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

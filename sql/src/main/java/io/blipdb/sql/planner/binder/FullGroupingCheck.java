@@ -2,8 +2,8 @@ package io.blipdb.sql.planner.binder;
 
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.planner.PlanningContext;
-import io.blipdb.sql.planner.TableColumn;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
+import io.blipdb.sql.planner.optimizer.TableColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

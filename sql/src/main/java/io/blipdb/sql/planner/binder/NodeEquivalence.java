@@ -3,7 +3,7 @@ package io.blipdb.sql.planner.binder;
 import com.google.common.collect.Iterables;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.Query;
-import io.blipdb.sql.planner.TableColumn;
+import io.blipdb.sql.planner.optimizer.TableColumn;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.Objects;

@@ -8,8 +8,8 @@ import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.parser.tree.VariableScope;
-import io.blipdb.sql.planner.SourceTable;
 import io.blipdb.sql.planner.optimizer.Conjunct;
+import io.blipdb.sql.planner.optimizer.SourceTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -13,13 +13,13 @@ import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.TableName;
-import io.blipdb.sql.planner.SourceTable;
-import io.blipdb.sql.planner.TableColumn;
 import io.blipdb.sql.planner.optimizer.Explanation;
 import io.blipdb.sql.planner.optimizer.JoinGroup;
 import io.blipdb.sql.planner.optimizer.OutputColumn;
 import io.blipdb.sql.planner.optimizer.QueryBlock;
 import io.blipdb.sql.planner.optimizer.Relation;
+import io.blipdb.sql.planner.optimizer.SourceTable;
+import io.blipdb.sql.planner.optimizer.TableColumn;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -17,7 +17,6 @@ import io.blipdb.sql.executor.scan.RangeSizeChoice;
 import io.blipdb.sql.executor.scan.RowAccess;
 import io.blipdb.sql.executor.scan.RowLocking;
 import io.blipdb.sql.expression.Constant;
-import io.blipdb.sql.planner.SourceTable;
 import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;

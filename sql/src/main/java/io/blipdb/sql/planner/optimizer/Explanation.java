@@ -5,7 +5,6 @@ import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.RowSource;
-import io.blipdb.sql.planner.SourceTable;
 import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Comparator;

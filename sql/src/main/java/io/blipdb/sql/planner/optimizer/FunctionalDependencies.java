@@ -1,8 +1,6 @@
 package io.blipdb.sql.planner.optimizer;
 
 import io.blipdb.sql.expression.RowValue;
-import io.blipdb.sql.planner.SourceTable;
-import io.blipdb.sql.planner.TableColumn;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.blipdb.sql.planner.optimizer;
 
-import io.blipdb.sql.planner.SourceTable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

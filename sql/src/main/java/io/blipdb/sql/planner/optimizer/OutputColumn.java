@@ -4,7 +4,6 @@ import com.google.common.collect.Comparators;
 import io.blipdb.sql.executor.operator.Projection;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
-import io.blipdb.sql.planner.TableColumn;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

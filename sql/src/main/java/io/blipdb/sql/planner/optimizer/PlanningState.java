@@ -9,7 +9,6 @@ import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.parser.tree.SelectItem;
-import io.blipdb.sql.planner.PlanningContext;
 import io.blipdb.sql.type.SqlType;
 import java.util.BitSet;
 import java.util.Set;

@@ -5,8 +5,6 @@ import io.blipdb.sql.executor.operator.RowLimit;
 import io.blipdb.sql.executor.operator.SortKey;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
-import io.blipdb.sql.planner.SourceTable;
-import io.blipdb.sql.planner.TableColumn;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;

@@ -5,7 +5,6 @@ import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.operator.AdaptiveChoice;
 import io.blipdb.sql.executor.operator.HashLookup;
-import io.blipdb.sql.planner.SourceTable;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;

@@ -28,7 +28,7 @@ import io.blipdb.sql.parser.tree.SessionStatement.SetTransaction;
 import io.blipdb.sql.parser.tree.SessionStatement.SetVariables;
 import io.blipdb.sql.parser.tree.SessionStatement.UnlockTables;
 import io.blipdb.sql.parser.tree.SessionStatement.Use;
-import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.session.state.SessionTransaction;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypedValue;

@@ -13,7 +13,7 @@ import io.blipdb.sql.parser.tree.SetItem.SetNames;
 import io.blipdb.sql.parser.tree.SetItem.SetSystemVariable;
 import io.blipdb.sql.parser.tree.SetItem.SetUserVariable;
 import io.blipdb.sql.parser.tree.VariableScope;
-import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
 import io.blipdb.sql.type.CharacterSet;

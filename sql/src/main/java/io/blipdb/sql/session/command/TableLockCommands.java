@@ -15,7 +15,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.parser.tree.SessionStatement.TableLock;
 import io.blipdb.sql.parser.tree.TableName;
-import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.session.lock.SessionLocks;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.state.SessionTransaction;

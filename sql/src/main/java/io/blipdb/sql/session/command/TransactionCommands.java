@@ -8,7 +8,7 @@ import io.blipdb.sql.parser.tree.SessionStatement.Rollback;
 import io.blipdb.sql.parser.tree.SessionStatement.SetTransaction;
 import io.blipdb.sql.parser.tree.SetItem;
 import io.blipdb.sql.parser.tree.VariableScope;
-import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.session.state.SessionTransaction;
 import io.blipdb.sql.session.state.SessionTransaction.Characteristics;
 import io.blipdb.sql.session.variable.SystemVariable;

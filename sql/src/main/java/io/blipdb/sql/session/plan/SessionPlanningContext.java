@@ -11,7 +11,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.VirtualTable;
 import io.blipdb.sql.metadata.SystemTables;
 import io.blipdb.sql.parser.tree.VariableScope;
-import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.session.lock.SessionLocks;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.session.variable.SystemVariable;

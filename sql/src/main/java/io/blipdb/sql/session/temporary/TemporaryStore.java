@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The rows and index entries of a session's temporary tables. Writes apply at once, and an undo log reverts them. */
-final class TemporaryStore {
+public final class TemporaryStore {
     private static final int ENTRY_OVERHEAD_BYTES = 128;
 
     /** Both values of a write count as memory until the transaction ends. */
@@ -33,12 +33,12 @@ final class TemporaryStore {
 
     private boolean isCommitPending;
 
-    byte @Nullable [] getValue(byte[] key) {
+    public byte @Nullable [] getValue(byte[] key) {
         return entries.get(key);
     }
 
     /** Writes {@code value}, or deletes the key if it is null. */
-    void writeValue(byte[] key, byte @Nullable [] value) {
+    public void writeValue(byte[] key, byte @Nullable [] value) {
         reserveMemory(estimateBytes(key, value));
         undoLog.add(new Write(key, replaceValue(key, value), value));
     }
@@ -50,7 +50,7 @@ final class TemporaryStore {
                 : Collections.emptyNavigableMap();
     }
 
-    NavigableMap<byte[], byte[]> getEntries(Index index) {
+    public NavigableMap<byte[], byte[]> getEntries(Index index) {
         return getRange(Keys.getKeyspaceStart(index.keyspaceId()), Keys.getKeyspaceEnd(index.keyspaceId()));
     }
 
@@ -95,12 +95,12 @@ final class TemporaryStore {
         }
     }
 
-    void rollback() {
+    public void rollback() {
         truncateLog(0);
         commit();
     }
 
-    void commit() {
+    public void commit() {
         for (UndoRecord record : undoLog) {
             if (record instanceof Write write) {
                 reserveMemory(-estimateBytes(write.key, write.oldValue));

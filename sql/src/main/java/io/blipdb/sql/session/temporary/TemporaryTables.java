@@ -56,19 +56,19 @@ public final class TemporaryTables {
         }
     }
 
-    TemporaryStore getStore() {
+    public TemporaryStore getStore() {
         if (store == null) {
             store = new TemporaryStore();
         }
         return store;
     }
 
-    int allocateId() {
+    public int allocateId() {
         nextId = Math.incrementExact(nextId);
         return nextId - 1;
     }
 
-    void addTable(Table table, AutoIncrementSequence sequence) {
+    public void addTable(Table table, AutoIncrementSequence sequence) {
         if (!table.getForeignKeys().isEmpty()) {
             throw new SqlException(ErrorCode.CANNOT_ADD_FOREIGN);
         }
@@ -78,7 +78,7 @@ public final class TemporaryTables {
     }
 
     /** Drops {@code table}, but not a replacement that already has its name. */
-    void dropTable(Table table) {
+    public void dropTable(Table table) {
         getStore().reserveMemory(-estimateDefinitionBytes(table));
         getStore().dropEntries(table);
         sequences.remove(table);
@@ -88,7 +88,7 @@ public final class TemporaryTables {
     }
 
     /** Creates a sequence that takes consecutive blocks from a counter in memory, which starts at {@code firstValue}. */
-    static AutoIncrementSequence createSequence(@Nullable Long firstValue) {
+    public static AutoIncrementSequence createSequence(@Nullable Long firstValue) {
         AtomicLong counter = new AtomicLong(firstValue == null || firstValue == 0 ? 1 : firstValue);
         return new AutoIncrementSequence((minimum, valueCount) -> {
             ValueBlock block = ValueBlock.ofSize(UnsignedLongs.max(counter.get(), minimum), valueCount);

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.TypeFamily;
-import io.blipdb.sql.type.json.JsonValue;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

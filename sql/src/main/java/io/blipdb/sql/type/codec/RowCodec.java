@@ -2,8 +2,8 @@ package io.blipdb.sql.type.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.SqlType;
-import io.blipdb.sql.type.json.JsonValue;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;

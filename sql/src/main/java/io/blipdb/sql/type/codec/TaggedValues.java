@@ -2,9 +2,9 @@ package io.blipdb.sql.type.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeFamily;
-import io.blipdb.sql.type.json.JsonValue;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;

@@ -1,11 +1,11 @@
 package io.blipdb.sql.type.convert;
 
 import io.blipdb.sql.type.ConversionContext;
+import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
-import io.blipdb.sql.type.json.JsonValue;
 import org.jspecify.annotations.Nullable;
 
 /** Converts values for storage in one column. Immutable. NULL passes through: NOT NULL is the caller's check. */

@@ -1,11 +1,11 @@
 package io.blipdb.sql.type.convert;
 
 import io.blipdb.sql.type.ConversionContext;
+import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
-import io.blipdb.sql.type.json.JsonValue;
 import java.time.LocalDateTime;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,6 @@
 package io.blipdb.sql.type.json;
 
+import io.blipdb.sql.type.JsonValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;

@@ -3,6 +3,7 @@ package io.blipdb.sql.type.json;
 import com.google.common.base.CharMatcher;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.TypeFamily;
 import java.math.BigDecimal;

@@ -6,6 +6,7 @@ import com.google.common.escape.Escapers;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.DoubleFormat;
+import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.TypeFamily;
 import java.util.Collections;
 import java.util.HexFormat;

@@ -1,2 +1,2 @@
-/** JSON documents: values, text form, ordering and paths. */
+/** The text form of JSON documents, and paths into them. */
 package io.blipdb.sql.type.json;

@@ -87,7 +87,7 @@ public final class DeltaDetector {
                 analyzer.getSteps(),
                 rowCondition,
                 guards.stream().map(analyzer::bindToRow).toList(),
-                TableWriter.getColumnMask(table, changedPositions));
+                table.getLayout().getColumnMask(changedPositions));
     }
 
     private boolean areChangedColumnsIndependent() {

@@ -12,6 +12,8 @@ import io.blipdb.sql.catalog.ResolvedForeignKey;
 import io.blipdb.sql.catalog.ResolvedForeignKey.Side;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.write.constraint.CascadePath;
+import io.blipdb.sql.executor.write.constraint.ParentCheck;
 import io.blipdb.sql.type.Values;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -6,7 +6,7 @@ import io.blipdb.sql.ddl.table.TableExpressions;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Expression;
-import io.blipdb.sql.planner.UpdatableView;
+import io.blipdb.sql.planner.optimizer.UpdatableView;
 import io.blipdb.sql.type.convert.Conversions;
 import java.util.ArrayList;
 import java.util.List;

@@ -13,9 +13,11 @@ import io.blipdb.sql.ddl.online.RowChangeListener;
 import io.blipdb.sql.ddl.online.SchemaChangeListeners;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.executor.write.constraint.CascadePath;
+import io.blipdb.sql.executor.write.constraint.KeyConflict;
+import io.blipdb.sql.executor.write.constraint.ParentCheck;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +43,11 @@ public final class TableWriter {
         this.writers = writers;
         this.layout = table.getLayout();
         this.rules = new RowRules(table);
-        this.primaryKeyMask = getColumnMask(table, table.getPrimaryIndex().getColumnPositions());
+        this.primaryKeyMask =
+                table.getLayout().getColumnMask(table.getPrimaryIndex().getColumnPositions());
         this.secondaryIndexes = layout.getSecondaryLayouts().stream()
                 .map(index -> new SecondaryIndex(
-                        index, getColumnMask(table, index.getIndex().getColumnPositions())))
+                        index, table.getLayout().getColumnMask(index.getIndex().getColumnPositions())))
                 .toList();
         this.parentChecks = context.getCatalog().getOutgoingForeignKeys(table).stream()
                 .map(ParentCheck::new)
@@ -53,12 +56,6 @@ public final class TableWriter {
                 .map(foreignKey -> new ChildAction(foreignKey, writers))
                 .toList();
         this.listener = SchemaChangeListeners.create(table, context);
-    }
-
-    public static long getColumnMask(Table table, List<Integer> columnPositions) {
-        BitSet positions = new BitSet();
-        columnPositions.forEach(positions::set);
-        return table.getLayout().getColumnMask(positions);
     }
 
     public Table getTable() {

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.planner.PlanningContext;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;

@@ -1,7 +1,6 @@
-package io.blipdb.sql.type.json;
+package io.blipdb.sql.type;
 
 import com.google.common.collect.Comparators;
-import io.blipdb.sql.type.Collation;
 import java.math.BigDecimal;
 import java.util.Comparator;
 

@@ -1,4 +1,4 @@
-package io.blipdb.sql.executor.write.table;
+package io.blipdb.sql.executor.write.constraint;
 
 import com.google.common.collect.Iterables;
 import io.blipdb.replication.ColumnMask;
@@ -26,8 +26,11 @@ public final class ParentCheck {
         this.firstIndexPosition = Iterables.indexOf(
                 foreignKey.child().table().getIndexes(),
                 index -> index.startsWithColumns(foreignKey.child().columnPositions()));
-        this.columnMask = TableWriter.getColumnMask(
-                foreignKey.child().table(), foreignKey.child().columnPositions());
+        this.columnMask = foreignKey
+                .child()
+                .table()
+                .getLayout()
+                .getColumnMask(foreignKey.child().columnPositions());
     }
 
     /** Throws error 1452 unless {@code childRow} has a parent or a NULL in the key. */
@@ -41,16 +44,16 @@ public final class ParentCheck {
     }
 
     /** The foreign key that cascades an update needs no check: its parent row is written next. */
-    boolean isNeeded(long changedMask, CascadePath path) {
+    public boolean isNeeded(long changedMask, CascadePath path) {
         return (changedMask & columnMask) != 0 && !foreignKey.definition().equals(path.lastKey());
     }
 
     /** Returns whether an index at or before {@code indexPosition} starts with the key's columns. */
-    boolean precedesIndex(int indexPosition) {
+    public boolean precedesIndex(int indexPosition) {
         return firstIndexPosition <= indexPosition;
     }
 
-    static @Nullable Object[] extractKey(Side side, @Nullable Object[] row) {
+    public static @Nullable Object[] extractKey(Side side, @Nullable Object[] row) {
         @Nullable Object[] values = new Object[side.columnPositions().size()];
         for (int index = 0; index < values.length; index++) {
             values[index] = row[side.columnPositions().get(index)];

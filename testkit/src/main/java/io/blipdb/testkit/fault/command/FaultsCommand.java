@@ -1,8 +1,13 @@
-package io.blipdb.testkit.fault;
+package io.blipdb.testkit.fault.command;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.bench.load.LoadOptions;
+import io.blipdb.testkit.fault.Blip;
+import io.blipdb.testkit.fault.BlipDbLauncher;
+import io.blipdb.testkit.fault.FaultRun;
+import io.blipdb.testkit.fault.FaultRunResult;
+import io.blipdb.testkit.fault.FaultType;
 import io.blipdb.testkit.fault.report.MatrixTable;
 import io.blipdb.testkit.fault.report.TimelinePlot;
 import java.io.IOException;

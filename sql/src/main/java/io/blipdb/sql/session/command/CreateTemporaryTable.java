@@ -1,4 +1,4 @@
-package io.blipdb.sql.session.temporary;
+package io.blipdb.sql.session.command;
 
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
@@ -12,7 +12,7 @@ import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.parser.tree.TableOptions;
 import io.blipdb.sql.parser.tree.WriteStatement;
-import io.blipdb.sql.session.command.CommandContext;
+import io.blipdb.sql.session.temporary.TemporaryTables;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -1,4 +1,4 @@
-package io.blipdb.sql.planner;
+package io.blipdb.sql.planner.optimizer;
 
 import static java.util.Objects.requireNonNullElse;
 

@@ -1,4 +1,4 @@
-package io.blipdb.sql.planner;
+package io.blipdb.sql.planner.binder;
 
 import io.blipdb.sql.executor.RowSource;
 import org.jspecify.annotations.Nullable;

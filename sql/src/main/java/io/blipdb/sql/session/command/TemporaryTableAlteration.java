@@ -1,4 +1,4 @@
-package io.blipdb.sql.session.temporary;
+package io.blipdb.sql.session.command;
 
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.IndexEntry;
@@ -13,14 +13,15 @@ import io.blipdb.sql.ddl.table.TableAlteration;
 import io.blipdb.sql.ddl.table.TableDraft;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.write.constraint.KeyConflict;
 import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
-import io.blipdb.sql.executor.write.table.KeyConflict;
 import io.blipdb.sql.executor.write.table.RowRules;
 import io.blipdb.sql.executor.write.table.WriteContext;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableOptions;
-import io.blipdb.sql.session.command.CommandContext;
+import io.blipdb.sql.session.temporary.TemporaryStore;
+import io.blipdb.sql.session.temporary.TemporaryTables;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,8 @@
-package io.blipdb.sql.planner;
+package io.blipdb.sql.planner.optimizer;
 
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.parser.tree.TableName;
-import io.blipdb.sql.planner.optimizer.Dependencies;
-import io.blipdb.sql.planner.optimizer.Explanation;
-import io.blipdb.sql.planner.optimizer.Relation;
-import io.blipdb.sql.planner.optimizer.StoredRelation;
 import org.jspecify.annotations.Nullable;
 
 /** One use of a table, view, derived table or common table expression in a FROM clause. */

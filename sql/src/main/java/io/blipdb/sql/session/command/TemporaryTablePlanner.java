@@ -1,4 +1,4 @@
-package io.blipdb.sql.session.temporary;
+package io.blipdb.sql.session.command;
 
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
@@ -18,8 +18,8 @@ import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableOptions;
-import io.blipdb.sql.planner.PlanningContext;
-import io.blipdb.sql.session.command.SessionCommand;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
+import io.blipdb.sql.session.temporary.TemporaryTables;
 import io.blipdb.sql.type.Collation;
 import java.util.List;
 import java.util.function.Function;

@@ -1,8 +1,7 @@
-package io.blipdb.sql.type.json;
+package io.blipdb.sql.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.blipdb.sql.type.TypeFamily;
 import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.Comparator;

@@ -1,4 +1,4 @@
-package io.blipdb.sql.planner;
+package io.blipdb.sql.planner.optimizer;
 
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Account;

@@ -1,4 +1,4 @@
-package io.blipdb.sql.executor.write.table;
+package io.blipdb.sql.executor.write.constraint;
 
 import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.Table;
@@ -9,11 +9,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cascades that led to a write: their number, the last foreign key, and the parent tables they update. */
-record CascadePath(int depth, @Nullable ForeignKey lastKey, List<Table> updatedTables) {
-    static final CascadePath EMPTY = new CascadePath(0, null, List.of());
+public record CascadePath(int depth, @Nullable ForeignKey lastKey, List<Table> updatedTables) {
+    public static final CascadePath EMPTY = new CascadePath(0, null, List.of());
     private static final int MAX_DEPTH = 15;
 
-    CascadePath descendFrom(Table parent, ForeignKey key, boolean parentUpdated) {
+    public CascadePath descendFrom(Table parent, ForeignKey key, boolean parentUpdated) {
         if (depth + 1 == MAX_DEPTH) {
             throw new SqlException(ErrorCode.FK_DEPTH_EXCEEDED, MAX_DEPTH);
         }

@@ -1,4 +1,4 @@
-package io.blipdb.sql.executor.write.table;
+package io.blipdb.sql.executor.write.constraint;
 
 import static java.util.Objects.requireNonNull;
 
