@@ -32,6 +32,9 @@ public interface TransactionManager {
     /** Returns whether the member is in the latest applied view, which is at or after the latest snapshot. */
     boolean isMemberInView(int memberId);
 
+    /** Returns the lowest seqno that a reachable member of the view is known to have applied. */
+    long getSlowestAppliedSeqno();
+
     /** Estimates the contents from {@code from} (inclusive) to {@code to} (exclusive). It may read the disk. */
     RangeEstimate estimateRange(byte[] from, byte[] to);
 

@@ -1,6 +1,7 @@
 package io.blipdb.replication.node;
 
 import io.blipdb.group.Group;
+import io.blipdb.group.GroupStatus;
 import io.blipdb.replication.HotKey;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.RangeEstimate;
@@ -58,6 +59,16 @@ record ReplicaTransactionManager(
     @Override
     public boolean isMemberInView(int memberId) {
         return applier.getViewMemberIds().contains(memberId);
+    }
+
+    @Override
+    public long getSlowestAppliedSeqno() {
+        return group.getStatus().members().stream()
+                .filter(status ->
+                        status.reachable() && isMemberInView(status.member().id()))
+                .filter(status -> status.member().id() != getLocalMemberId())
+                .mapToLong(GroupStatus.MemberStatus::appliedSeqno)
+                .reduce(services.appliedState().getAppliedSeqno(), Math::min);
     }
 
     @Override

@@ -36,8 +36,8 @@ final class AlterTableStatement {
             SchemaChange change = createChange(statement, table, editor, context);
             return SchemaChanges.startChange(editor, table, change) ? Optional.of(change) : Optional.empty();
         });
-        pendingChange.ifPresent(change ->
-                SchemaChanges.finishChange(context.transactions(), change.id(), () -> context.sleep(Duration.ZERO)));
+        pendingChange.ifPresent(change -> SchemaChanges.finishChange(
+                context.transactions(), change.id(), context.loadProbe(), () -> context.sleep(Duration.ZERO)));
         context.sink().setUpdateResult(0, 0, 0, "Records: 0  Duplicates: 0  Warnings: 0");
     }
 

@@ -8,6 +8,8 @@ import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.catalog.CatalogCache;
 import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
+import io.blipdb.sql.ddl.online.LoadProbe;
+import io.blipdb.sql.ddl.online.NodeLoadProbe;
 import io.blipdb.sql.ddl.online.SchemaChangeRecovery;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.ExecutableStatement.Kind;
@@ -18,17 +20,22 @@ import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import java.time.Duration;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 
 /** Plans one node's schema and account statements, and resumes the schema changes that other nodes abandon. */
 public final class CatalogService implements AutoCloseable {
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(3);
 
     private final CatalogTransactions transactions;
+    private final LoadProbe loadProbe;
     private final SchemaChangeRecovery recovery;
 
-    public CatalogService(TransactionManager transactionManager, CatalogCache catalogCache) {
+    /** {@code statementCounter} counts the statements of clients, to which schema changes yield. */
+    public CatalogService(
+            TransactionManager transactionManager, CatalogCache catalogCache, LongSupplier statementCounter) {
         this.transactions = new CatalogTransactions(transactionManager, catalogCache);
-        this.recovery = new SchemaChangeRecovery(transactions, STALL_TIMEOUT);
+        this.loadProbe = new NodeLoadProbe(transactionManager, statementCounter);
+        this.recovery = new SchemaChangeRecovery(transactions, loadProbe, STALL_TIMEOUT);
     }
 
     /** Returns a plan that checks its own privileges. */
@@ -95,7 +102,7 @@ public final class CatalogService implements AutoCloseable {
 
             @Override
             public void execute(StatementContext context, ResultSink sink) {
-                action.accept(statement, new DefinitionContext(context, sink, names, transactions));
+                action.accept(statement, new DefinitionContext(context, sink, names, transactions, loadProbe));
             }
         };
     }

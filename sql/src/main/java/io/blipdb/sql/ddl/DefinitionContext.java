@@ -13,6 +13,7 @@ import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.ddl.edit.PendingChangeException;
 import io.blipdb.sql.ddl.edit.TableEdits;
+import io.blipdb.sql.ddl.online.LoadProbe;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultSink;
@@ -29,7 +30,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One execution of a schema or account statement. */
 record DefinitionContext(
-        StatementContext session, ResultSink sink, NameResolver names, CatalogTransactions transactions) {
+        StatementContext session,
+        ResultSink sink,
+        NameResolver names,
+        CatalogTransactions transactions,
+        LoadProbe loadProbe) {
     private static final Duration PENDING_CHANGE_POLL_INTERVAL = Duration.ofMillis(100);
 
     Account getAccount() {

@@ -51,7 +51,7 @@ public final class SqlEngine implements AutoCloseable {
         CatalogCache catalogCache =
                 new CatalogCache(transactionManager, Credential.ofConfiguredPassword(options.rootPassword()));
         localCatalog = new LocalCatalog(transactionManager, catalogCache);
-        catalogService = new CatalogService(transactionManager, catalogCache);
+        catalogService = new CatalogService(transactionManager, catalogCache, this::getStatementCount);
         planCache = new PlanCache(new StatementPlanner(transactionManager, catalogService));
         autoIncrementAllocator = new AutoIncrementAllocator(transactionManager);
         namedLocks =

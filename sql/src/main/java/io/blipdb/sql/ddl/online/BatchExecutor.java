@@ -1,6 +1,5 @@
 package io.blipdb.sql.ddl.online;
 
-import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
@@ -9,58 +8,58 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 
 /**
- * Backfills or validates the next rows of a schema change, and adapts the size of a batch to conflicts.
+ * Backfills or validates the next rows of a schema change, and adapts a batch to conflicts.
  *
- * <p>Rows are listed from a separate snapshot, so no range is certified. A batch certifies only the indexed columns of
- * the rows that it writes. The client's write that makes it fail has backfilled that row, and the retry skips it: each
- * row conflicts at most once, however often it is written.
+ * <p>A batch first certifies the indexed columns of its whole range, which costs nothing per row. After a conflict it
+ * lists the rows from a separate snapshot, and certifies only those that it writes. The client's write that makes it
+ * fail has backfilled that row, and the retry skips it: each row conflicts at most once, however often it is written.
  */
 final class BatchExecutor {
-    private static final int MAX_ROW_COUNT = 1000;
-    private static final int MAX_SIZE_BYTES = 512 * 1024;
+    private static final int MAX_WRITTEN_BYTES = 512 * 1024;
+    private static final int MAX_READ_BYTES = 8 << 20;
+
+    /** The batches that certify single rows after a conflict, because the neighbours of a busy row are often busy. */
+    private static final int ROW_CERTIFYING_BATCH_COUNT = 8;
+
+    /** Processes one row, and returns the approximate number of bytes that it wrote. */
+    @FunctionalInterface
+    private interface RowAction {
+        int processRow(byte[] key, byte[] value);
+    }
 
     private final TransactionManager manager;
-    private int rowLimit = MAX_ROW_COUNT;
+    private int conflictRowLimit = Integer.MAX_VALUE;
+    private int rowLimit;
+    private int remainingRowCertifyingBatchCount;
     private boolean locksRows;
 
     BatchExecutor(TransactionManager manager) {
         this.manager = manager;
     }
 
-    /** Executes one batch in {@code transaction} and returns the progress after it. */
-    Progress executeBatch(Transaction transaction, ChangePlan plan, Progress progress) {
+    /** Executes one batch of at most {@code maxRowCount} rows in {@code transaction}, and returns the new progress. */
+    Progress executeBatch(Transaction transaction, ChangePlan plan, Progress progress, int maxRowCount) {
+        rowLimit = Math.min(maxRowCount, conflictRowLimit);
+        TargetWriter writer = plan.getWriter();
         boolean backfills = progress.phase() == Progress.Phase.BACKFILL;
-        int keyspaceId = (backfills ? plan.getSource() : plan.getTarget())
-                .getPrimaryIndex()
-                .keyspaceId();
-        byte[] from = progress.nextKey().length == 0 ? Keys.getKeyspaceStart(keyspaceId) : progress.nextKey();
-        try (Transaction snapshot = manager.beginLocalRead();
-                Cursor cursor =
-                        snapshot.scan(from, Keys.getKeyspaceEnd(keyspaceId), false, ColumnMask.ALL, LockMode.PLAIN)) {
-            long sizeBytes = 0;
-            for (int rowCount = 0; cursor.next(); rowCount++) {
-                byte[] key = cursor.getKey();
-                if (rowCount == rowLimit || sizeBytes >= MAX_SIZE_BYTES) {
-                    return new Progress(
-                            progress.phase(), key, progress.rowCount() + rowCount, progress.batchCount() + 1, null);
-                }
-                byte[] value = cursor.getValue();
-                sizeBytes += value.length;
-                if (!backfills) {
-                    plan.getValidator()
-                            .validateRow(snapshot, plan.getTarget().getLayout().decodeRow(value));
-                } else if (!plan.getWriter().isBackfilled(snapshot, key, value)) {
-                    backfillRow(transaction, plan.getWriter(), key, value);
-                }
-            }
+        if (backfills && remainingRowCertifyingBatchCount == 0) {
+            return visitRows(transaction, plan, progress, (key, value) -> writer.backfillRow(transaction, key, value));
         }
-        return Progress.startPhase(
-                plan.skipEmptyPhases(backfills ? Progress.Phase.VALIDATE : Progress.Phase.PUBLISH),
-                progress.batchCount() + 1);
+        try (Transaction snapshot = manager.beginLocalRead()) {
+            return visitRows(snapshot, plan, progress, (key, value) -> {
+                if (backfills) {
+                    return writer.isBackfilled(snapshot, key, value) ? 0 : backfillRow(transaction, writer, key, value);
+                }
+                plan.getValidator()
+                        .validateRow(snapshot, plan.getTarget().getLayout().decodeRow(value));
+                return 0;
+            });
+        }
     }
 
     void recordCommit() {
-        rowLimit = Math.min(rowLimit * 2, MAX_ROW_COUNT);
+        remainingRowCertifyingBatchCount = Math.max(remainingRowCertifyingBatchCount - 1, 0);
+        conflictRowLimit = rowLimit * 2;
         locksRows = false;
     }
 
@@ -68,16 +67,45 @@ final class BatchExecutor {
      * Columns can share a mask bit, so a row can conflict without being backfilled. The batch then queues for its lock.
      */
     void recordConflict() {
-        locksRows = rowLimit == 1;
-        rowLimit = Math.max(rowLimit / 4, 1);
+        if (remainingRowCertifyingBatchCount > 0) {
+            locksRows = rowLimit == 1;
+            conflictRowLimit = Math.max(rowLimit / 4, 1);
+        }
+        remainingRowCertifyingBatchCount = ROW_CERTIFYING_BATCH_COUNT;
+    }
+
+    private Progress visitRows(Transaction source, ChangePlan plan, Progress progress, RowAction action) {
+        boolean backfills = progress.phase() == Progress.Phase.BACKFILL;
+        int keyspaceId = (backfills ? plan.getSource() : plan.getTarget())
+                .getPrimaryIndex()
+                .keyspaceId();
+        byte[] from = progress.nextKey().length == 0 ? Keys.getKeyspaceStart(keyspaceId) : progress.nextKey();
+        long columnMask = plan.getWriter().getColumnMask();
+        try (Cursor cursor = source.scan(from, Keys.getKeyspaceEnd(keyspaceId), false, columnMask, LockMode.PLAIN)) {
+            long readBytes = 0;
+            long writtenBytes = 0;
+            for (int rowCount = 0; cursor.next(); rowCount++) {
+                byte[] key = cursor.getKey();
+                if (rowCount == rowLimit || writtenBytes >= MAX_WRITTEN_BYTES || readBytes >= MAX_READ_BYTES) {
+                    return new Progress(
+                            progress.phase(), key, progress.rowCount() + rowCount, progress.batchCount() + 1, null);
+                }
+                byte[] value = cursor.getValue();
+                readBytes += value.length;
+                writtenBytes += action.processRow(key, value);
+            }
+        }
+        return Progress.startPhase(
+                plan.skipEmptyPhases(backfills ? Progress.Phase.VALIDATE : Progress.Phase.PUBLISH),
+                progress.batchCount() + 1);
     }
 
     /** {@code value} is at least as new as the transaction's snapshot, so certifying from that snapshot covers it. */
-    private void backfillRow(Transaction transaction, TargetWriter writer, byte[] key, byte[] value) {
+    private int backfillRow(Transaction transaction, TargetWriter writer, byte[] key, byte[] value) {
         if (locksRows) {
             transaction.lockRow(key, LockMode.SHARED, LockWaitPolicy.WAIT);
         }
         transaction.requireUnchanged(key, writer.getColumnMask());
-        writer.backfillRow(transaction, key, value);
+        return writer.backfillRow(transaction, key, value);
     }
 }

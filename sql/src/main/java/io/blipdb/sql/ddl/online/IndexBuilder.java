@@ -7,6 +7,7 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.catalog.IndexEntry;
 import io.blipdb.sql.catalog.IndexLayout;
+import io.blipdb.sql.catalog.RowDecoder;
 import io.blipdb.sql.catalog.Table;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -19,6 +20,7 @@ final class IndexBuilder implements TargetWriter {
     private final TargetEntries entries;
     private final RowConverter converter;
     private final List<IndexLayout> newIndexes;
+    private final RowDecoder decoder;
     private final long columnMask;
     private final boolean hasReaders;
 
@@ -39,6 +41,7 @@ final class IndexBuilder implements TargetWriter {
                 .toList();
         BitSet indexedColumns = new BitSet();
         newIndexes.forEach(layout -> layout.getIndex().getColumnPositions().forEach(indexedColumns::set));
+        this.decoder = target.getLayout().createDecoder(indexedColumns);
         this.columnMask = target.getLayout().getColumnMask(indexedColumns);
     }
 
@@ -60,13 +63,14 @@ final class IndexBuilder implements TargetWriter {
 
     @Override
     public boolean isBackfilled(Transaction snapshot, byte[] key, byte[] value) {
-        @Nullable Object[] row = target.getLayout().decodeRow(value);
+        @Nullable Object[] row = decodeIndexedColumns(key, value);
         return newIndexes.stream().allMatch(index -> containsEntry(snapshot, index.encodeEntry(row, key)));
     }
 
     @Override
-    public void backfillRow(Transaction transaction, byte[] key, byte[] value) {
-        @Nullable Object[] row = target.getLayout().decodeRow(value);
+    public int backfillRow(Transaction transaction, byte[] key, byte[] value) {
+        @Nullable Object[] row = decodeIndexedColumns(key, value);
+        int sizeBytes = 0;
         for (IndexLayout index : newIndexes) {
             IndexEntry entry = index.encodeEntry(row, key);
             if (!entry.isUnique() && !hasReaders) {
@@ -74,7 +78,15 @@ final class IndexBuilder implements TargetWriter {
             } else if (!entry.isUnique() || !containsEntry(transaction, entry)) {
                 entries.addEntry(transaction, index, entry, row);
             }
+            sizeBytes += entry.key().length + entry.value().length;
         }
+        return sizeBytes;
+    }
+
+    private @Nullable Object[] decodeIndexedColumns(byte[] key, byte[] value) {
+        @Nullable Object[] row = new Object[target.getColumns().size()];
+        decoder.decode(key, value, row, 0);
+        return row;
     }
 
     private static boolean containsEntry(Transaction transaction, IndexEntry entry) {

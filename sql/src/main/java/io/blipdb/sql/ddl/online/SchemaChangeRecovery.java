@@ -26,13 +26,15 @@ public final class SchemaChangeRecovery implements AutoCloseable {
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
     private final CatalogTransactions transactions;
+    private final LoadProbe loadProbe;
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("schema-change-recovery").daemon().factory());
     private Map<Integer, Long> previousBatchCounts = Map.of();
 
     /** Starts a thread that takes over any change that commits no batch for {@code stallTimeout}. */
-    public SchemaChangeRecovery(CatalogTransactions transactions, Duration stallTimeout) {
+    public SchemaChangeRecovery(CatalogTransactions transactions, LoadProbe loadProbe, Duration stallTimeout) {
         this.transactions = transactions;
+        this.loadProbe = loadProbe;
         executor.scheduleWithFixedDelay(
                 this::resumeStalledChanges, stallTimeout.toMillis(), stallTimeout.toMillis(), TimeUnit.MILLISECONDS);
     }
@@ -54,7 +56,7 @@ public final class SchemaChangeRecovery implements AutoCloseable {
 
     private void resumeChange(int changeId, long initialBatchCount) {
         LOGGER.info("Resuming schema change {} after batch {}", changeId, initialBatchCount);
-        SchemaChangeRunner runner = new SchemaChangeRunner(transactions, changeId);
+        SchemaChangeRunner runner = new SchemaChangeRunner(transactions, changeId, loadProbe);
         while (!executor.isShutdown() && runner.executeStep()) {
             if (readBatchCounts().getOrDefault(changeId, 0L) > initialBatchCount + runner.getCommittedBatchCount()) {
                 return;

@@ -2,6 +2,9 @@ package io.blipdb.sql.ddl.online;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Transaction;
@@ -14,6 +17,7 @@ import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import java.time.Duration;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,12 +33,15 @@ final class SchemaChangeRunner {
     private final CatalogTransactions transactions;
     private final int changeId;
     private final BatchExecutor batchExecutor;
+    private final BatchPacer pacer;
     private long committedBatchCount;
+    private long pauseNanos;
 
-    SchemaChangeRunner(CatalogTransactions transactions, int changeId) {
+    SchemaChangeRunner(CatalogTransactions transactions, int changeId, LoadProbe loadProbe) {
         this.transactions = transactions;
         this.changeId = changeId;
         this.batchExecutor = new BatchExecutor(transactions.manager());
+        this.pacer = new BatchPacer(loadProbe, Ticker.systemTicker());
     }
 
     /** Returns the number of batches that this runner has committed. */
@@ -42,7 +49,7 @@ final class SchemaChangeRunner {
         return committedBatchCount;
     }
 
-    /** Attempts the next transaction. Returns false once the change is published or cancelled. */
+    /** Pauses if the cluster is busy, and attempts the next transaction. Returns false once the change is published or cancelled. */
     boolean executeStep() {
         try {
             if (commitBatch()) {
@@ -76,14 +83,24 @@ final class SchemaChangeRunner {
 
     /** Returns false if no batch remains. */
     private boolean commitBatch() {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(pauseNanos));
+        pauseNanos = 0;
+        Stopwatch totalTime = Stopwatch.createStarted();
+        Stopwatch executionTime = Stopwatch.createUnstarted();
         try (Transaction transaction = transactions.manager().begin(IsolationLevel.SERIALIZABLE, Runnable::run)) {
+            BlockingTransactions.awaitCompletion(transaction.beginStatement());
+            executionTime.start();
             if (!BlockingTransactions.executeStatement(transaction, this::executeBatch)) {
                 return false;
             }
+            executionTime.stop();
             BlockingTransactions.awaitCompletion(transaction.commit());
         }
         batchExecutor.recordCommit();
         committedBatchCount++;
+        long elapsedNanos = totalTime.elapsed().toNanos();
+        pauseNanos = pacer.recordBatch(
+                elapsedNanos, elapsedNanos - executionTime.elapsed().toNanos());
         return true;
     }
 
@@ -96,7 +113,7 @@ final class SchemaChangeRunner {
         }
         transaction.requireUnchanged(table.getDescriptorKey());
         batchExecutor
-                .executeBatch(transaction, new ChangePlan(table, catalog), progress)
+                .executeBatch(transaction, new ChangePlan(table, catalog), progress, pacer.getMaxRowCount())
                 .writeTo(transaction, changeId);
         return true;
     }

@@ -46,10 +46,11 @@ public final class SchemaChanges {
      *
      * @param interruptCheck runs between batches; if it throws an {@link SqlException}, the change is cancelled
      */
-    public static void finishChange(CatalogTransactions transactions, int changeId, Runnable interruptCheck) {
+    public static void finishChange(
+            CatalogTransactions transactions, int changeId, LoadProbe loadProbe, Runnable interruptCheck) {
         Progress remainder;
         try {
-            executeSteps(new SchemaChangeRunner(transactions, changeId), interruptCheck);
+            executeSteps(new SchemaChangeRunner(transactions, changeId, loadProbe), interruptCheck);
             remainder = transactions
                     .manager()
                     .<@Nullable Progress>executeBlocking(transaction -> removeProgress(transaction, changeId));

@@ -57,10 +57,11 @@ final class TableCopier implements TargetWriter {
     }
 
     @Override
-    public void backfillRow(Transaction transaction, byte[] key, byte[] value) {
+    public int backfillRow(Transaction transaction, byte[] key, byte[] value) {
         if (!isBackfilled(transaction, key, value)) {
             applyWrite(transaction, null, sourceLayout.decodeRow(value));
         }
+        return value.length + key.length * (1 + target.getIndexes().size());
     }
 
     /** Returns the removed copy, or null if the row was not copied yet. */

@@ -18,6 +18,6 @@ interface TargetWriter {
     /** Returns whether the source row with {@code key} and {@code value} in {@code snapshot} needs no backfill. */
     boolean isBackfilled(Transaction snapshot, byte[] key, byte[] value);
 
-    /** Writes the target data of a source row. It is idempotent. */
-    void backfillRow(Transaction transaction, byte[] key, byte[] value);
+    /** Writes the target data of a source row. It is idempotent. Returns the approximate size in bytes. */
+    int backfillRow(Transaction transaction, byte[] key, byte[] value);
 }

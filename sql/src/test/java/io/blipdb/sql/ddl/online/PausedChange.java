@@ -28,11 +28,14 @@ import java.time.ZoneOffset;
 /** An ALTER TABLE that is pending, and advances only when the test says so. */
 final class PausedChange {
     final CatalogTransactions transactions;
+    final LoadProbe loadProbe = new FakeLoadProbe();
+    private final BatchExecutor batchExecutor;
     private final int changeId;
 
     PausedChange(TestDatabase database, String sql) {
         TransactionManager manager = database.getTransactionManager();
         transactions = new CatalogTransactions(manager, new CatalogCache(manager, Credential.NO_PASSWORD));
+        batchExecutor = new BatchExecutor(manager);
         var alter = (SchemaStatement.AlterTable)
                 SqlParser.parsePrepared(sql, ParserOptions.DEFAULT).statement();
         var context = new StrictEvaluationContext(ZoneOffset.UTC, Instant.EPOCH, _ -> false);
@@ -57,7 +60,7 @@ final class PausedChange {
 
     /** Returns false once the change has ended. */
     boolean executeStep() {
-        return new SchemaChangeRunner(transactions, changeId).executeStep();
+        return new SchemaChangeRunner(transactions, changeId, loadProbe).executeStep();
     }
 
     /** Executes the first batch without committing it. */
@@ -66,10 +69,16 @@ final class PausedChange {
         BlockingTransactions.executeStatement(transaction, _ -> {
             Catalog catalog = transactions.cache().getCatalog(transaction);
             ChangePlan plan = new ChangePlan(catalog.getChangingTables().getFirst(), catalog);
-            return new BatchExecutor(transactions.manager())
-                    .executeBatch(transaction, plan, Progress.readFrom(transaction, changeId));
+            return batchExecutor.executeBatch(
+                    transaction, plan, Progress.readFrom(transaction, changeId), BatchPacer.BUSY_ROW_COUNT);
         });
         return transaction;
+    }
+
+    /** Executes the first batch again after its conflict, without committing it. */
+    Transaction prepareRetry() {
+        batchExecutor.recordConflict();
+        return prepareBatch();
     }
 
     /** Completes the change, and returns the number of its error, or 0. */
@@ -79,7 +88,7 @@ final class PausedChange {
 
     int finishChange(Runnable interruptCheck) {
         try {
-            SchemaChanges.finishChange(transactions, changeId, interruptCheck);
+            SchemaChanges.finishChange(transactions, changeId, loadProbe, interruptCheck);
             return 0;
         } catch (SqlException error) {
             return error.getCode().getNumber();

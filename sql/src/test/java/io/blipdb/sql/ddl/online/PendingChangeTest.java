@@ -98,6 +98,17 @@ class PendingChangeTest {
         assertThat(batch.commit()).succeedsWithin(Duration.ofMinutes(1));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"UPDATE t SET a = 9 WHERE id = 1", "DELETE FROM t WHERE id = 2", "UPDATE t SET id = -id"})
+    void batchAndItsRetryFailInsteadOfWritingAnOutdatedEntry(String write) {
+        PausedChange change = new PausedChange(database, "CREATE INDEX i ON t (a)");
+        Transaction batch = change.prepareBatch();
+        Transaction retry = change.prepareRetry();
+        client.execute(write);
+        assertThat(batch.commit()).failsWithin(Duration.ofMinutes(1));
+        assertThat(retry.commit()).failsWithin(Duration.ofMinutes(1));
+    }
+
     @Test
     void rowWhoseIndexedColumnKeepsChangingFailsOnlyOneBatch() {
         PausedChange change = new PausedChange(database, "CREATE INDEX i ON t (a)");
@@ -105,7 +116,7 @@ class PendingChangeTest {
         client.execute("UPDATE t SET a = a + 1 WHERE id = 2");
         assertThat(first.commit()).failsWithin(Duration.ofMinutes(1));
 
-        Transaction second = change.prepareBatch();
+        Transaction second = change.prepareRetry();
         client.execute("UPDATE t SET a = a + 1 WHERE id = 2");
 
         assertThat(second.commit()).succeedsWithin(Duration.ofMinutes(1));
@@ -178,7 +189,7 @@ class PendingChangeTest {
         PausedChange abandoned = new PausedChange(database, "CREATE INDEX i ON t (a)");
         CompletableFuture<TestResult> second = client.submit("CREATE INDEX j ON t (b)");
 
-        try (var _ = new SchemaChangeRecovery(abandoned.transactions, Duration.ofMillis(100))) {
+        try (var _ = new SchemaChangeRecovery(abandoned.transactions, abandoned.loadProbe, Duration.ofMillis(100))) {
             assertThat(TestConnection.getErrorNumber(second)).isZero();
         }
 

@@ -1,0 +1,29 @@
+package io.blipdb.sql.ddl.online;
+
+/** Reports an idle cluster until a test sets its fields. */
+final class FakeLoadProbe implements LoadProbe {
+    long statementCount;
+    long appliedSeqno;
+    long applyLagSeqnoCount;
+    double cpuLoad;
+
+    @Override
+    public long getStatementCount() {
+        return statementCount;
+    }
+
+    @Override
+    public long getAppliedSeqno() {
+        return appliedSeqno;
+    }
+
+    @Override
+    public long getSlowestAppliedSeqno() {
+        return appliedSeqno - applyLagSeqnoCount;
+    }
+
+    @Override
+    public double measureCpuLoad() {
+        return cpuLoad;
+    }
+}
