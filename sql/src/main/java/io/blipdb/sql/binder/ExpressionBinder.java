@@ -6,6 +6,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.BindingContext;
 import io.blipdb.sql.expression.CachedValue;
 import io.blipdb.sql.expression.ChargedValue;
+import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.ParameterValue;
@@ -27,6 +28,7 @@ import io.blipdb.sql.parser.tree.ArithmeticOperator;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.parser.tree.DataType;
 import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.LiteralKind;
 import io.blipdb.sql.parser.tree.LogicalOperator;
 import io.blipdb.sql.parser.tree.UnaryOperator;
 import io.blipdb.sql.type.Collation;
@@ -87,7 +89,10 @@ public final class ExpressionBinder {
                     && context.hasSqlMode("NO_UNSIGNED_SUBTRACTION") ->
                 Arithmetic.createSignedSubtraction(bind(difference.left()), bind(difference.right()));
             case ExpressionNode.Arithmetic arithmetic ->
-                Arithmetic.create(arithmetic.operator(), bind(arithmetic.left()), bind(arithmetic.right()));
+                Arithmetic.create(
+                        arithmetic.operator(),
+                        bindTerm(arithmetic.left(), arithmetic),
+                        bindTerm(arithmetic.right(), arithmetic));
             case ExpressionNode.Comparison comparison ->
                 Comparisons.createRowComparison(
                         comparison.operator(), bindRow(comparison.left()), bindRow(comparison.right()));
@@ -125,6 +130,14 @@ public final class ExpressionBinder {
             expressions.add(bind(node));
         }
         return expressions;
+    }
+
+    /** Unlike a hexadecimal literal, a bit literal is signed in arithmetic. */
+    private Expression bindTerm(ExpressionNode term, ExpressionNode.Arithmetic parent) {
+        boolean isSigned = term instanceof ExpressionNode.Literal literal
+                && literal.kind() == LiteralKind.BIT
+                && !parent.operator().isBitwise();
+        return isSigned ? Coercions.coerceTo(bind(term), SqlType.BIGINT) : bind(term);
     }
 
     private Call createCall(String name, List<Expression> arguments) {
@@ -179,8 +192,7 @@ public final class ExpressionBinder {
                 bind(selection.operand()),
                 operand -> Conditionals.createCase(
                         conditions.stream()
-                                .map(candidate ->
-                                        Comparisons.createLenient(ComparisonOperator.EQUAL, operand, candidate))
+                                .map(candidate -> Comparisons.createCaseTest(operand, candidate))
                                 .toList(),
                         results));
     }

@@ -14,6 +14,8 @@ import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.planner.QueryPlanner;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
 import java.util.List;
 
 /** The query of CREATE TABLE ... AS SELECT, and the columns that it contributes to the table. */
@@ -53,6 +55,7 @@ public record SelectedColumns(Query query, List<Column> columns) {
                         .withVisibility(true);
             }
         }
-        return Column.ofComputedValue(result.name(), result.type(), result.nullable());
+        SqlType type = result.type().kind() == TypeKind.YEAR ? SqlType.YEAR : result.type();
+        return Column.ofComputedValue(result.name(), type, result.nullable());
     }
 }

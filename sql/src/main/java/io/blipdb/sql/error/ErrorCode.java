@@ -359,6 +359,7 @@ public enum ErrorCode {
             "Column '%s' cannot be used in a check constraint '%s': needed in a foreign key constraint '%s' referential action."),
     DEPENDENT_BY_FUNCTIONAL_INDEX(
             3837, "HY000", "Column '%s' has a functional index dependency and cannot be dropped or renamed."),
+    CANNOT_CONVERT_STRING(3854, "HY000", "Cannot convert string '%s' from %s to %s"),
     MULTIPLE_CONSTRAINTS_WITH_SAME_NAME(
             3939, "HY000", "Table has multiple constraints with the name '%s'. Use constraint specific '%s' clause."),
     CONSTRAINT_NOT_FOUND(3940, "HY000", "Constraint '%s' does not exist."),

@@ -81,9 +81,9 @@ public final class Coercions {
         return type.kind() == TypeKind.DECIMAL ? type.withUnsigned(false) : SqlType.DOUBLE;
     }
 
-    /** Like {@link #getNumericType} for negation, ABS and rounding, which take a date or time as a DOUBLE. */
+    /** Like {@link #getNumericType} for negation, ABS and rounding, which take a date, time or binary literal as a DOUBLE. */
     public static SqlType getUnaryNumericType(SqlType type) {
-        return type.isTemporal() ? SqlType.DOUBLE : getNumericType(type);
+        return type.isTemporal() || type.isBinaryLiteral() ? SqlType.DOUBLE : getNumericType(type);
     }
 
     /** Returns the type that holds the value of any of {@code alternatives}. */
@@ -130,6 +130,10 @@ public final class Coercions {
             }
         }
         return resolved;
+    }
+
+    public static boolean isColumnAndConstant(Expression column, Expression constant) {
+        return column instanceof RowValue && constant.variability().isFixedInStatement();
     }
 
     static boolean isLeaf(Expression expression) {

@@ -1,5 +1,7 @@
 package io.blipdb.sql.expression;
 
+import static io.blipdb.sql.expression.Coercions.isColumnAndConstant;
+
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.SqlType;
@@ -19,8 +21,14 @@ final class ComparisonTypes {
         if (leftType.kind() == TypeKind.JSON || rightType.kind() == TypeKind.JSON) {
             return SqlType.JSON;
         }
+        if ((leftType.kind() == TypeKind.YEAR && isColumnAndConstant(left, right))
+                || (rightType.kind() == TypeKind.YEAR && isColumnAndConstant(right, left))) {
+            return SqlType.WIDEST_DECIMAL;
+        }
         if (leftType.isTemporal() || rightType.isTemporal()) {
-            return leftType.isTemporal() ? resolveTemporal(left, right) : resolveTemporal(right, left);
+            boolean isLeftDecisive =
+                    leftType.isTemporal() && !(rightType.isTemporal() && isColumnAndConstant(right, left));
+            return isLeftDecisive ? resolveTemporal(left, right) : resolveTemporal(right, left);
         }
         if (leftType.isString() && rightType.isString()) {
             return SqlType.LONGTEXT.withCollation(
@@ -32,13 +40,12 @@ final class ComparisonTypes {
     private static SqlType resolveTemporal(Expression temporal, Expression other) {
         TypeKind kind = temporal.type().kind();
         boolean convertsOther = isColumnAndConstant(temporal, other);
-        if (kind == other.type().kind()
-                || (convertsOther
-                        && (kind == TypeKind.TIMESTAMP
-                                || (kind == TypeKind.TIME && !other.type().hasDate())))) {
+        if (kind == other.type().kind() || (convertsOther && (kind == TypeKind.TIMESTAMP || kind == TypeKind.TIME))) {
             return kind == TypeKind.DATE ? SqlType.DATE : SqlType.of(kind, 0, SqlType.MAX_TEMPORAL_SCALE);
         }
-        if (other.type().isNumeric() && !convertsOther) {
+        boolean isYearAndDate =
+                other.type().kind() == TypeKind.YEAR && temporal.type().hasDate();
+        if (other.type().isNumeric() && !convertsOther && !isYearAndDate) {
             return SqlType.DOUBLE;
         }
         if (kind == TypeKind.TIME && other.type().isString()) {
@@ -68,9 +75,5 @@ final class ComparisonTypes {
 
     private static boolean exceedsSignedRange(SqlType integerType) {
         return integerType.unsigned() && integerType.length() >= SqlType.BIGINT.length();
-    }
-
-    private static boolean isColumnAndConstant(Expression column, Expression constant) {
-        return column instanceof RowValue && constant.variability().isFixedInStatement();
     }
 }

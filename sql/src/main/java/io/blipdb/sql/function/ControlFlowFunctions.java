@@ -6,9 +6,11 @@ import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.ParameterValue;
 import io.blipdb.sql.expression.operator.Comparisons;
 import io.blipdb.sql.expression.operator.Conditionals;
 import io.blipdb.sql.expression.operator.Logic;
+import io.blipdb.sql.function.temporal.TemporalOperands;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.SqlType;
@@ -61,7 +63,9 @@ public final class ControlFlowFunctions {
                 .map(Expression::type)
                 .filter(candidate -> resultType.isString() && candidate.hasDate())
                 .reduce(CommonTypes::unify)
-                .orElse(resultType);
+                .map(date -> date.kind() == TypeKind.DATE ? date : SqlType.ofDateTime(getMaxFractionScale(call)))
+                .orElseGet(() -> resultType.withCollation(
+                        Coercions.resolveResultCollation(call.arguments(), call.connectionCollation())));
         Operand<List<Object>> candidates =
                 Operand.ofAll(call.convertFrom(0, index -> asCandidate(call.get(index), type)));
         Comparator<Object> order = (left, right) -> direction * Integer.signum(Values.compare(type, left, right));
@@ -73,6 +77,16 @@ public final class ControlFlowFunctions {
                                 candidates,
                                 (values, _) -> Collections.max(direction > 0 ? values.reversed() : values, order)),
                 resultType);
+    }
+
+    private static int getMaxFractionScale(Call call) {
+        return call.arguments().stream()
+                .mapToInt(argument ->
+                        argument instanceof ParameterValue && argument.type().isString()
+                                ? 0
+                                : TemporalOperands.getDateScale(argument))
+                .max()
+                .orElseThrow();
     }
 
     /** An invalid date, such as the 0 of {@code IFNULL(date, 0)}, competes as the zero date. */

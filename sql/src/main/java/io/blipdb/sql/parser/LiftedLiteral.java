@@ -12,7 +12,10 @@ record LiftedLiteral(Literal literal, int start, int end, boolean isAfterBinaryI
     static @Nullable LiftedLiteral read(
             TokenType type, String sql, int start, int end, ParserOptions options, boolean isAfterBinaryIntroducer) {
         Literal literal = TokenValues.readLiteral(type, sql, start, end, options);
-        if (literal == null) {
+        // The binder needs to see a bit literal, which is signed, and the magnitude of the least BIGINT.
+        if (literal == null
+                || type == TokenType.BIT
+                || (literal.value() instanceof Long bits && bits == Long.MIN_VALUE)) {
             return null;
         }
         // The bytes of other non-ASCII text depend on the connection's character set, which is unknown here.

@@ -13,7 +13,10 @@ public final class CommonTypes {
             SqlType type = left.kind() == TypeKind.NULL ? right : left;
             return type.hasMembers()
                     ? SqlType.ofVarchar(type.length(), type.collation())
-                    : type.withZerofillWidth(null);
+                    : type.kind() == TypeKind.YEAR ? SqlType.COMPUTED_YEAR : type.withZerofillWidth(null);
+        }
+        if (left.kind() == TypeKind.YEAR && right.kind() == TypeKind.YEAR) {
+            return SqlType.COMPUTED_YEAR;
         }
         if (left.kind() == TypeKind.BIGINT && right.kind() == TypeKind.FLOAT) {
             return SqlType.DOUBLE; // MySQL's table of merged types is asymmetric here.
@@ -75,6 +78,9 @@ public final class CommonTypes {
         }
         long integerDigits = Math.max(countIntegerDigits(narrow), countIntegerDigits(wide));
         SqlType decimal = SqlType.ofDecimalDigits(integerDigits, Math.max(narrow.scale(), wide.scale()));
+        if (wide.kind() == TypeKind.BIT && narrow.unsigned()) {
+            return SqlType.BIGINT_UNSIGNED;
+        }
         if (wide.kind() == TypeKind.DECIMAL || wide.kind() == TypeKind.BIT) {
             return decimal;
         }

@@ -66,7 +66,7 @@ public final class JsonOrder {
                     case "STRING" -> 2;
                     case "DATE" -> 6;
                     case "TIME" -> 7;
-                    case "DATETIME" -> 8;
+                    case "DATETIME", "TIMESTAMP" -> 8;
                     default -> 9;
                 };
             case JsonValue.Mapping _ -> 3;

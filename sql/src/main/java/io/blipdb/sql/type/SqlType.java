@@ -43,6 +43,10 @@ public record SqlType(
     public static final SqlType BIGINT = ofInteger(TypeKind.BIGINT, false);
     public static final SqlType BIGINT_UNSIGNED = ofInteger(TypeKind.BIGINT, true);
     public static final SqlType YEAR = of(TypeKind.YEAR, 4, 0).withUnsigned(true);
+
+    /** Unlike a column, a computed year is not padded to four digits. */
+    public static final SqlType COMPUTED_YEAR = YEAR.withZerofillWidth(1);
+
     public static final SqlType WIDEST_DECIMAL = ofDecimal(MAX_DECIMAL_PRECISION, MAX_DECIMAL_SCALE);
     public static final SqlType FLOAT = of(TypeKind.FLOAT, 12, FLOATING_SCALE);
     public static final SqlType DOUBLE = of(TypeKind.DOUBLE, 22, FLOATING_SCALE);

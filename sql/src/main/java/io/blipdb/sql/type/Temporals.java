@@ -85,7 +85,7 @@ public final class Temporals {
 
     /** Returns the number of fractional second digits that a value of {@code type} can have when used as a time. */
     public static int getFractionScale(SqlType type) {
-        return type.isString() || type.kind() == TypeKind.JSON
+        return (type.isString() && !type.isBinaryLiteral()) || type.kind() == TypeKind.JSON
                 ? SqlType.MAX_TEMPORAL_SCALE
                 : Math.min(type.scale(), SqlType.MAX_TEMPORAL_SCALE);
     }

@@ -2,20 +2,24 @@ package io.blipdb.testkit.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.testkit.differential.Outcome.Detail;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -27,6 +31,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class DifferentialTest {
     private static final List<String> TABLES = List.of("t1", "t2", "t3");
 
+    private static final int EXPRESSIONS_PER_QUERY = 16;
     private static final int LENGTH_PERCENT = Integer.getInteger("differential.lengthPercent", 100);
 
     private static ReferenceServer mysql;
@@ -168,6 +173,37 @@ class DifferentialTest {
                     .forEach(sql -> servers.compareStatement(sql, Detail.TYPES));
         }
         assertNoDifference();
+    }
+
+    @Test
+    void operatorsAndFunctionsAgreeOnEveryPairOfOperandTypes() throws IOException {
+        Grammar grammar = createOperandTable("operands");
+        List<String> expressions = new ArrayList<>(grammar.listExpansions("<expression>"));
+        expressions.removeAll(Set.copyOf(grammar.listExpansions("<known_difference>")));
+        for (List<String> batch : Lists.partition(expressions, EXPRESSIONS_PER_QUERY)) {
+            if (!servers.returnSameRows("SELECT " + String.join(", ", batch) + " FROM t ORDER BY id")) {
+                batch.forEach(expression ->
+                        servers.compareStatement("SELECT " + expression + " FROM t ORDER BY id", Detail.TYPES));
+            }
+        }
+        assertNoDifference();
+    }
+
+    @Test
+    void indexesSelectTheSameRowsForConstantsOfEveryType() throws IOException {
+        Grammar grammar = createOperandTable("indexed_operands");
+        grammar.listExpansions("ALTER TABLE t ADD KEY (<indexed_column>)").forEach(servers::executeOnBlipDbOnly);
+        grammar.listExpansions("SELECT id FROM t WHERE <filter>")
+                .forEach(sql -> servers.compareStatement(sql, Detail.TYPES));
+        assertNoDifference();
+    }
+
+    private Grammar createOperandTable(String databaseName) throws IOException {
+        Grammar grammar = new Grammar(0, "operands.grammar");
+        createDatabase(databaseName);
+        grammar.listExpansions("<setup>").forEach(sql -> servers.compareStatement(sql, Detail.TYPES));
+        assertThat(servers.getErrorRate()).isZero();
+        return grammar;
     }
 
     private static int scaleCount(int count) {

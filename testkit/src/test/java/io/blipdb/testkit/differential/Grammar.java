@@ -62,6 +62,23 @@ public final class Grammar {
         return expandTemplate(template, "a");
     }
 
+    /** Returns every expansion of {@code template}, whose rules must not be recursive. {@code @} repeats the preceding expansion. */
+    List<String> listExpansions(String template) {
+        List<MatchResult> references = REFERENCE.matcher(template).results().toList();
+        if (references.isEmpty()) {
+            return List.of(template);
+        }
+        MatchResult last = references.getLast();
+        List<String> values = requireNonNull(rules.get(last.group(1)), last.group()).stream()
+                .flatMap(alternative -> listExpansions(alternative).stream())
+                .toList();
+        return listExpansions(template.substring(0, last.start())).stream()
+                .flatMap(prefix -> values.stream()
+                        .map(value ->
+                                prefix + value + template.substring(last.end()).replace("@", value)))
+                .toList();
+    }
+
     private String expandTemplate(String template, String aliases) {
         return REFERENCE
                 .matcher(template)

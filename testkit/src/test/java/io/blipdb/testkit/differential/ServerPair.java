@@ -57,6 +57,13 @@ final class ServerPair implements AutoCloseable {
         return expected.equals(actual);
     }
 
+    /** Returns whether both servers return the same rows for {@code query}, without recording a difference. */
+    boolean returnSameRows(String query) {
+        Outcome expected = executeStatement(mysql, query, Outcome.Detail.TYPES, new ArrayList<>());
+        return expected.errorCode() == 0
+                && expected.equals(executeStatement(blipdb, query, Outcome.Detail.TYPES, new ArrayList<>()));
+    }
+
     void executeOnBlipDbOnly(String sql) {
         transcript.add(sql + "; # BlipDB only");
         List<String> errorMessages = new ArrayList<>();

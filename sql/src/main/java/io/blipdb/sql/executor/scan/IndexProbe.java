@@ -8,13 +8,17 @@ import io.blipdb.sql.expression.operator.ComparisonOperands;
 import io.blipdb.sql.type.Members;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.convert.NumericConversions;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Translates the operand of {@code column <operator> operand} into a stored value, from which to build a key. */
@@ -36,10 +40,11 @@ public final class IndexProbe {
 
     /** Returns null if the comparison does not follow the index order, as for a string column and a number. */
     public static @Nullable IndexProbe create(SqlType columnType, Expression operand, boolean isEquality) {
+        RowValue column = new RowValue(0, columnType, true);
         if (columnType.family() == TypeFamily.INTEGER && operand.type().family() == TypeFamily.INTEGER) {
-            return new IndexProbe(columnType, ComparisonOperands.convertOperand(operand, columnType, SqlType.BIGINT));
+            return new IndexProbe(columnType, ComparisonOperands.convertOperand(operand, column, SqlType.BIGINT));
         }
-        SqlType comparisonType = Coercions.getComparisonType(new RowValue(0, columnType, true), operand);
+        SqlType comparisonType = Coercions.getComparisonType(column, operand);
         boolean followsIndexOrder = switch (columnType.family()) {
             case NULL, JSON -> false;
             // Distinct numbers of more than 15 digits can be equal as doubles.
@@ -52,7 +57,7 @@ public final class IndexProbe {
             default -> comparisonType.family() == columnType.family();
         };
         return followsIndexOrder
-                ? new IndexProbe(columnType, ComparisonOperands.convertOperand(operand, columnType, comparisonType))
+                ? new IndexProbe(columnType, ComparisonOperands.convertOperand(operand, column, comparisonType))
                 : null;
     }
 
@@ -72,7 +77,14 @@ public final class IndexProbe {
             String member = Members.fromNumber(columnType, Members.findIndex(columnType, (String) value) + 1L);
             return new Bound(member, columnType.collation().compare((String) value, member));
         }
-        return new Bound(value, 0);
+        // A constant that the column cannot hold lies between two microseconds.
+        Object stored = switch (value) {
+            case LocalDateTime dateTime -> dateTime.truncatedTo(ChronoUnit.MICROS);
+            case Instant instant -> instant.truncatedTo(ChronoUnit.MICROS);
+            case Duration time -> Temporals.toTime(Temporals.toMicros(time));
+            default -> value;
+        };
+        return new Bound(stored, stored.equals(value) ? 0 : 1);
     }
 
     private Bound findNearestNumber(Object value, EvaluationContext context) {

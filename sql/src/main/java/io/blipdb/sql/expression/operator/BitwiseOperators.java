@@ -8,8 +8,10 @@ import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
+import io.blipdb.sql.type.TypeKind;
 import java.math.BigInteger;
 import java.util.function.LongBinaryOperator;
+import java.util.stream.Stream;
 
 /** The bitwise operators, on 64-bit integers and on binary strings such as IPv6 addresses. */
 public final class BitwiseOperators {
@@ -22,16 +24,26 @@ public final class BitwiseOperators {
                 : deriveInteger().apply(Operand.asBits(operand), (bits, _) -> ~bits);
     }
 
-    /** Converts the operand of BIT_COUNT or of a bitwise aggregate. */
+    public static Expression createBitCount(Expression operand) {
+        Derivation derivation = Derivation.of(SqlType.BIGINT).withInheritedNullability();
+        return isBinaryString(operand)
+                ? derivation.apply(Operand.asBytes(operand), (bytes, _) -> (long) new BigInteger(1, bytes).bitCount())
+                : derivation.apply(Operand.asBits(operand), (bits, _) -> (long) Long.bitCount(bits));
+    }
+
+    /** Converts the operand of a bitwise aggregate. */
     public static Operand<Long> asIntegerOperand(Expression operand) {
         if (isBinaryString(operand)) {
-            throw SqlException.unsupported("BIT_COUNT and bitwise aggregates of binary strings");
+            throw SqlException.unsupported("bitwise aggregates of binary strings");
         }
         return Operand.asBits(operand);
     }
 
     static Expression createCombination(Expression left, Expression right, LongBinaryOperator operation) {
-        if (left.type().family() == right.type().family() && (isBinaryString(left) || isBinaryString(right))) {
+        boolean areBytes = Stream.of(left, right)
+                .allMatch(operand -> operand.type().family() == TypeFamily.BINARY
+                        || operand.type().kind() == TypeKind.NULL);
+        if (areBytes && (isBinaryString(left) || isBinaryString(right))) {
             return deriveBytes(left)
                     .apply(
                             Operand.asBytes(left),

@@ -44,7 +44,7 @@ public final class Casts {
         return switch (target.family()) {
             case NULL, INTEGER ->
                 target.kind() == TypeKind.YEAR
-                        ? derivation.apply(asYearNumber(operand), Casts::toYear)
+                        ? Derivation.of(SqlType.COMPUTED_YEAR).apply(asYearNumber(operand), Casts::toYear)
                         : Coercions.coerceTo(operand, target);
             case DECIMAL ->
                 derivation.apply(Operand.asDecimal(operand), (value, context) -> fitDecimal(value, target, context));
@@ -96,11 +96,14 @@ public final class Casts {
     }
 
     private static Operand<Long> asYearNumber(Expression operand) {
-        if (operand.type().isString() && !operand.type().hasMembers()) {
+        if (operand.type().isString()
+                && !operand.type().hasMembers()
+                && !operand.type().isBinaryLiteral()) {
             return Operand.asString(operand, Collation.DEFAULT)
                     .map((text, context) -> NumericPrefix.parseInteger(text).isPresent()
                             ? NumericConversions.toLong(text, SqlType.TEXT, false, context)
-                            : null);
+                            : null)
+                    .map((year, _) -> year == 0 ? Temporals.expandTwoDigitYear(0) : (long) year);
         }
         return operand.type().isTemporal()
                 ? Operand.asDateTime(operand).map((value, _) -> (long) value.getYear())
@@ -137,7 +140,8 @@ public final class Casts {
         CharacterSet characterSet = target.collation().getCharacterSet();
         String text = characterSet.replaceUnsupported(
                 (String) requireNonNull(Conversions.convert(value, source, target, context)));
-        if (value instanceof byte[] bytes && !Arrays.equals(bytes, characterSet.encode(text))) {
+        byte[] bytes = Conversions.isByteString(source) ? Conversions.toBytes(value, source, context) : null;
+        if (bytes != null && !Arrays.equals(bytes, characterSet.encode(text))) {
             context.reportInvalidData(
                     ErrorCode.INVALID_CHARACTER_STRING,
                     characterSet.getName(),

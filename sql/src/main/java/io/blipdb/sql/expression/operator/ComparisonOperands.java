@@ -8,71 +8,83 @@ import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.JsonOperands;
 import io.blipdb.sql.expression.Operand;
-import io.blipdb.sql.expression.ParameterValue;
-import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.expression.Variability;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
-import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.Conversions;
+import io.blipdb.sql.type.convert.IrregularDate;
 import io.blipdb.sql.type.convert.TemporalConversions;
 import io.blipdb.sql.type.convert.TemporalParser;
-import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.List;
+import java.util.Objects;
 
 /** Converts the operands of a comparison. Filters and index probes share it, so both select the same rows. */
 public final class ComparisonOperands {
     private ComparisonOperands() {}
 
-    /** Returns {@code operand}, which is compared with a value of {@code otherType}, in the comparison's family. */
-    public static Expression convertOperand(Expression operand, SqlType otherType, SqlType comparisonType) {
+    /** Returns {@code operand}, which is compared with {@code other}, in the comparison's family. */
+    public static Expression convertOperand(Expression operand, Expression other, SqlType comparisonType) {
+        if (ColumnConstants.isConverted(operand, other)) {
+            return ColumnConstants.convertConstant(operand, other.type(), comparisonType);
+        }
+        if (comparisonType.hasDate() && operand.type().kind() == TypeKind.YEAR) {
+            // A year is the date with a zero month and day.
+            return Derivation.of(comparisonType)
+                    .withInheritedNullability()
+                    .apply(
+                            Operand.asBits(operand),
+                            (year, _) -> LocalDateTime.of(year.intValue(), 1, 1, 0, 0)
+                                    .minusNanos(1));
+        }
         if (comparisonType.hasDate() && !operand.type().isTemporal()) {
-            return convertToDate(operand, otherType, comparisonType, isStringConstant(operand));
+            return convertToDate(operand, other.type(), comparisonType, isStringConstant(operand));
         }
         if (comparisonType.kind() == TypeKind.JSON) {
             return Derivation.of(SqlType.JSON).apply(JsonOperands.asScalar(operand), (value, _) -> value);
         }
-        if (comparisonType.kind() == TypeKind.TIME && !operand.type().isTemporal()) {
-            // Unlike a DATETIME constant or a placeholder, a TIME constant is rounded to the column's precision.
-            boolean isPlaceholder = operand instanceof ParameterValue parameter && parameter.isPlaceholder();
-            return convertToTime(operand, isPlaceholder ? comparisonType : otherType);
-        }
-        boolean isYear = otherType.kind() == TypeKind.YEAR
-                && operand.variability().isFixedInStatement()
-                && (operand.type().isInteger() || operand.type().family() == TypeFamily.STRING);
-        return Coercions.coerceFamily(isYear ? expandYear(operand) : operand, comparisonType);
+        return Coercions.coerceFamily(operand, comparisonType);
     }
 
-    /** Prepares an operand of BETWEEN, IN or CASE, which unlike {@code =} take an invalid date for the zero date. */
+    /** Keeps {@code operand} from being stored in the type of {@code other}: only {@code =} and its like do so on both sides. */
+    public static Expression keepOwnType(Expression operand, Expression other) {
+        return ColumnConstants.isConverted(operand, other)
+                ? Derivation.of(operand.type())
+                        .withInheritedNullability()
+                        .withVariability(Variability.ROW)
+                        .build(List.of(operand), operand::evaluate)
+                : operand;
+    }
+
+    /**
+     * Prepares an operand of BETWEEN, IN or CASE. Unlike {@code =}, they take an invalid date for the zero date, and
+     * compare a TIME column with the whole of a date.
+     */
     public static Expression tolerateInvalidDate(Expression operand, Expression other) {
+        if (other.type().kind() == TypeKind.TIME && operand.type().hasDate()) {
+            return keepOwnType(operand, other);
+        }
         return other.type().hasDate() && isStringConstant(operand)
                 ? convertToDate(operand, other.type(), Coercions.getComparisonType(other, operand), false)
                 : operand;
     }
 
+    /** IN and CASE read a string as a time if the tested {@code operand} is one, whereas {@code =} compares the text. */
+    static Expression convertTextToTime(Expression candidate, Expression operand) {
+        return operand.type().kind() == TypeKind.TIME && candidate.type().isString()
+                ? Derivation.of(SqlType.ofTime(SqlType.MAX_TEMPORAL_SCALE))
+                        .apply(
+                                Operand.asValue(candidate),
+                                (value, context) -> Objects.requireNonNullElse(
+                                        TemporalConversions.toTime(value, candidate.type(), context),
+                                        Temporals.MAX_TIME.plusNanos(1)))
+                : candidate;
+    }
+
     private static boolean isStringConstant(Expression operand) {
         return operand.type().isString() && operand.variability().isFixedInStatement();
-    }
-
-    private static Expression expandYear(Expression operand) {
-        return Derivation.of(operand.type().isInteger() ? operand.type() : SqlType.BIGINT)
-                .apply(
-                        Operand.asBits(operand),
-                        (year, _) ->
-                                year > 0 && year < 100 ? Temporals.expandTwoDigitYear(year.intValue()) : (long) year);
-    }
-
-    /** An invalid time sorts as its text would: a blank one before all times, and any other after them. */
-    private static Expression convertToTime(Expression operand, SqlType columnType) {
-        Expression time = Casts.createCast(operand, columnType, false);
-        Duration afterAll = Temporals.MAX_TIME.plusSeconds(1);
-        Operand<String> text = Operand.asString(operand, Collation.DEFAULT);
-        Expression ifBlank =
-                Derivation.of(columnType).apply(text, (value, _) -> value.isBlank() ? afterAll.negated() : null);
-        Expression ifInvalid = Derivation.of(columnType).apply(text, (_, _) -> afterAll);
-        return CachedValue.cacheIfFixed(Conditionals.createCoalesce(List.of(ifBlank, time, ifInvalid)));
     }
 
     /** An invalid value is an error if {@code rejectsInvalid}, and otherwise compares as the zero date. */
@@ -87,6 +99,10 @@ public final class ComparisonOperands {
                     if (parsed != null
                             && !(rejectsInvalid && TemporalConversions.isForbiddenZero(parsed.value(), context))) {
                         return Conversions.fromDateTime(parsed.value(), comparisonType, context);
+                    }
+                    IrregularDate irregular = TemporalConversions.parseIrregularDate(value, source, context);
+                    if (irregular != null && irregular.isAllowed(context)) {
+                        return Conversions.fromDateTime(irregular.toComparedValue(), comparisonType, context);
                     }
                     String text = Conversions.toUnquotedText(value, source, context);
                     context.reportInvalidData(ErrorCode.INCORRECT_TEMPORAL_VALUE, otherType.getName(), text);

@@ -23,8 +23,8 @@ public final class Comparisons {
         boolean areIntegers =
                 left.type().family() == TypeFamily.INTEGER && right.type().family() == TypeFamily.INTEGER;
         SqlType type = areIntegers ? SqlType.BIGINT : Coercions.getComparisonType(left, right);
-        Expression first = ComparisonOperands.convertOperand(left, right.type(), type);
-        Expression second = ComparisonOperands.convertOperand(right, left.type(), type);
+        Expression first = ComparisonOperands.convertOperand(left, right, type);
+        Expression second = ComparisonOperands.convertOperand(right, left, type);
         Comparator<Object> order = areIntegers
                 ? getIntegerOrder(left.type().unsigned(), right.type().unsigned())
                 : (leftValue, rightValue) -> Values.compare(type, leftValue, rightValue);
@@ -45,8 +45,20 @@ public final class Comparisons {
         });
     }
 
+    /** Creates the test of {@code CASE operand WHEN candidate}, which stores no constant in the type of a column. */
+    public static Expression createCaseTest(Expression operand, Expression candidate) {
+        Expression converted = operand.type().isString() && candidate.type().isTemporal()
+                ? Coercions.coerceTo(
+                        candidate, SqlType.LONGTEXT.withCollation(operand.type().collation()))
+                : ComparisonOperands.convertTextToTime(candidate, operand);
+        return createLenient(
+                ComparisonOperator.EQUAL,
+                ComparisonOperands.keepOwnType(operand, converted),
+                ComparisonOperands.keepOwnType(converted, /* other= */ operand));
+    }
+
     /** Compares as BETWEEN and CASE do: an invalid date is no error, and a document is its text or number. */
-    public static Expression createLenient(ComparisonOperator operator, Expression left, Expression right) {
+    private static Expression createLenient(ComparisonOperator operator, Expression left, Expression right) {
         return create(operator, toLenientOperand(left, right), toLenientOperand(right, left));
     }
 
@@ -81,8 +93,10 @@ public final class Comparisons {
         return CachedValue.shareOperand(
                 isNumeric ? Coercions.coerceTo(operand, SqlType.DOUBLE) : operand,
                 value -> Logic.createAnd(List.of(
-                        createLenient(ComparisonOperator.GREATER_OR_EQUAL, value, low),
-                        createLenient(ComparisonOperator.LESS_OR_EQUAL, value, high))));
+                        createLenient(
+                                ComparisonOperator.GREATER_OR_EQUAL, ComparisonOperands.keepOwnType(value, low), low),
+                        createLenient(
+                                ComparisonOperator.LESS_OR_EQUAL, ComparisonOperands.keepOwnType(value, high), high))));
     }
 
     private static Expression createNullSafeEqual(Expression first, Expression second, Comparator<Object> order) {

@@ -35,7 +35,10 @@ public final class InLists {
         return CachedValue.shareOperand(
                 operand,
                 shared -> Logic.createOr(values.stream()
-                        .map(value -> Comparisons.create(ComparisonOperator.EQUAL, shared, value))
+                        .map(value -> Comparisons.create(
+                                ComparisonOperator.EQUAL,
+                                values.size() == 1 ? shared : prepareOperand(shared, value),
+                                value))
                         .toList()));
     }
 
@@ -45,13 +48,20 @@ public final class InLists {
                 ? values
                 : values.stream()
                         .map(value -> ComparisonOperands.tolerateInvalidDate(value, operand))
+                        .map(value -> ColumnConstants.isConverted(value, operand)
+                                ? value
+                                : ComparisonOperands.convertTextToTime(value, operand))
                         .toList();
+    }
+
+    private static Expression prepareOperand(Expression operand, Expression value) {
+        return ComparisonOperands.keepOwnType(ComparisonOperands.tolerateInvalidDate(operand, value), value);
     }
 
     private static Expression createHashLookup(Expression operand, List<Expression> values, SqlType type) {
         Object nullKey = Values.toHashKey(type, null);
         Operand<Set<Object>> keys = Operand.ofNonNull(values.stream()
-                        .map(value -> toHashKey(value, operand.type(), type))
+                        .map(value -> toHashKey(value, operand, type))
                         .toList())
                 .mapCached((presentKeys, _) -> {
                     Set<Object> set = new HashSet<>(presentKeys);
@@ -60,16 +70,17 @@ public final class InLists {
                     }
                     return set;
                 });
-        return Derivation.of(SqlType.PREDICATE).apply(toHashKey(operand, type, type), keys, (key, set, _) -> {
-            if (set.contains(key)) {
-                return Logic.TRUE;
-            }
-            return set.contains(nullKey) ? null : Logic.FALSE;
-        });
+        return Derivation.of(SqlType.PREDICATE)
+                .apply(toHashKey(operand, values.getFirst(), type), keys, (key, set, _) -> {
+                    if (set.contains(key)) {
+                        return Logic.TRUE;
+                    }
+                    return set.contains(nullKey) ? null : Logic.FALSE;
+                });
     }
 
-    private static Operand<Object> toHashKey(Expression operand, SqlType otherType, SqlType comparisonType) {
-        return Operand.asValue(ComparisonOperands.convertOperand(operand, otherType, comparisonType))
+    private static Operand<Object> toHashKey(Expression compared, Expression other, SqlType comparisonType) {
+        return Operand.asValue(ComparisonOperands.convertOperand(compared, other, comparisonType))
                 .map((value, _) -> Values.toHashKey(comparisonType, value));
     }
 }

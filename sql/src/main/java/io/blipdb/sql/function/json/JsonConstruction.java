@@ -45,7 +45,7 @@ public final class JsonConstruction {
                 1,
                 call -> deriveText(call, call.getDisplayLength(0) * 6 + 2)
                         .apply(
-                                call.asText(0),
+                                Operand.asValue(call.get(0)).map((value, _) -> requireText(value, call)),
                                 (text, context) -> call.checkResultLength(text.length(), context)
                                         ? JsonWriter.formatDocument(new JsonValue.Text(text))
                                         : null));
@@ -128,6 +128,14 @@ public final class JsonConstruction {
             throw new SqlException(ErrorCode.INCORRECT_TYPE, 1, call.name());
         }
         return Derivation.of(SqlType.ofString(length, Collation.UTF8MB4_BIN));
+    }
+
+    private static String requireText(Object value, Call call) {
+        return switch (value) {
+            case String text -> text;
+            case byte[] _ -> throw new SqlException(ErrorCode.INVALID_JSON_CHARSET, "binary");
+            default -> throw new SqlException(ErrorCode.INCORRECT_TYPE, 1, call.name());
+        };
     }
 
     private static String unquoteValue(Object value) {

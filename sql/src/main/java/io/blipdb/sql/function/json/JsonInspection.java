@@ -3,6 +3,7 @@ package io.blipdb.sql.function.json;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
@@ -60,16 +61,21 @@ public final class JsonInspection {
                 1,
                 call -> Derivation.of(SqlType.ofVarchar(17, Collation.UTF8MB4_BIN))
                         .apply(JsonArguments.asDocument(call, 0), (document, _) -> getTypeName(document)));
-        registry.define(
-                "json_valid",
-                1,
-                call -> Derivation.of(SqlType.PREDICATE)
-                        .apply(
-                                Operand.asValue(call.get(0)),
-                                (value, context) -> Logic.toValue(
-                                        value instanceof String text
-                                                ? isValidText(text, call, context)
-                                                : value instanceof JsonValue)));
+        registry.define("json_valid", 1, JsonInspection::bindValidity);
+    }
+
+    private static Expression bindValidity(Call call) {
+        SqlType type = call.getType(0);
+        if (type.isNumeric() || type.isTemporal() || type.hasMembers()) {
+            return new Constant(Logic.FALSE, SqlType.PREDICATE);
+        }
+        return Derivation.of(SqlType.PREDICATE)
+                .apply(
+                        Operand.asValue(call.get(0)),
+                        (value, context) -> Logic.toValue(
+                                value instanceof String text
+                                        ? isValidText(text, call, context)
+                                        : value instanceof JsonValue));
     }
 
     private static Expression bindExtract(Call call) {
@@ -129,7 +135,9 @@ public final class JsonInspection {
         return switch (value) {
             case JsonValue.Literal literal -> literal == JsonValue.Literal.NULL ? "NULL" : "BOOLEAN";
             case JsonValue.Numeric number ->
-                number.family() == TypeFamily.INTEGER && !NumericRange.BIGINT.contains(number.value())
+                number.unsigned()
+                                || (number.family() == TypeFamily.INTEGER
+                                        && !NumericRange.BIGINT.contains(number.value()))
                         ? "UNSIGNED INTEGER"
                         : number.family().name();
             case JsonValue.Text text -> text.typeName();

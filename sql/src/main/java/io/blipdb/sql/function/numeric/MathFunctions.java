@@ -63,13 +63,7 @@ public final class MathFunctions {
                 1,
                 call -> Derivation.of(SqlType.BIGINT).withInheritedNullability().apply(call.asDouble(0), (value, _) ->
                         (long) Math.signum(value)));
-        registry.define(
-                "bit_count",
-                1,
-                call -> Derivation.of(SqlType.BIGINT)
-                        .withInheritedNullability()
-                        .apply(BitwiseOperators.asIntegerOperand(call.get(0)), (bits, _) ->
-                                (long) Long.bitCount(bits)));
+        registry.define("bit_count", 1, call -> BitwiseOperators.createBitCount(call.get(0)));
         registry.define("rand", 0, 1, MathFunctions::bindRandom);
     }
 

@@ -3,6 +3,7 @@ package io.blipdb.sql.function.string;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
+import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
@@ -11,13 +12,16 @@ import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.operator.Conditionals;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
+import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.convert.Conversions;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -154,10 +158,13 @@ public final class EncodingFunctions {
     }
 
     private static Expression bindQuote(Call call) {
-        Collation collation = call.resolveCollation(0);
+        boolean isBinary = Conversions.isByteString(call.getType(0));
+        Collation collation = isBinary ? call.connectionCollation() : call.resolveCollation(0);
         Expression quoted = Derivation.of(SqlType.ofString(call.getDisplayLength(0) * 2 + 2, collation))
                 .apply(
-                        call.asString(0, collation),
+                        isBinary && collation != Collation.BINARY
+                                ? asValidText(call, collation.getCharacterSet())
+                                : call.asString(0, collation),
                         (text, context) -> call.checkResultLength(text.length() * 2L, context)
                                 ? "'"
                                         + text.replace("\\", "\\\\")
@@ -168,6 +175,20 @@ public final class EncodingFunctions {
                                 : null);
         return Conditionals.createCoalesce(
                 List.of(quoted, call.withDefault(1, "NULL").get(1)));
+    }
+
+    private static Operand<String> asValidText(Call call, CharacterSet characterSet) {
+        return call.asBytes(0).map((bytes, _) -> {
+            String text = characterSet.decode(bytes);
+            if (!Arrays.equals(bytes, characterSet.encode(text))) {
+                throw new SqlException(
+                        ErrorCode.CANNOT_CONVERT_STRING,
+                        Ascii.truncate(text, 64, "..."),
+                        "binary",
+                        characterSet.getName());
+            }
+            return text;
+        });
     }
 
     private static Expression bindFormat(Call call) {

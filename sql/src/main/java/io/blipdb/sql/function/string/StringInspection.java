@@ -135,16 +135,19 @@ public final class StringInspection {
         List<Expression> positions = IntStream.rangeClosed(1, call.size())
                 .<Expression>mapToObj(position -> new Constant((long) (position % call.size()), SqlType.BIGINT))
                 .toList();
-        boolean isNumeric = call.getType(0).isString()
-                && call.arguments().stream()
-                        .anyMatch(argument -> argument.type().isNumeric());
+        boolean isNumeric =
+                call.arguments().stream().anyMatch(argument -> argument.type().isNumeric());
+        SqlType textType = SqlType.LONGTEXT.withCollation(call.resolveCollation(0));
+        List<Expression> operands = call.arguments().stream()
+                .map(argument ->
+                        Coercions.coerceTo(argument, isNumeric ? Coercions.getNumericType(argument.type()) : textType))
+                .toList();
         return CachedValue.shareOperand(
-                isNumeric ? Coercions.coerceTo(call.get(0), SqlType.DOUBLE) : call.get(0),
+                operands.getFirst(),
                 target -> Conditionals.createCase(
-                        call.arguments().stream()
+                        operands.stream()
                                 .skip(1)
-                                .map(candidate ->
-                                        Comparisons.createLenient(ComparisonOperator.EQUAL, target, candidate))
+                                .map(candidate -> Comparisons.create(ComparisonOperator.EQUAL, target, candidate))
                                 .toList(),
                         positions));
     }

@@ -34,8 +34,10 @@ public final class CalendarFunctions {
                 1,
                 call -> Derivation.of(SqlType.DATE)
                         .apply(
-                                call.asDateTime(0),
-                                (value, _) -> YearMonth.from(value).atEndOfMonth()));
+                                TemporalOperands.asDateFields(call.get(0)),
+                                (value, _) -> ZeroDates.isZero(value)
+                                        ? null
+                                        : YearMonth.from(value).atEndOfMonth()));
         registry.define(
                 "datediff",
                 2,

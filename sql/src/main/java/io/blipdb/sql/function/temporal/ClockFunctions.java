@@ -89,7 +89,7 @@ public final class ClockFunctions {
                     .build(List.of(), (_, context) -> context.getStatementTime().getEpochSecond());
         }
         SqlType source = call.getType(0);
-        int scale = TemporalOperands.getScale(call.get(0));
+        int scale = TemporalOperands.getDateScale(call.get(0));
         return Derivation.of(scale == 0 ? SqlType.BIGINT : SqlType.ofDecimalDigits(12, scale))
                 .apply(Operand.asValue(call.get(0)), (value, context) -> {
                     long micros =

@@ -4,7 +4,6 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
-import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.type.Temporals;
@@ -89,7 +88,7 @@ public final class DateFormatting {
     static Expression createDateFormat(Call call, Expression date) {
         return deriveResult(call)
                 .apply(
-                        Operand.asDateTimeOrZero(date),
+                        TemporalOperands.asDateFields(date),
                         call.asText(1),
                         (value, format, _) -> formatFields(format, value.toLocalDate(), Temporals.getTimeOfDay(value)));
     }

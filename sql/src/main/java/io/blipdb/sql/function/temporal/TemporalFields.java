@@ -23,7 +23,9 @@ public final class TemporalFields {
 
     public static void registerAll(FunctionRegistry registry) {
         registry.define(
-                "year", 1, call -> Coercions.coerceTo(createExtract(IntervalUnit.YEAR, call.get(0)), SqlType.YEAR));
+                "year",
+                1,
+                call -> Coercions.coerceTo(createExtract(IntervalUnit.YEAR, call.get(0)), SqlType.COMPUTED_YEAR));
         registry.define("quarter", 1, call -> createExtract(IntervalUnit.QUARTER, call.get(0)));
         registry.define("month", 1, call -> createExtract(IntervalUnit.MONTH, call.get(0)));
         registry.define("day, dayofmonth", 1, call -> createExtract(IntervalUnit.DAY, call.get(0)));
@@ -86,7 +88,7 @@ public final class TemporalFields {
     private static Expression createDateField(Expression operand, ToIntFunction<LocalDate> field) {
         return Derivation.of(SqlType.BIGINT)
                 .apply(
-                        Operand.asDateTimeOrZero(operand),
+                        TemporalOperands.asDateFields(operand),
                         (value, _) -> ZeroDates.isZero(value) ? 0L : field.applyAsInt(value.toLocalDate()));
     }
 

@@ -11,16 +11,20 @@ import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.ZeroDates;
 import io.blipdb.sql.type.convert.Conversions;
+import io.blipdb.sql.type.convert.IrregularDate;
+import io.blipdb.sql.type.convert.NumericConversions;
+import io.blipdb.sql.type.convert.TemporalConversions;
 import io.blipdb.sql.type.convert.TemporalParser;
 import io.blipdb.sql.type.convert.TextFormat;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
+import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
 /** Properties and conversions of the arguments of temporal functions. */
-final class TemporalOperands {
+public final class TemporalOperands {
     private TemporalOperands() {}
 
     /** Returns the fractional second digits of {@code operand}. Those of a constant string are read from its text. */
@@ -32,6 +36,31 @@ final class TemporalOperands {
             }
         }
         return Temporals.getFractionScale(operand.type());
+    }
+
+    /** Like {@link #getScale} for an argument that must have a date. */
+    public static int getDateScale(Expression operand) {
+        return ConstantFolding.foldIfConstant(operand) instanceof Constant(String text, SqlType _)
+                        && TemporalParser.parseDateTime(text) == null
+                ? SqlType.MAX_TEMPORAL_SCALE
+                : getScale(operand);
+    }
+
+    /** Converts for a function that only reads fields, for which MySQL accepts the number 0 and zero parts under any SQL mode. */
+    static Operand<LocalDateTime> asDateFields(Expression operand) {
+        SqlType source = operand.type();
+        if (source.isTemporal()) {
+            return Operand.asDateTimeOrZero(operand);
+        }
+        return Operand.asValue(operand).map((value, context) -> {
+            IrregularDate irregular = TemporalConversions.parseIrregularDate(value, source, context);
+            if (irregular != null && irregular.hasZeroPart()) {
+                throw irregular.createError();
+            }
+            return TemporalConversions.isNumber(source) && NumericConversions.toDouble(value, source, context) == 0
+                    ? ZeroDates.DATETIME
+                    : TemporalConversions.toDateTime(value, source, context);
+        });
     }
 
     /** Converts to a {@code LocalDateTime} if the value has a date, and to a {@code Duration} otherwise. */

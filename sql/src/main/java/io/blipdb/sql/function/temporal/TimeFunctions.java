@@ -4,6 +4,7 @@ import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.expression.operator.Casts;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
@@ -35,16 +36,9 @@ public final class TimeFunctions {
                                 call.asDateTime(0),
                                 call.withDefault(1, Duration.ZERO).asTime(1),
                                 TimeFunctions::addTime));
-        registry.define("addtime", 2, call -> bindAddition(call, call.asTime(1)));
-        registry.define("subtime", 2, call -> bindAddition(call, call.asTime(1).map((time, _) -> time.negated())));
-        registry.define(
-                "timediff",
-                2,
-                call -> Derivation.of(SqlType.ofTime(getMaxScale(call)))
-                        .apply(
-                                TemporalOperands.asDateTimeOrTime(call.get(0)),
-                                TemporalOperands.asDateTimeOrTime(call.get(1)),
-                                TimeFunctions::subtractTimes));
+        registry.define("addtime", 2, call -> bindAddition(call, asAmount(call)));
+        registry.define("subtime", 2, call -> bindAddition(call, asAmount(call).map((time, _) -> time.negated())));
+        registry.define("timediff", 2, TimeFunctions::bindDifference);
         registry.define(
                 "time_to_sec",
                 1,
@@ -63,6 +57,24 @@ public final class TimeFunctions {
                 3,
                 call -> deriveTime(call, 2)
                         .apply(call.asLong(0), call.asLong(1), call.asDecimal(2), TimeFunctions::createTime));
+    }
+
+    /** A value with a date is no amount, although a temporal constant gives its time of day. */
+    private static Operand<Duration> asAmount(Call call) {
+        return call.getType(1).isTemporal() && !(call.get(1) instanceof RowValue)
+                ? call.asTime(1)
+                : TemporalOperands.asDateTimeOrTime(call.get(1))
+                        .map((value, _) -> value instanceof Duration time ? time : null);
+    }
+
+    private static Expression bindDifference(Call call) {
+        boolean hasOneDate =
+                (call.getType(0).kind() == TypeKind.DATE) != (call.getType(1).kind() == TypeKind.DATE);
+        return Derivation.of(SqlType.ofTime(getMaxScale(call)))
+                .apply(
+                        TemporalOperands.asDateTimeOrTime(call.get(0)),
+                        TemporalOperands.asDateTimeOrTime(call.get(1)),
+                        (end, start, context) -> hasOneDate ? null : subtractTimes(end, start, context));
     }
 
     private static Expression bindAddition(Call call, Operand<Duration> amount) {

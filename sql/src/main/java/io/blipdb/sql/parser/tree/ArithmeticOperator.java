@@ -12,5 +12,12 @@ public enum ArithmeticOperator {
     BITWISE_OR,
     BITWISE_XOR,
     SHIFT_LEFT,
-    SHIFT_RIGHT
+    SHIFT_RIGHT;
+
+    public boolean isBitwise() {
+        return switch (this) {
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, INTEGER_DIVIDE, MODULO -> false;
+            case BITWISE_AND, BITWISE_OR, BITWISE_XOR, SHIFT_LEFT, SHIFT_RIGHT -> true;
+        };
+    }
 }

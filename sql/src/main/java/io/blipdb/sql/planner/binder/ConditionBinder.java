@@ -148,16 +148,18 @@ final class ConditionBinder {
             return Restriction.NONE;
         }
         return Restriction.ofAll(List.of(
-                restrictToLimit(between.operand(), between.low(), true),
-                restrictToLimit(between.low(), between.operand(), false),
-                restrictToLimit(between.operand(), between.high(), false),
-                restrictToLimit(between.high(), between.operand(), true)));
+                restrictToLimit(between.operand(), between.low(), true, true),
+                restrictToLimit(between.low(), between.operand(), false, false),
+                restrictToLimit(between.operand(), between.high(), false, true),
+                restrictToLimit(between.high(), between.operand(), true, false)));
     }
 
-    private Restriction restrictToLimit(ExpressionNode column, ExpressionNode limit, boolean isLower) {
+    private Restriction restrictToLimit(
+            ExpressionNode column, ExpressionNode limit, boolean isLower, boolean isColumnTested) {
         return restrictColumn(column, type -> {
-            Expression value =
-                    ComparisonOperands.tolerateInvalidDate(scope.bindExpression(limit), new RowValue(0, type, true));
+            RowValue other = new RowValue(0, type, true);
+            Expression value = ComparisonOperands.tolerateInvalidDate(scope.bindExpression(limit), other);
+            value = isColumnTested ? value : ComparisonOperands.keepOwnType(value, other);
             return Optional.ofNullable(IndexProbe.create(type, value, false))
                     .map(probe -> IntervalCondition.ofBound(probe, isLower, true));
         });

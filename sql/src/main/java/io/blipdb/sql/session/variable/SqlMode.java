@@ -27,11 +27,12 @@ public record SqlMode(ImmutableSet<String> flags) {
             "STRICT_ALL_TABLES",
             "NO_ZERO_IN_DATE",
             "NO_ZERO_DATE",
+            "ALLOW_INVALID_DATES",
             "ERROR_FOR_DIVISION_BY_ZERO",
             "TRADITIONAL",
             "NO_ENGINE_SUBSTITUTION");
-    private static final ImmutableSet<String> UNSUPPORTED_FLAGS = ImmutableSet.of(
-            "ALLOW_INVALID_DATES", "HIGH_NOT_PRECEDENCE", "PAD_CHAR_TO_FULL_LENGTH", "TIME_TRUNCATE_FRACTIONAL");
+    private static final ImmutableSet<String> UNSUPPORTED_FLAGS =
+            ImmutableSet.of("HIGH_NOT_PRECEDENCE", "PAD_CHAR_TO_FULL_LENGTH", "TIME_TRUNCATE_FRACTIONAL");
     /** Dumps of MariaDB and MySQL 5.7 name this flag. It describes the only behaviour that GRANT has. */
     private static final String NO_AUTO_CREATE_USER = "NO_AUTO_CREATE_USER";
 

@@ -26,6 +26,8 @@ final class JsonCodec {
     private static final byte OBJECT = 9;
     private static final int LONG_COUNT_MARKER = 0xFF;
 
+    private static final String UNSIGNED_PREFIX = "+";
+
     private JsonCodec() {}
 
     static byte[] encodeDocument(JsonValue document) {
@@ -62,7 +64,8 @@ final class JsonCodec {
         }
         switch (value) {
             case JsonValue.Literal _ -> {}
-            case JsonValue.Numeric number -> writeString(output, number.value().toString());
+            case JsonValue.Numeric number ->
+                writeString(output, (number.unsigned() ? UNSIGNED_PREFIX : "") + number.value());
             case JsonValue.Text text -> {
                 writeString(output, text.value());
                 if (tag == TYPED_STRING) {
@@ -120,7 +123,8 @@ final class JsonCodec {
     }
 
     private static JsonValue readNumber(ByteBuffer input, TypeFamily family) {
-        return new JsonValue.Numeric(new BigDecimal(readString(input)), family);
+        String text = readString(input);
+        return new JsonValue.Numeric(new BigDecimal(text), family, text.startsWith(UNSIGNED_PREFIX));
     }
 
     private static String readString(ByteBuffer input) {

@@ -93,13 +93,15 @@ public final class Conversions {
                     source.kind() == TypeKind.BIT ? "BIT" : "BLOB");
         }
         if (source.isNumeric()) {
-            return new JsonValue.Numeric(NumericConversions.toDecimal(value, source, context), source.family());
+            return new JsonValue.Numeric(
+                    NumericConversions.toDecimal(value, source, context),
+                    source.family(),
+                    source.unsigned() && source.family() == TypeFamily.INTEGER);
         }
         if (source.isTemporal()) {
             String text = TextFormat.formatValue(
                     SqlType.of(source.kind(), 0, SqlType.MAX_TEMPORAL_SCALE), value, context.getTimeZone());
-            return new JsonValue.Text(
-                    text, (source.kind() == TypeKind.TIMESTAMP ? TypeKind.DATETIME : source.kind()).name());
+            return new JsonValue.Text(text, source.kind().name());
         }
         return new JsonValue.Text((String) value);
     }

@@ -1,7 +1,6 @@
 package io.blipdb.sql.type.convert;
 
 import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeKind;
@@ -24,8 +23,6 @@ final class TemporalAssignment {
     /** MySQL stores a blank string, or a number with a signed exponent, as midnight without a warning. */
     private static final Pattern IGNORED_TIME = Pattern.compile("\\s*|[\\d.]+[eE][+-]\\d+");
 
-    private static final Pattern PARTIAL_DATE = Pattern.compile("\\d{4}-(00-\\d\\d|\\d\\d-00)");
-
     private TemporalAssignment() {}
 
     /** Converts for a DATE, DATETIME or TIMESTAMP column. */
@@ -33,12 +30,8 @@ final class TemporalAssignment {
         SqlType target = assigned.target();
         TemporalParser.Result<LocalDateTime> parsed =
                 TemporalConversions.parseDateTime(assigned.value(), assigned.source(), assigned.context());
-        if (parsed == null
-                && target.kind() != TypeKind.TIMESTAMP
-                && !assigned.context().hasSqlMode("NO_ZERO_IN_DATE")
-                && PARTIAL_DATE.matcher(assigned.getText()).lookingAt()) {
-            // MySQL stores this value, so the zero date in its place would lose data of a restored dump.
-            throw SqlException.unsupported("a date with a zero month or day in column " + assigned.columnName());
+        if (parsed == null && target.kind() != TypeKind.TIMESTAMP) {
+            TemporalConversions.refuseIrregularDate(assigned.value(), assigned.source(), assigned.context());
         }
         if (parsed == null || parsed.isTruncated()) {
             reportInvalid(

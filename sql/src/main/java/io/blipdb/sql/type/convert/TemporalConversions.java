@@ -1,5 +1,7 @@
 package io.blipdb.sql.type.convert;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Comparators;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.type.ConversionContext;
@@ -30,6 +32,9 @@ public final class TemporalConversions {
     public static TemporalParser.@Nullable Result<LocalDateTime> parseAndReport(
             Object value, SqlType source, ConversionContext context) {
         TemporalParser.Result<LocalDateTime> parsed = parseDateTime(value, source, context);
+        if (parsed == null) {
+            refuseIrregularDate(value, source, context);
+        }
         if (parsed == null || (!source.isTemporal() && isForbiddenZero(parsed.value(), context))) {
             context.reportInvalidData(
                     ErrorCode.INCORRECT_TEMPORAL_VALUE, "datetime", Conversions.toUnquotedText(value, source, context));
@@ -48,6 +53,7 @@ public final class TemporalConversions {
         TemporalParser.Result<Duration> parsed = parseTime(value, source, context);
         if (parsed != null
                 && (value instanceof JsonValue.Numeric
+                        || (value instanceof JsonValue && parsed.isTruncated())
                         || (source.isNumeric() && !clampTime(parsed.value()).equals(parsed.value())))) {
             parsed = null;
         }
@@ -83,10 +89,36 @@ public final class TemporalConversions {
             return new TemporalParser.Result<>(
                     convertTemporal(value, context), source.kind() != TypeKind.DATE, source.scale(), false);
         }
-        String text = source.isNumeric()
+        return TemporalParser.parseZonedDateTime(toDateText(value, source, context), context.getTimeZone());
+    }
+
+    public static @Nullable IrregularDate parseIrregularDate(Object value, SqlType source, ConversionContext context) {
+        return TemporalParser.parseIrregularDate(toDateText(value, source, context));
+    }
+
+    /** Throws error 1235 if MySQL would accept {@code value}, so that NULL or the zero date would be a wrong result. */
+    static void refuseIrregularDate(Object value, SqlType source, ConversionContext context) {
+        IrregularDate date = parseIrregularDate(value, source, context);
+        if (date != null && date.isAllowed(context)) {
+            throw date.createError();
+        }
+    }
+
+    private static String toDateText(Object value, SqlType source, ConversionContext context) {
+        return isNumber(source)
                 ? formatNumericDate(NumericConversions.toDecimal(value, source, context))
+                : toText(value, source, context);
+    }
+
+    private static String toText(Object value, SqlType source, ConversionContext context) {
+        return Conversions.isByteString(source)
+                ? new String(Conversions.toBytes(value, source, context), UTF_8)
                 : Conversions.toUnquotedText(value, source, context);
-        return TemporalParser.parseZonedDateTime(text, context.getTimeZone());
+    }
+
+    /** Returns whether the digits of a value are read as temporal fields. A BIT value is read as a string. */
+    public static boolean isNumber(SqlType source) {
+        return source.isNumeric() && !Conversions.isByteString(source);
     }
 
     static TemporalParser.@Nullable Result<Duration> parseTime(
@@ -97,9 +129,9 @@ public final class TemporalConversions {
                     : Temporals.getTimeOfDay(convertTemporal(value, context));
             return new TemporalParser.Result<>(time, true, source.scale(), false);
         }
-        String text = source.isNumeric()
+        String text = isNumber(source)
                 ? NumericConversions.toDecimal(value, source, context).toPlainString()
-                : Conversions.toUnquotedText(value, source, context);
+                : toText(value, source, context);
         return TemporalParser.parseTime(text, context.getTimeZone());
     }
 
@@ -132,6 +164,9 @@ public final class TemporalConversions {
     /** Restores the leading zeros that a date loses as a number. */
     private static String formatNumericDate(BigDecimal number) {
         String digits = number.toBigInteger().toString();
+        if (digits.length() < "MDD".length() && !digits.equals("0")) {
+            return "";
+        }
         for (int length : NUMERIC_DATE_LENGTHS) {
             if (number.signum() >= 0 && digits.length() <= length) {
                 return "0".repeat(length - digits.length()) + (length > 8 ? number.toPlainString() : digits);

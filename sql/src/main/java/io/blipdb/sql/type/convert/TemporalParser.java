@@ -34,6 +34,7 @@ public final class TemporalParser {
     private final String text;
     private int position;
     private int scale;
+    private @Nullable IrregularDate irregularDate;
 
     private TemporalParser(String text) {
         this.text = text.strip();
@@ -42,6 +43,11 @@ public final class TemporalParser {
     /** Returns null if {@code text} is not a valid date. All zeros give {@link ZeroDates#DATETIME}. */
     public static @Nullable Result<LocalDateTime> parseDateTime(String text) {
         return new TemporalParser(text).readDateTime();
+    }
+
+    static @Nullable IrregularDate parseIrregularDate(String text) {
+        TemporalParser parser = new TemporalParser(text);
+        return parser.readDateTime() == null ? parser.irregularDate : null;
     }
 
     /** Also accepts a trailing UTC offset such as {@code +05:30}, and then converts the value to {@code timeZone}. */
@@ -108,7 +114,7 @@ public final class TemporalParser {
                 : new Result<>(value, fieldCount > DATE_FIELD_COUNT, scale, position < text.length());
     }
 
-    private static @Nullable LocalDateTime createDateTime(int[] fields, boolean hasTwoDigitYear, long micros) {
+    private @Nullable LocalDateTime createDateTime(int[] fields, boolean hasTwoDigitYear, long micros) {
         if ((fields[0] | fields[1] | fields[2] | fields[3] | fields[4] | fields[5] | micros) == 0) {
             return ZeroDates.DATETIME;
         }
@@ -118,6 +124,8 @@ public final class TemporalParser {
                     .plusNanos(micros * Temporals.NANOS_PER_MICRO);
             return value.getYear() <= Temporals.MAX_YEAR ? value : null;
         } catch (DateTimeException _) {
+            boolean isTimeValid = fields[3] < 24 && fields[4] < 60 && fields[5] < 60;
+            irregularDate = isTimeValid ? IrregularDate.ofFields(year, fields[1], fields[2]) : null;
             return null;
         }
     }

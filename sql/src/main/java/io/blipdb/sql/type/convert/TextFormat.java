@@ -68,7 +68,7 @@ public final class TextFormat {
     }
 
     private static String formatInteger(SqlType type, long value) {
-        if (value == 0 && type.kind() == TypeKind.YEAR) {
+        if (value == 0 && type.equals(SqlType.YEAR)) {
             return "0000";
         }
         return type.unsigned() ? Long.toUnsignedString(value) : Long.toString(value);

@@ -5,6 +5,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.NumericRange;
+import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -21,6 +22,10 @@ import tools.jackson.core.json.JsonFactory;
 
 /** Parses JSON text. */
 public final class JsonReader {
+    /** MySQL's parser reads any larger integer as unsigned. */
+    private static final BigDecimal MAX_SIGNED_INTEGER =
+            NumericRange.of(SqlType.INT_UNSIGNED).maximum();
+
     private static final JsonFactory FACTORY = new JsonFactory();
 
     private static final CharMatcher VALUE_DELIMITER = CharMatcher.anyOf(",[{").precomputed();
@@ -100,13 +105,13 @@ public final class JsonReader {
         if (parser.currentToken() == JsonToken.VALUE_NUMBER_INT) {
             BigDecimal integer = parser.getDecimalValue();
             if (NumericRange.BIGINT.contains(integer) || NumericRange.BIGINT_UNSIGNED.contains(integer)) {
-                return new JsonValue.Numeric(integer, TypeFamily.INTEGER);
+                return new JsonValue.Numeric(integer, TypeFamily.INTEGER, integer.compareTo(MAX_SIGNED_INTEGER) > 0);
             }
         }
         double number = parser.getDoubleValue();
         if (Double.isInfinite(number)) {
             throw new StreamReadException(parser, "number exceeds the range of DOUBLE");
         }
-        return new JsonValue.Numeric(BigDecimal.valueOf(number), TypeFamily.DOUBLE);
+        return new JsonValue.Numeric(BigDecimal.valueOf(number), TypeFamily.DOUBLE, false);
     }
 }

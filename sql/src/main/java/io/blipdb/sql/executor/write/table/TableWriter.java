@@ -18,6 +18,7 @@ import io.blipdb.sql.executor.write.constraint.KeyConflict;
 import io.blipdb.sql.executor.write.constraint.ParentCheck;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,8 @@ public final class TableWriter {
         this.primaryKeyMask =
                 table.getLayout().getColumnMask(table.getPrimaryIndex().getColumnPositions());
         this.secondaryIndexes = layout.getSecondaryLayouts().stream()
+                // InnoDB checks the indexes in the order of their creation, which decides the reported duplicate.
+                .sorted(Comparator.comparingInt(index -> index.getIndex().keyspaceId()))
                 .map(index -> new SecondaryIndex(
                         index, table.getLayout().getColumnMask(index.getIndex().getColumnPositions())))
                 .toList();
@@ -188,7 +191,7 @@ public final class TableWriter {
     /** InnoDB checks a foreign key on reaching its index, so a missing parent can precede a duplicate key. */
     private KeyConflict reportConflict(IndexLayout index, byte[] key, @Nullable Object[] row, WriteContext context) {
         for (ParentCheck check : parentChecks) {
-            if (check.precedesIndex(layout.getIndexLayouts().indexOf(index)) && context.checksForeignKeys()) {
+            if (check.precedesIndex(index.getIndex()) && context.checksForeignKeys()) {
                 check.requireParent(row, context.getTransaction());
             }
         }
