@@ -12,6 +12,9 @@ public final class Payloads {
     /** Longer messages are split, so that no entry delays the other origins' entries. */
     public static final int MAX_FRAGMENT_DATA_BYTES = 128 << 10;
 
+    /** From this size on, a fragment's time on a link matters. */
+    public static final int LARGE_FRAGMENT_DATA_BYTES = 16 << 10;
+
     static final byte MEMBERSHIP = 1;
     private static final byte EPOCH_START = 2;
     private static final byte FRAGMENT = 3;
@@ -58,15 +61,20 @@ public final class Payloads {
         return message.array();
     }
 
-    /** Returns the header of {@code fragment}, for a member that gets the data from the origin. */
+    /** Returns the header of {@code fragment}, for a member that gets the data from the origin. One more byte marks a large fragment. */
     public static byte[] createReference(byte[] fragment) {
-        byte[] reference = Arrays.copyOf(fragment, DATA_OFFSET);
+        byte[] reference = Arrays.copyOf(fragment, isLarge(fragment) ? DATA_OFFSET + 1 : DATA_OFFSET);
         reference[FLAGS_OFFSET] = REFERENCE_FLAG;
         return reference;
     }
 
     public static boolean isReference(byte[] payload) {
         return isFragment(payload) && payload[FLAGS_OFFSET] == REFERENCE_FLAG;
+    }
+
+    /** Returns whether {@code fragment} is large, or is a reference to a large one. */
+    public static boolean isLarge(byte[] fragment) {
+        return getDataSizeBytes(fragment) >= (isReference(fragment) ? 1 : LARGE_FRAGMENT_DATA_BYTES);
     }
 
     public static boolean isMembership(byte[] payload) {

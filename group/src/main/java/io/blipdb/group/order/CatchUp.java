@@ -1,5 +1,7 @@
 package io.blipdb.group.order;
 
+import io.blipdb.group.format.Epochs;
+
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Role;
@@ -75,8 +77,7 @@ public final class CatchUp {
     }
 
     public void onPathChanged(int memberId) {
-        streamIntact = false;
-        window.cancelRequests(memberId);
+        streamIntact &= memberId != Epochs.getOwnerId(replica.getPromisedEpoch()); window.cancelRequests(memberId);
     }
 
     public void onSnapshotInstalled() {

@@ -91,7 +91,7 @@ final class DeliveryFilter {
         }
         List<byte[]> fragments = collectFragment(originId, fragment);
         counters[originId]++;
-        Object context = originId == localId ? outbox.onDelivered(fragment) : null;
+        Object context = originId == localId ? outbox.onDelivered(entry.seqno(), fragment) : null;
         if (fragments == null) {
             return null;
         }

@@ -38,6 +38,10 @@ public final class Fitness {
         return (fitness & SENDER_REQUIREMENTS) == SENDER_REQUIREMENTS;
     }
 
+    static boolean isKeepingUp(int fitness) {
+        return isHealthy(fitness) && (fitness & CAUGHT_UP) != 0;
+    }
+
     static boolean isHealthy(int fitness) {
         return (fitness & HEALTHY) != 0;
     }

@@ -20,8 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox {
     /** A message is accepted while less than this is waiting, so the bound is this plus one message. */
     private static final long MAX_WAITING_BYTES = 512 << 20;
-    /** A large message keeps its window full, and later entries wait for that much on every link. */
-    private static final int LARGE_MESSAGE_WINDOW_BYTES = 768 << 10;
+    
 
     private record Broadcast(byte[] payload, Object context) {}
 
@@ -30,7 +29,8 @@ public final class Outbox {
     private final Deque<Broadcast> waiting = new ArrayDeque<>();
     private final ConditionTimer probeTimer;
     private SendWindow window = new SendWindow();
-    private long joinViewId = Session.NONE;
+    private LargeFragmentWindow largeFragments;
+ private long joinViewId = Session.NONE;
     private long waitingBytes;
     private int firstWaitingOffset;
     private int windowLimitBytes = AdmissionControl.MAX_WINDOW_BYTES;
@@ -39,7 +39,7 @@ public final class Outbox {
 
     public Outbox(NodeContext context, GroupListener listener) {
         this.context = context;
-        this.listener = listener;
+        this.listener = listener; this.largeFragments = new LargeFragmentWindow(context);
         this.probeTimer = new ConditionTimer(context.clock());
     }
 
@@ -69,8 +69,7 @@ public final class Outbox {
         waiting.clear();
         waitingBytes = 0;
         firstWaitingOffset = 0;
-        window = new SendWindow();
-        joinViewId = Session.NONE;
+        window = new SendWindow(); largeFragments = new LargeFragmentWindow(context); joinViewId = Session.NONE;
     }
 
     public void addBroadcast(byte[] payload, Object broadcastContext) {
@@ -142,12 +141,12 @@ public final class Outbox {
 
     /** Releases a delivered local {@code fragment}, and returns its message's context if it is the last one. */
     @Nullable
-    Object onDelivered(byte[] fragment) {
+    Object onDelivered(long seqno, byte[] fragment) {
         if (Payloads.getJoinViewId(fragment) != joinViewId) {
             return null;
         }
         probeTimer.reset();
-        return window.removeDelivered(Payloads.getCounter(fragment)).context();
+        SendWindow.Fragment delivered = window.removeDelivered(Payloads.getCounter(fragment)); largeFragments.onDelivered(delivered, seqno); return delivered.context();
     }
 
     /** An impaired origin sends to the sequencer alone, since everyone would wait for payloads that it sent late. */
@@ -183,14 +182,14 @@ public final class Outbox {
     }
 
     private void fillWindow() {
-        while (!waiting.isEmpty() && window.getSizeBytes() < getWindowLimitBytes()) {
+        largeFragments.releaseFragments(); while (!waiting.isEmpty() && hasRoomForNextFragment()) {
             byte[] fragment = Payloads.createFragment(
                     context.config().localId(),
                     joinViewId,
                     window.getNextCounter(),
                     waiting.getFirst().payload(),
                     firstWaitingOffset);
-            boolean last = Payloads.isLastFragment(fragment);
+            largeFragments.onCreated(fragment); boolean last = Payloads.isLastFragment(fragment);
             waitingBytes -= Payloads.getDataSizeBytes(fragment);
             firstWaitingOffset = last ? 0 : firstWaitingOffset + Payloads.getDataSizeBytes(fragment);
             window.addFragment(
@@ -200,9 +199,9 @@ public final class Outbox {
         }
     }
 
-    private int getWindowLimitBytes() {
-        return firstWaitingOffset == 0 ? windowLimitBytes : Math.min(windowLimitBytes, LARGE_MESSAGE_WINDOW_BYTES);
-    }
+    private boolean hasRoomForNextFragment() {
+ boolean isLarge = waiting.getFirst().payload().length - firstWaitingOffset >= Payloads.LARGE_FRAGMENT_DATA_BYTES;
+ return window.getSizeBytes() < windowLimitBytes && (!isLarge || largeFragments.hasRoom()); }
 
     private void observeLog() {
         LogEntry entry = context.replica().getLastLocalFragment();

@@ -1,26 +1,28 @@
 package io.blipdb.group.order;
 
+import java.util.List;
+
 import io.blipdb.group.format.Payloads;
 import io.blipdb.group.log.LogEntry;
 import java.util.LinkedHashMap;
-import java.util.List;
 
 /** Holds the fragments that origins have sent until the sequencer's references to them arrive. */
 final class PayloadCache {
     private static final long MAX_SIZE_BYTES = 16 << 20;
 
-    private record FragmentId(int originId, long joinViewId, long counter) {
-        FragmentId(byte[] fragment) {
-            this(Payloads.getOriginId(fragment), Payloads.getJoinViewId(fragment), Payloads.getCounter(fragment));
+    /** The epoch counts, because around a handover both sequencers may refer to one fragment. */
+    private record FragmentId(long epoch, int originId, long joinViewId, long counter) {
+        FragmentId(long epoch, byte[] fragment) {
+            this(epoch, Payloads.getOriginId(fragment), Payloads.getJoinViewId(fragment), Payloads.getCounter(fragment));
         }
     }
 
     private final LinkedHashMap<FragmentId, byte[]> fragments = new LinkedHashMap<>();
     private long sizeBytes;
 
-    void addFragments(List<byte[]> newFragments) {
+    void addFragments(long epoch, List<byte[]> newFragments) {
         for (byte[] fragment : newFragments) {
-            sizeBytes += fragments.put(new FragmentId(fragment), fragment) == null ? fragment.length : 0;
+            sizeBytes += fragments.put(new FragmentId(epoch, fragment), fragment) == null ? fragment.length : 0;
         }
         while (sizeBytes > MAX_SIZE_BYTES) {
             sizeBytes -= fragments.pollFirstEntry().getValue().length;
@@ -30,7 +32,7 @@ final class PayloadCache {
     /** Returns {@code entry} with the fragment that it refers to, which leaves the cache, or else unchanged. */
     LogEntry resolveEntry(LogEntry entry) {
         byte[] fragment =
-                Payloads.isReference(entry.payload()) ? fragments.remove(new FragmentId(entry.payload())) : null;
+                Payloads.isReference(entry.payload()) ? fragments.remove(new FragmentId(entry.epoch(), entry.payload())) : null;
         if (fragment == null) {
             return entry;
         }

@@ -44,7 +44,7 @@ final class ProtocolCore implements HostedProtocol {
         heartbeats.requestHeartbeat();
         components.outbox.onPathChanged(memberId);
         components.catchUp.onPathChanged(memberId);
-        components.resolver.onPathChanged();
+        components.resolver.onPathChanged(memberId);
         components.barrier.onPathChanged();
     }
 

@@ -1,0 +1,62 @@
+package io.blipdb.group.order;
+
+import io.blipdb.group.format.Payloads;
+import io.blipdb.group.state.NodeContext;
+import io.blipdb.group.state.Peer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Paces an origin's large fragments, which alone can fill a link. A fragment stays in the window until every working
+ * member has it, not just a quorum, or the queue on the slowest link would grow without a bound. A member can extend
+ * that stay by half a handover timeout at most.
+ */
+final class LargeFragmentWindow {
+    private static final int MIN_BYTES = 2 * Payloads.MAX_FRAGMENT_DATA_BYTES;
+    private static final int MAX_BYTES = 1 << 20;
+
+    private record DeliveredFragment(long seqno, int sizeBytes, long createdNanos, long deliveredNanos) {}
+
+    private final NodeContext context;
+    private final DelayWindow limit;
+    private final Deque<DeliveredFragment> deliveredFragments = new ArrayDeque<>();
+    private long sizeBytes;
+
+    LargeFragmentWindow(NodeContext context) {
+        this.context = context;
+        this.limit = new DelayWindow(context.clock(), MIN_BYTES, MAX_BYTES);
+    }
+
+    boolean hasRoom() {
+        return sizeBytes < limit.computeLimitBytes();
+    }
+
+    void onCreated(byte[] fragment) {
+        sizeBytes += Payloads.isLarge(fragment) ? fragment.length : 0;
+    }
+
+    void onDelivered(SendWindow.Fragment fragment, long seqno) {
+        if (Payloads.isLarge(fragment.payload())) {
+            deliveredFragments.add(new DeliveredFragment(
+                    seqno, fragment.payload().length, fragment.createdNanos(), context.clock().getNowNanos()));
+        }
+    }
+
+    void releaseFragments() {
+        while (!deliveredFragments.isEmpty() && !isAwaited(deliveredFragments.getFirst())) {
+            DeliveredFragment fragment = deliveredFragments.removeFirst();
+            sizeBytes -= fragment.sizeBytes();
+            limit.recordCompletion(fragment.sizeBytes(), fragment.createdNanos());
+        }
+    }
+
+    private boolean isAwaited(DeliveredFragment fragment) {
+        return !context.clock().hasElapsed(fragment.deliveredNanos(), context.timeouts().handoverNanos() / 2)
+                && context.peers().getRemotes().stream()
+                        .anyMatch(peer -> peer.getAcknowledged().seqno() < fragment.seqno() && isWorking(peer));
+    }
+
+    private boolean isWorking(Peer peer) {
+        return peer.isHeard() && Fitness.isKeepingUp(peer.getStatus().fitness());
+    }
+}
