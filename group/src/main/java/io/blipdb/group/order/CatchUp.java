@@ -1,7 +1,6 @@
 package io.blipdb.group.order;
 
 import io.blipdb.group.format.Epochs;
-
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Role;
@@ -77,7 +76,8 @@ public final class CatchUp {
     }
 
     public void onPathChanged(int memberId) {
-        streamIntact &= memberId != Epochs.getOwnerId(replica.getPromisedEpoch()); window.cancelRequests(memberId);
+        streamIntact &= memberId != Epochs.getOwnerId(replica.getPromisedEpoch());
+        window.cancelRequests(memberId);
     }
 
     public void onSnapshotInstalled() {

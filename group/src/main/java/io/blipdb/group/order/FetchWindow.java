@@ -16,20 +16,22 @@ final class FetchWindow {
     private static final int MAX_TIMEOUT_SHIFT = 4;
 
     private static final int REPLY_BYTES = Message.Entries.TARGET_SIZE_BYTES / 2;
-private static final int MIN_WINDOW_BYTES = 4 * REPLY_BYTES;
+    private static final int MIN_WINDOW_BYTES = 4 * REPLY_BYTES;
 
-private record Request(int sourceId, long fromSeqno, long toSeqno, long sentNanos) {}
+    private record Request(int sourceId, long fromSeqno, long toSeqno, long sentNanos) {}
 
     private final NodeContext context;
     private final List<Request> requests = new ArrayList<>();
     private final long[] replyNanos = new long[Member.ID_LIMIT];
     private final long[] timedOutNanos = new long[Member.ID_LIMIT];
-    private final DelayWindow delayWindow; private int limit = MAX_REQUEST_COUNT;
+    private final DelayWindow delayWindow;
+    private int limit = MAX_REQUEST_COUNT;
     private int timeoutShift;
     private int averageEntryBytes = 1024;
 
     FetchWindow(NodeContext context) {
-        this.context = context; this.delayWindow = new DelayWindow(context.clock(), MIN_WINDOW_BYTES, MAX_REQUEST_COUNT * REPLY_BYTES);
+        this.context = context;
+        this.delayWindow = new DelayWindow(context.clock(), MIN_WINDOW_BYTES, MAX_REQUEST_COUNT * REPLY_BYTES);
         Arrays.fill(timedOutNanos, ProtocolClock.NEVER);
     }
 
@@ -54,14 +56,16 @@ private record Request(int sourceId, long fromSeqno, long toSeqno, long sentNano
     void onReply(Peer source, Message.Entries reply) {
         replyNanos[source.getId()] = context.clock().getNowNanos();
         int sizeBytes = reply.computeSizeBytes();
-averageEntryBytes = (averageEntryBytes + sizeBytes / reply.entries().size()) / 2;
-for (Request request : requests) {
- if (request.sourceId() == source.getId() && request.fromSeqno() == reply.getFirstSeqno()) {
-  requests.remove(request);
-  delayWindow.recordCompletion(sizeBytes, request.sentNanos());
-  limit = Math.min(MAX_REQUEST_COUNT, limit + 1);
-  timeoutShift = limit == MAX_REQUEST_COUNT ? 0 : timeoutShift;
-  return; } }
+        averageEntryBytes = (averageEntryBytes + sizeBytes / reply.entries().size()) / 2;
+        for (Request request : requests) {
+            if (request.sourceId() == source.getId() && request.fromSeqno() == reply.getFirstSeqno()) {
+                requests.remove(request);
+                delayWindow.recordCompletion(sizeBytes, request.sentNanos());
+                limit = Math.min(MAX_REQUEST_COUNT, limit + 1);
+                timeoutShift = limit == MAX_REQUEST_COUNT ? 0 : timeoutShift;
+                return;
+            }
+        }
     }
 
     void cancelRequests(int sourceId) {

@@ -38,7 +38,10 @@ final class LargeFragmentWindow {
     void onDelivered(SendWindow.Fragment fragment, long seqno) {
         if (Payloads.isLarge(fragment.payload())) {
             deliveredFragments.add(new DeliveredFragment(
-                    seqno, fragment.payload().length, fragment.createdNanos(), context.clock().getNowNanos()));
+                    seqno,
+                    fragment.payload().length,
+                    fragment.createdNanos(),
+                    context.clock().getNowNanos()));
         }
     }
 
@@ -51,7 +54,9 @@ final class LargeFragmentWindow {
     }
 
     private boolean isAwaited(DeliveredFragment fragment) {
-        return !context.clock().hasElapsed(fragment.deliveredNanos(), context.timeouts().handoverNanos() / 2)
+        return !context.clock()
+                        .hasElapsed(
+                                fragment.deliveredNanos(), context.timeouts().handoverNanos() / 2)
                 && context.peers().getRemotes().stream()
                         .anyMatch(peer -> peer.getAcknowledged().seqno() < fragment.seqno() && isWorking(peer));
     }

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox {
     /** A message is accepted while less than this is waiting, so the bound is this plus one message. */
     private static final long MAX_WAITING_BYTES = 512 << 20;
-    
 
     private record Broadcast(byte[] payload, Object context) {}
 
@@ -30,7 +29,7 @@ public final class Outbox {
     private final ConditionTimer probeTimer;
     private SendWindow window = new SendWindow();
     private LargeFragmentWindow largeFragments;
- private long joinViewId = Session.NONE;
+    private long joinViewId = Session.NONE;
     private long waitingBytes;
     private int firstWaitingOffset;
     private int windowLimitBytes = AdmissionControl.MAX_WINDOW_BYTES;
@@ -39,7 +38,8 @@ public final class Outbox {
 
     public Outbox(NodeContext context, GroupListener listener) {
         this.context = context;
-        this.listener = listener; this.largeFragments = new LargeFragmentWindow(context);
+        this.listener = listener;
+        this.largeFragments = new LargeFragmentWindow(context);
         this.probeTimer = new ConditionTimer(context.clock());
     }
 
@@ -69,7 +69,9 @@ public final class Outbox {
         waiting.clear();
         waitingBytes = 0;
         firstWaitingOffset = 0;
-        window = new SendWindow(); largeFragments = new LargeFragmentWindow(context); joinViewId = Session.NONE;
+        window = new SendWindow();
+        largeFragments = new LargeFragmentWindow(context);
+        joinViewId = Session.NONE;
     }
 
     public void addBroadcast(byte[] payload, Object broadcastContext) {
@@ -146,7 +148,9 @@ public final class Outbox {
             return null;
         }
         probeTimer.reset();
-        SendWindow.Fragment delivered = window.removeDelivered(Payloads.getCounter(fragment)); largeFragments.onDelivered(delivered, seqno); return delivered.context();
+        SendWindow.Fragment delivered = window.removeDelivered(Payloads.getCounter(fragment));
+        largeFragments.onDelivered(delivered, seqno);
+        return delivered.context();
     }
 
     /** An impaired origin sends to the sequencer alone, since everyone would wait for payloads that it sent late. */
@@ -182,14 +186,16 @@ public final class Outbox {
     }
 
     private void fillWindow() {
-        largeFragments.releaseFragments(); while (!waiting.isEmpty() && hasRoomForNextFragment()) {
+        largeFragments.releaseFragments();
+        while (!waiting.isEmpty() && hasRoomForNextFragment()) {
             byte[] fragment = Payloads.createFragment(
                     context.config().localId(),
                     joinViewId,
                     window.getNextCounter(),
                     waiting.getFirst().payload(),
                     firstWaitingOffset);
-            largeFragments.onCreated(fragment); boolean last = Payloads.isLastFragment(fragment);
+            largeFragments.onCreated(fragment);
+            boolean last = Payloads.isLastFragment(fragment);
             waitingBytes -= Payloads.getDataSizeBytes(fragment);
             firstWaitingOffset = last ? 0 : firstWaitingOffset + Payloads.getDataSizeBytes(fragment);
             window.addFragment(
@@ -200,8 +206,10 @@ public final class Outbox {
     }
 
     private boolean hasRoomForNextFragment() {
- boolean isLarge = waiting.getFirst().payload().length - firstWaitingOffset >= Payloads.LARGE_FRAGMENT_DATA_BYTES;
- return window.getSizeBytes() < windowLimitBytes && (!isLarge || largeFragments.hasRoom()); }
+        boolean isLarge =
+                waiting.getFirst().payload().length - firstWaitingOffset >= Payloads.LARGE_FRAGMENT_DATA_BYTES;
+        return window.getSizeBytes() < windowLimitBytes && (!isLarge || largeFragments.hasRoom());
+    }
 
     private void observeLog() {
         LogEntry entry = context.replica().getLastLocalFragment();

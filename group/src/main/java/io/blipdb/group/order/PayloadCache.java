@@ -1,10 +1,9 @@
 package io.blipdb.group.order;
 
-import java.util.List;
-
 import io.blipdb.group.format.Payloads;
 import io.blipdb.group.log.LogEntry;
 import java.util.LinkedHashMap;
+import java.util.List;
 
 /** Holds the fragments that origins have sent until the sequencer's references to them arrive. */
 final class PayloadCache {
@@ -13,7 +12,11 @@ final class PayloadCache {
     /** The epoch counts, because around a handover both sequencers may refer to one fragment. */
     private record FragmentId(long epoch, int originId, long joinViewId, long counter) {
         FragmentId(long epoch, byte[] fragment) {
-            this(epoch, Payloads.getOriginId(fragment), Payloads.getJoinViewId(fragment), Payloads.getCounter(fragment));
+            this(
+                    epoch,
+                    Payloads.getOriginId(fragment),
+                    Payloads.getJoinViewId(fragment),
+                    Payloads.getCounter(fragment));
         }
     }
 
@@ -31,8 +34,9 @@ final class PayloadCache {
 
     /** Returns {@code entry} with the fragment that it refers to, which leaves the cache, or else unchanged. */
     LogEntry resolveEntry(LogEntry entry) {
-        byte[] fragment =
-                Payloads.isReference(entry.payload()) ? fragments.remove(new FragmentId(entry.epoch(), entry.payload())) : null;
+        byte[] fragment = Payloads.isReference(entry.payload())
+                ? fragments.remove(new FragmentId(entry.epoch(), entry.payload()))
+                : null;
         if (fragment == null) {
             return entry;
         }

@@ -1,7 +1,6 @@
 package io.blipdb.group.order;
 
 import io.blipdb.group.format.Epochs;
-
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Payloads;
@@ -66,7 +65,11 @@ public final class PayloadResolver {
         }
     }
 
-    public void onPathChanged(int memberId) { if (memberId == Epochs.getOwnerId(context.replica().getPromisedEpoch())) { originsById.values().forEach(origin -> origin.requestTimer.expire()); } }
+    public void onPathChanged(int memberId) {
+        if (memberId == Epochs.getOwnerId(context.replica().getPromisedEpoch())) {
+            originsById.values().forEach(origin -> origin.requestTimer.expire());
+        }
+    }
 
     public void advanceState() {
         while (!chunks.isEmpty()) {
@@ -76,7 +79,9 @@ public final class PayloadResolver {
                 progressNanos = clock.getNowNanos();
                 catchUp.onEntries(chunk.sender(), chunk.entries());
             } else if (!isObsolete(chunk)) {
-                catchUp.recordStreamActivity(); requestOverduePayloads(chunk); return;
+                catchUp.recordStreamActivity();
+                requestOverduePayloads(chunk);
+                return;
             }
             queuedBytes -= chunks.removeFirst().sizeBytes();
         }
@@ -99,7 +104,9 @@ public final class PayloadResolver {
         for (LogEntry entry : chunk.entries().entries()) {
             byte[] payload = entry.payload();
             if (Payloads.isReference(payload) && getOrigin(payload).tryStartRequest(entry, chunk.receivedNanos())) {
-                long toSeqno = Math.max(chunk.entries().getLastSeqno(), chunks.getLast().entries().getLastSeqno());
+                long toSeqno = Math.max(
+                        chunk.entries().getLastSeqno(),
+                        chunks.getLast().entries().getLastSeqno());
                 Message request = new Message.PayloadRequest(Payloads.getOriginId(payload), entry.seqno(), toSeqno);
                 context.messenger().sendMessage(chunk.sender().getId(), request);
             }
@@ -113,22 +120,25 @@ public final class PayloadResolver {
     /** What has arrived from one origin, which distinguishes a lost payload from one that is still in a queue. */
     private final class Origin {
         private final IntervalTimer requestTimer = new IntervalTimer(clock, 4 * heartbeatNanos);
-        private long lastEpoch; private long lastCounter;
+        private long lastEpoch;
+        private long lastCounter;
         private long receivedNanos = ProtocolClock.NEVER;
 
-        void recordReceipt(long epoch, byte[] fragment) { lastEpoch = epoch;
+        void recordReceipt(long epoch, byte[] fragment) {
+            lastEpoch = epoch;
             lastCounter = Payloads.getCounter(fragment);
             receivedNanos = clock.getNowNanos();
         }
 
-        boolean tryStartRequest(LogEntry entry, long waitStartNanos) { byte[] reference = entry.payload();
+        boolean tryStartRequest(LogEntry entry, long waitStartNanos) {
+            byte[] reference = entry.payload();
 
             // A copy of a large payload that is merely queued would congest the links further.
- long queueingNanos = Payloads.isLarge(reference) ? 3 * heartbeatNanos : 0;
- boolean isOverdue = (entry.epoch() == lastEpoch && Payloads.getCounter(reference) <= lastCounter)
-   || !context.messenger().isReachable(Payloads.getOriginId(reference))
-   || clock.hasElapsed(Math.max(waitStartNanos, receivedNanos), heartbeatNanos / 2 + queueingNanos)
-   || clock.hasElapsed(waitStartNanos, heartbeatNanos + queueingNanos);
+            long queueingNanos = Payloads.isLarge(reference) ? 3 * heartbeatNanos : 0;
+            boolean isOverdue = (entry.epoch() == lastEpoch && Payloads.getCounter(reference) <= lastCounter)
+                    || !context.messenger().isReachable(Payloads.getOriginId(reference))
+                    || clock.hasElapsed(Math.max(waitStartNanos, receivedNanos), heartbeatNanos / 2 + queueingNanos)
+                    || clock.hasElapsed(waitStartNanos, heartbeatNanos + queueingNanos);
             return isOverdue && requestTimer.tryAcquire();
         }
     }

@@ -8,22 +8,23 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  */
 final class LinkMonitor {
     /** Just under four ticks of the event loop. See journal/failure-detection.md. */
-    private static final long MIN_CONTROL_TIMEOUT_NANOS = MILLISECONDS.toNanos(18);
+    private static final long MIN_LINK_TIMEOUT_NANOS = MILLISECONDS.toNanos(18);
 
     /** Early enough for a relay to carry heartbeats before the handover timeout. */
-    private static final long MAX_CONTROL_TIMEOUT_NANOS = MILLISECONDS.toNanos(60);
+    private static final long MAX_LINK_TIMEOUT_NANOS = MILLISECONDS.toNanos(60);
 
-    /** The bulk connection is probed less often, and under overload it stalls for longer without any fault. */
-    private static final long BULK_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
+    /** For one connection while the other delivers. Under overload, either can wait this long behind the other. */
+    private static final long CONNECTION_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
 
     /** How soon after the end of a stall a pause notice must arrive to account for it. */
-    private static final long PAUSE_NOTICE_TIMEOUT_NANOS = MILLISECONDS.toNanos(20);
+    private static final long PAUSE_NOTICE_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
 
     private static final long MIN_HOLD_DOWN_NANOS = MILLISECONDS.toNanos(500);
     private static final long MAX_HOLD_DOWN_NANOS = MILLISECONDS.toNanos(4000);
 
-    private final SilenceTimer controlTimer = new SilenceTimer(MIN_CONTROL_TIMEOUT_NANOS, MAX_CONTROL_TIMEOUT_NANOS);
-    private final SilenceTimer bulkTimer = new SilenceTimer(BULK_TIMEOUT_NANOS, BULK_TIMEOUT_NANOS);
+    private final SilenceTimer linkTimer = new SilenceTimer(MIN_LINK_TIMEOUT_NANOS, MAX_LINK_TIMEOUT_NANOS);
+    private final SilenceTimer controlTimer = new SilenceTimer(CONNECTION_TIMEOUT_NANOS, CONNECTION_TIMEOUT_NANOS);
+    private final SilenceTimer bulkTimer = new SilenceTimer(CONNECTION_TIMEOUT_NANOS, CONNECTION_TIMEOUT_NANOS);
     private long uptimeNanos;
 
     /** The uptime after which the link is stable again. It doubles while stalls repeat. */
@@ -32,6 +33,7 @@ final class LinkMonitor {
     private boolean wasStableBeforeStall;
 
     void recordReceipt(TrafficClass trafficClass) {
+        linkTimer.recordReceipt();
         getTimer(trafficClass).recordReceipt();
     }
 
@@ -50,6 +52,7 @@ final class LinkMonitor {
     }
 
     void advanceTime(long elapsedNanos) {
+        linkTimer.advanceTime(elapsedNanos);
         controlTimer.advanceTime(elapsedNanos);
         bulkTimer.advanceTime(elapsedNanos);
         if (getState() != LinkState.SILENT) {
@@ -69,7 +72,7 @@ final class LinkMonitor {
     }
 
     boolean isSilent(TrafficClass trafficClass) {
-        return getTimer(trafficClass).isExpired();
+        return getTimer(trafficClass).isExpired() || (trafficClass == TrafficClass.CONTROL && linkTimer.isExpired());
     }
 
     LinkState getState() {

@@ -23,7 +23,7 @@ public final class RoutingTransport implements Transport, LinkListener {
     private final Links links;
     private final LinkStateDatabase database;
     private final ProbeSender probes;
-    private final long[] inboundRelayMasks = new long[MAX_MEMBER_COUNT];
+    private final InboundRoute[] inboundRoutes = new InboundRoute[MAX_MEMBER_COUNT];
     private final LinkMonitor[] monitors = new LinkMonitor[MAX_MEMBER_COUNT];
     private @Nullable TransportListener listener;
     private volatile Topology topology;
@@ -38,6 +38,7 @@ public final class RoutingTransport implements Transport, LinkListener {
         database = new LinkStateDatabase(localId);
         probes = new ProbeSender(links);
         topology = database.computeTopology();
+        Arrays.setAll(inboundRoutes, _ -> new InboundRoute());
         Arrays.setAll(monitors, _ -> new LinkMonitor());
     }
 
@@ -181,8 +182,7 @@ public final class RoutingTransport implements Transport, LinkListener {
     }
 
     private void deliverFrame(int originId, long relayMask, ByteBuffer frame) {
-        if (inboundRelayMasks[originId] != relayMask) {
-            inboundRelayMasks[originId] = relayMask;
+        if (inboundRoutes[originId].recordFrame(relayMask, lastTickNanos)) {
             changedPathMask |= 1L << originId;
         }
         requireNonNull(listener).onFrame(originId, frame);

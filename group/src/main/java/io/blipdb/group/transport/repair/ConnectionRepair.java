@@ -6,12 +6,10 @@ import java.util.function.Consumer;
 
 /** The repair of both directions of one connection. It has no I/O or clock of its own. */
 public final class ConnectionRepair {
-    /** A link counts as lossy for half a second after a stall. */
-    private static final int LOSSY_TICK_COUNT = 100;
 
     private final RepairSender sender;
     private final RepairReceiver receiver;
-    private int lossyTickCount;
+
     private boolean hasTcpFailed;
 
     ConnectionRepair(long writtenOffset, long readOffset, Consumer<ByteBuf> streamConsumer, Consumer<Datagram> output) {
@@ -24,9 +22,9 @@ public final class ConnectionRepair {
         return sender.getUnacknowledgedBytes();
     }
 
-    /** Returns whether TCP has recently stalled in the incoming direction. */
+    /** Returns whether the incoming direction has recently lost packets. */
     public boolean isLossy() {
-        return lossyTickCount > 0;
+        return receiver.isLossy();
     }
 
     /** Returns whether TCP has fallen so far behind, in either direction, that the connection should be replaced. */
@@ -38,9 +36,12 @@ public final class ConnectionRepair {
     public void onTick(int idleTickCount) {
         sender.onTick();
         receiver.onTick(idleTickCount);
-        TcpState tcpState = receiver.getTcpState();
-        hasTcpFailed |= tcpState == TcpState.FAILED;
-        lossyTickCount = tcpState == TcpState.CURRENT ? Math.max(0, lossyTickCount - 1) : LOSSY_TICK_COUNT;
+        hasTcpFailed |= receiver.getTcpState() == TcpState.FAILED;
+    }
+
+    /** Reports that TCP is retransmitting. It may then fall behind without ever being silent at the receiver. */
+    public void onRetransmissions() {
+        sender.requestReport();
     }
 
     /** Sends the datagrams that are due. Call it after the connection's own flush. */

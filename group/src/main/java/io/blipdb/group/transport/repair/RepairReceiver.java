@@ -11,12 +11,17 @@ final class RepairReceiver {
     private static final long MIN_REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
     private static final int STALL_TICK_COUNT = 2;
     private static final long STALL_LAG_BYTES = 128 << 10;
+
+    /** 150 ms. Congestion does not stall TCP for so long while datagrams pass. */
+    private static final int LONG_STALL_TICK_COUNT = 30;
+
     private static final int FAILURE_TICK_COUNT = 100;
     private static final long FAILURE_LAG_BYTES = 4 << 20;
 
     /** Two seconds. Datagrams bridge TCP's stalls, but do not keep a link up on which TCP is blocked. */
     private static final int MAX_TCP_SILENCE_TICK_COUNT = 400;
 
+    private final LossDetector lossDetector = new LossDetector();
     private final StreamMerger merger;
     private final Consumer<Datagram> output;
 
@@ -24,6 +29,7 @@ final class RepairReceiver {
     private long silentTickCount;
 
     private long tcpSilentTickCount;
+    private long bridgedTickCount;
     private long lastReportNanos;
     private boolean hasUnreportedSegments;
 
@@ -42,8 +48,13 @@ final class RepairReceiver {
         if (tcpSilentTickCount >= FAILURE_TICK_COUNT || merger.getTcpLagBytes() > FAILURE_LAG_BYTES) {
             return TcpState.FAILED;
         }
-        boolean isStalled = tcpSilentTickCount >= STALL_TICK_COUNT || merger.getTcpLagBytes() > STALL_LAG_BYTES;
+        boolean isStalled =
+                tcpSilentTickCount >= STALL_TICK_COUNT || (isLossy() && merger.getTcpLagBytes() > STALL_LAG_BYTES);
         return isStalled ? TcpState.STALLED : TcpState.CURRENT;
+    }
+
+    boolean isLossy() {
+        return lossDetector.isLossy();
     }
 
     void onTcpBytes(ByteBuf bytes) {
@@ -53,12 +64,18 @@ final class RepairReceiver {
 
     void onSegment(Datagram.Segment segment) {
         hasUnreportedSegments = true;
+        lossDetector.onSegment(segment, merger.getDeliveredOffset());
         merger.addSegment(segment);
     }
 
     /** Asks for whatever may have been sent, once the stream has been silent for {@code idleTickCount} ticks. */
     void onTick(int idleTickCount) {
         tcpSilentTickCount++;
+        lossDetector.onTick();
+        bridgedTickCount = getTcpState() == TcpState.CURRENT ? 0 : bridgedTickCount + 1;
+        if (bridgedTickCount >= (isLossy() ? 1 : LONG_STALL_TICK_COUNT)) {
+            lossDetector.recordLoss();
+        }
         if (++silentTickCount >= idleTickCount) {
             sendReport(true);
         }

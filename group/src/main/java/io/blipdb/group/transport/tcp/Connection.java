@@ -18,11 +18,15 @@ final class Connection {
     /** The plaintext of one TLS record. */
     private static final int MIN_BUFFER_BYTES = 16 << 10;
 
+    /** More than a timeout or a probe causes in one tick. */
+    private static final int LOSS_RETRANSMISSION_COUNT = 3;
+
     private final Channel channel;
     private final long remoteProcessId;
     private final ConnectionRepair repair;
     private @Nullable ByteBuf buffer;
     private long unflushedBytes;
+    private long retransmissionCount;
     private int silentTickCount;
 
     Connection(Channel channel, long remoteProcessId, ConnectionRepair repair) {
@@ -68,6 +72,14 @@ final class Connection {
     void onTick(int idleTickCount) {
         repair.onTick(idleTickCount);
         silentTickCount++;
+    }
+
+    void checkRetransmissions() {
+        long previousCount = retransmissionCount;
+        retransmissionCount = SocketBackend.countRetransmissions(channel);
+        if (retransmissionCount - previousCount >= LOSS_RETRANSMISSION_COUNT) {
+            repair.onRetransmissions();
+        }
     }
 
     void recordReceipt() {

@@ -86,6 +86,9 @@ final class PeerLink {
     void onTick(long nowNanos, int idleTickCount) {
         connections.forEach(connection -> connection.onTick(idleTickCount));
         removeUnusedConnections();
+        if (trafficClass == TrafficClass.CONTROL) {
+            connections.forEach(Connection::checkRetransmissions);
+        }
         if (isLossy()) {
             context.listener().onPacketLoss(neighborId);
         }

@@ -1,5 +1,6 @@
 package io.blipdb.group.transport.tcp;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
@@ -62,6 +63,13 @@ public final class SocketBackend {
         } catch (ChannelException e) {
             LOGGER.debug("TCP keeps its minimum retransmission timeout, as before Linux 6.15", e);
         }
+    }
+
+    /** Returns how many segments TCP has retransmitted on {@code channel}, or 0 if that is unknown. */
+    static long countRetransmissions(Channel channel) {
+        return channel instanceof EpollSocketChannel socket && socket.isActive()
+                ? socket.tcpInfo().totalRetrans()
+                : 0;
     }
 
     static DatagramChannel createDatagramChannel() {
