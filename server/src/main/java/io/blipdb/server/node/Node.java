@@ -15,6 +15,7 @@ import io.blipdb.server.monitor.NodeMonitor;
 import io.blipdb.server.monitor.Observation;
 import io.blipdb.server.monitor.StatusVariables;
 import io.blipdb.server.monitor.Timeline;
+import io.blipdb.server.warmup.ActivityCounter;
 import io.blipdb.server.warmup.WarmUp;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
@@ -100,9 +101,10 @@ public final class Node {
     /** With one core, or while colocated members are still starting, a warm-up would take CPU that is needed. */
     private void startWarmUp(SqlEngine engine, NodeResources resources) {
         Duration timeout = resources.coreCount() > 1 ? config.sql().warmUpTimeout() : Duration.ZERO;
+        ActivityCounter activity = new ActivityCounter();
         closer.register(WarmUp.start(config.dataDirectory().resolve("warm-up"), timeout, () -> {
             ReplicationStatus status = replica.getTransactionManager().getStatus();
-            return status.isReady() ? engine.getStatementCount() + status.appliedSeqno() : System.nanoTime();
+            return activity.recordSample(status.isReady(), runtime.getGroup().getStatus(), engine.getStatementCount());
         }));
     }
 
