@@ -18,6 +18,14 @@ public interface Store extends AutoCloseable {
     /** Applies {@code mutations} in order. Readers see them through the next snapshot. */
     void write(List<Mutation> mutations);
 
+    /**
+     * Like {@link #write}, but may run on another thread while the writer prepares further mutations. The writer's next
+     * call must be this method or {@link #write}, which waits for it.
+     */
+    default void startWrite(List<Mutation> mutations) {
+        write(mutations);
+    }
+
     StoreSnapshot createSnapshot();
 
     /** Returns whether the writes since the last flush have filled the write buffer. */

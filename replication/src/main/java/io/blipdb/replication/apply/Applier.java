@@ -69,7 +69,7 @@ public final class Applier {
     private final WritesetDecoder decoder = new WritesetDecoder();
     private Certifier certifier;
     private DeliveryPosition position;
-    private MutationBatch mutations = new MutationBatch(this::getCurrentSnapshot);
+    private MutationBatch mutations;
     private SharedSnapshot snapshot;
     private volatile List<Integer> viewMemberIds;
 
@@ -82,6 +82,7 @@ public final class Applier {
             Ticker ticker) {
         this.store = store;
         this.group = group;
+        this.mutations = new MutationBatch(store, this::getCurrentSnapshot);
         this.counters = counters;
         this.stateLoader = () -> PersistentState.decode(store.readRecoveryPoint(), evaluator, windowCapacityBytes);
         this.flushScheduler = new FlushScheduler(store, group, ticker);
@@ -224,8 +225,8 @@ public final class Applier {
     }
 
     private void writeMutations(Listener listener) {
-        store.write(mutations.getMutations());
-        mutations = new MutationBatch(this::getCurrentSnapshot);
+        mutations.finishWrite();
+        mutations = new MutationBatch(store, this::getCurrentSnapshot);
         try (var completions = new CompletionBatch()) {
             publishSnapshot(certifier.getWindow().getCertifiedSeqno(), certifier.getCatalogVersion(), completions);
             for (LocalVerdict local : localVerdicts) {

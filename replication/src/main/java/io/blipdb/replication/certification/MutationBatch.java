@@ -2,6 +2,7 @@ package io.blipdb.replication.certification;
 
 import io.blipdb.replication.Keys;
 import io.blipdb.storage.Mutation;
+import io.blipdb.storage.Store;
 import io.blipdb.storage.StoreSnapshot;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -11,8 +12,15 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The mutations of committed writesets that are not yet in the store, readable for the evaluation of deltas. */
+/** The mutations of committed writesets that are in no snapshot yet, readable for the evaluation of deltas. */
 public final class MutationBatch {
+    /**
+     * A backlog or a bulk load is written in parts of this size, while its certification continues. A smaller batch is
+     * not worth waking another thread.
+     */
+    private static final int PART_MUTATION_COUNT = 512;
+
+    private final Store store;
     private final Supplier<StoreSnapshot> base;
     private final List<Mutation> mutations = new ArrayList<>();
 
@@ -21,18 +29,24 @@ public final class MutationBatch {
 
     private final List<Integer> rangeDeletionIndexes = new ArrayList<>();
     private int indexedCount;
+    private int startedCount;
 
     /** {@code base} returns a snapshot that holds all earlier batches. */
-    public MutationBatch(Supplier<StoreSnapshot> base) {
+    public MutationBatch(Store store, Supplier<StoreSnapshot> base) {
+        this.store = store;
         this.base = base;
     }
 
-    public List<Mutation> getMutations() {
-        return mutations;
+    /** Returns once all mutations are in the store. Until then the store must not be flushed. */
+    public void finishWrite() {
+        store.write(startedCount == 0 ? mutations : takeUnwrittenMutations());
     }
 
     void addMutation(Mutation mutation) {
         mutations.add(mutation);
+        if (mutations.size() - startedCount == PART_MUTATION_COUNT) {
+            store.startWrite(takeUnwrittenMutations());
+        }
     }
 
     byte @Nullable [] readCurrentValue(byte[] key) {
@@ -49,6 +63,12 @@ public final class MutationBatch {
             return base.get().get(key, false);
         }
         return mutations.get(lastIndex) instanceof Mutation.Put put ? put.copyValue() : null;
+    }
+
+    private List<Mutation> takeUnwrittenMutations() {
+        List<Mutation> part = new ArrayList<>(mutations.subList(startedCount, mutations.size()));
+        startedCount = mutations.size();
+        return part;
     }
 
     private void indexNewMutations() {

@@ -38,6 +38,8 @@ public final class BufferedStore implements Store {
     private final long cacheCapacityBytes;
     private final ExecutorService drainExecutor = createExecutor("store-drain");
     private final ExecutorService cacheExecutor = createExecutor("store-cache");
+    private final ExecutorService writeExecutor = createExecutor("store-write");
+    private final WriteQueue writeQueue = new WriteQueue(this::writeToBuffer, writeExecutor);
     private WriteBuffer buffer;
     private long flushThresholdBytes;
     private DrainPacer latestPacer = new DrainPacer();
@@ -67,9 +69,13 @@ public final class BufferedStore implements Store {
 
     @Override
     public void write(List<Mutation> mutations) {
-        buffer.applyMutations(mutations);
-        registry.publishWrite(buffer, mutations);
-        latestPacer.setNextBufferBytes(buffer.getSizeBytes());
+        writeQueue.finishWrites();
+        writeToBuffer(mutations);
+    }
+
+    @Override
+    public void startWrite(List<Mutation> mutations) {
+        writeQueue.startWrite(mutations);
     }
 
     @Override
@@ -160,6 +166,7 @@ public final class BufferedStore implements Store {
 
     @Override
     public synchronized void close() {
+        writeExecutor.close();
         latestPacer.disablePacing();
         // Waits for either outcome; a failure is reported by getDurableSeqno.
         latestDrain.handle((_, _) -> true).join();
@@ -167,6 +174,12 @@ public final class BufferedStore implements Store {
         drainExecutor.close();
         cacheExecutor.close();
         backingStore.close();
+    }
+
+    private void writeToBuffer(List<Mutation> mutations) {
+        buffer.applyMutations(mutations);
+        registry.publishWrite(buffer, mutations);
+        latestPacer.setNextBufferBytes(buffer.getSizeBytes());
     }
 
     private synchronized BufferedSnapshot createSnapshotConcurrently() {
