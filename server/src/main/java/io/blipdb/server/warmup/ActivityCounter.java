@@ -22,6 +22,8 @@ public final class ActivityCounter {
                 || group.pendingBytes() > 0
                 || group.members().stream()
                         .anyMatch(status -> !status.reachable()
-                                && group.view().memberIds().contains(status.member().id()));
+                                && group.view()
+                                        .memberIds()
+                                        .contains(status.member().id()));
     }
 }

@@ -21,13 +21,15 @@ class ActivityCounterTest {
 
     @Test
     void evictedPeerDoesNotPreventTheWarmUp() {
-        assertThat(isActive(true, createStatus("", VIEW_WITHOUT_PEER, false, 0))).isFalse();
+        assertThat(isActive(true, createStatus("", VIEW_WITHOUT_PEER, false, 0)))
+                .isFalse();
     }
 
     @Test
     void nodeInABlipIsNeverIdle() {
         assertThat(isActive(true, createStatus("", FULL_VIEW, false, 0))).isTrue();
-        assertThat(isActive(true, createStatus("no quorum", FULL_VIEW, true, 0))).isTrue();
+        assertThat(isActive(true, createStatus("no quorum", FULL_VIEW, true, 0)))
+                .isTrue();
         assertThat(isActive(true, createStatus("", FULL_VIEW, true, 100))).isTrue();
     }
 
@@ -45,7 +47,12 @@ class ActivityCounterTest {
     private static GroupStatus createStatus(
             String waitingReason, View view, boolean isPeerReachable, long pendingBytes) {
         var peer = new MemberStatus(
-                new Member(1, "peer", "127.0.0.1", 4567, "zone", 1), true, isPeerReachable, 7, 7, new VersionRange(1, 1));
+                new Member(1, "peer", "127.0.0.1", 4567, "zone", 1),
+                true,
+                isPeerReachable,
+                7,
+                7,
+                new VersionRange(1, 1));
         return new GroupStatus(1, 1, true, waitingReason, view, 1, 0, 7, 7, pendingBytes, false, List.of(peer));
     }
 }
