@@ -9,27 +9,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class ConnectionLimitsTest {
-    private static final int COM_QUERY = 3;
+class ConnectionLimitsTest extends RawClientFixture {
 
-    @AutoClose
-    private final TestServer server;
-
-    @AutoClose
-    private final JdbcClient root;
-
-    @AutoClose
-    private final RawClient client;
-
-    ConnectionLimitsTest() throws Exception {
-        server = new TestServer(8, false);
-        root = server.connect("");
-        client = new RawClient(server.getPort());
+    @BeforeEach
+    void startPlainServer() throws Exception {
+        startServer(UnaryOperator.identity());
     }
 
     @Test

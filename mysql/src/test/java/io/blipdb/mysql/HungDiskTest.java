@@ -10,12 +10,11 @@ import java.lang.reflect.InvocationTargetException;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Requests whose worker is blocked in the store when the node leaves the primary component. */
-class HungDiskTest {
-    private static final int COM_QUERY = 3;
+class HungDiskTest extends RawClientFixture {
     private static final int COM_STMT_PREPARE = 0x16;
     private static final byte COM_SET_OPTION = 0x1B;
 
@@ -27,20 +26,10 @@ class HungDiskTest {
     private volatile boolean isDiskHung;
     private volatile boolean isPrimary = true;
 
-    @AutoClose
-    private final TestServer server;
-
-    @AutoClose
-    private final JdbcClient root;
-
-    @AutoClose
-    private final RawClient client;
-
-    HungDiskTest() throws Exception {
-        server = new TestServer(8, false, manager -> interceptCalls(TransactionManager.class, manager));
-        root = server.connect("");
+    @BeforeEach
+    void startInterceptedServer() throws Exception {
+        startServer(manager -> interceptCalls(TransactionManager.class, manager));
         root.execute("CREATE TABLE seat (id INT PRIMARY KEY)");
-        client = new RawClient(server.getPort());
         client.logIn();
     }
 
