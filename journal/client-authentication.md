@@ -38,13 +38,18 @@ it to a server whose certificate drivers do not verify by default.
   digests are encrypted, and the first answer may come from either.
 - PyMySQL 1.0 takes the zero byte that ends the switch packet for a part of the nonce. The digests are therefore encrypted twice.
 - Some drivers answer `COM_CHANGE_USER` with the most recent nonce, so after a fixed one the server challenges again.
+- The C libraries send an empty first answer if their default plugin is not the greeting's, and libmysqlclient also in `COM_CHANGE_USER`.
+  Answering that with a switch left none for the fixed nonce, so the first login after a restart failed. Taking it for an empty password
+  refused every `mysql_change_user` and every native login to a native account. Their plugin is in fact waiting for a nonce, and accepts it as
+  plain plugin data, which uses up no switch. MySQL's full login would also do, but only with TLS or RSA. The same bytes from another driver mean
+  an empty password, so the `_client_name` attribute decides. Checked against libmysqlclient 8.0 and 8.4, Connector/C 6.1 and libmariadb.
 
 ## Costs and limits
 
 - Key derivation has one thread, equal attempts share one derivation, and failed ones are remembered. A reconnect storm costs one
   derivation for each account, also with a wrong password. Beyond four different pending guesses at one account, a login gets 1040.
-- A client that sends no first answer needs two switches on a cold node. libmysqlclient with a default plugin other than
-  `caching_sha2_password` is such a client, and its first login after a restart fails; that attempt warms the cache. The same
+- A client that starts with a third plugin needs two switches on a cold node. libmysqlclient with `sha256_password` as its
+  default answers only one, so its first login after a restart fails; that attempt warms the cache. The same
   exchange reveals whether an account has logged in on the node. Otherwise an unknown user sees what a wrong password sees.
 - A recorded unencrypted login permits fast offline guessing, as in MySQL, and a recorded *first* login together with a stolen store
   permits a login. `require_tls` prevents the recording.

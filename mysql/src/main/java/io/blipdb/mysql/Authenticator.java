@@ -53,7 +53,7 @@ final class Authenticator {
     void changeUser(PayloadReader reader) {
         LoginRequest request = LoginRequest.readChangeUser(reader, getCapabilities());
         isAuthenticated = false;
-        if (hasSentKeyRequest) {
+        if (hasSentKeyRequest && !request.isWaitingForNonce()) {
             // Some drivers answer the most recent nonce, which was not a random one.
             repeatChallenge(
                     request, challenge.createProof(request.pluginName(), request.response()), request.pluginName());
@@ -82,7 +82,18 @@ final class Authenticator {
     }
 
     private void startLogin(LoginRequest request) {
-        logIn(request, challenge.createProof(request.pluginName(), request.response()), request.pluginName());
+        if (request.isWaitingForNonce()) {
+            // A plugin switch would do too, but the client answers only one, which a key request may need.
+            challenge.writeNonce(output.getPackets());
+            output.sendPackets();
+            connection.expectPayload(response -> logIn(request, response));
+        } else {
+            logIn(request, request.response());
+        }
+    }
+
+    private void logIn(LoginRequest request, byte[] response) {
+        logIn(request, challenge.createProof(request.pluginName(), response), request.pluginName());
     }
 
     private void logIn(LoginRequest request, PasswordProof proof, String activePluginName) {

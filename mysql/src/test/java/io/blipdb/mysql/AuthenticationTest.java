@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mysql.cj.NativeSession;
 import com.mysql.cj.jdbc.JdbcConnection;
+import io.blipdb.mysql.packet.Capabilities;
+import io.blipdb.mysql.packet.PayloadReader;
+import io.blipdb.sql.account.AuthenticationPlugin;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AuthenticationTest {
+    private static final int COM_CHANGE_USER = 0x11;
+
     @AutoClose
     private final TestServer server;
 
@@ -49,6 +54,25 @@ class AuthenticationTest {
     void serverThatRequiresTlsRefusesPlainConnections() throws Exception {
         try (TestServer strictServer = new TestServer(10, true)) {
             assertFailsWith(3159, () -> strictServer.connect("sslMode=DISABLED"));
+        }
+    }
+
+    /** The exchange of {@code mysql_change_user} in libmysqlclient 8, which its command-line client never calls. */
+    @ParameterizedTest
+    @CsvSource({TestServer.ROOT_PASSWORD + ", 0", "wrong, 1045"})
+    void changeUserWithoutAResponseGetsANonce(String password, int expectedErrorNumber) throws Exception {
+        try (RawClient client = new RawClient(server.getPort())) {
+            client.logIn(Capabilities.PLUGIN_AUTH | Capabilities.CONNECT_ATTRS);
+            String attributes = "\026\014_client_name\010libmysql";
+            client.sendPayload(
+                    RawClient.encodeCommand(COM_CHANGE_USER, "root\0\0test\0\0\0caching_sha2_password\0" + attributes));
+
+            PayloadReader challenge = new PayloadReader(client.readPayload());
+            assertThat(challenge.readByte()).as("the header of plugin data").isOne();
+            client.sendPayload(AuthenticationPlugin.CACHING_SHA2_PASSWORD.computeResponse(
+                    password, challenge.readBytes(AuthenticationPlugin.NONCE_BYTES)));
+
+            assertThat(client.readErrorNumber()).isEqualTo(expectedErrorNumber);
         }
     }
 

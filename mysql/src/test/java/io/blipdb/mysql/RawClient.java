@@ -28,9 +28,17 @@ final class RawClient implements AutoCloseable {
 
     /** Returns the handshake response of the user {@code guest}, who has no password. */
     static byte[] encodeLogin() {
+        return encodeLogin(0);
+    }
+
+    static byte[] encodeLogin(int extraCapabilities) {
         PacketWriter writer = new PacketWriter();
         writer.writeInteger(
-                Capabilities.PROTOCOL_41 | Capabilities.SECURE_CONNECTION | Capabilities.CONNECT_WITH_DB, 4);
+                Capabilities.PROTOCOL_41
+                        | Capabilities.SECURE_CONNECTION
+                        | Capabilities.CONNECT_WITH_DB
+                        | extraCapabilities,
+                4);
         writer.writeBytes(new byte[28]);
         writer.writeTerminatedString("guest");
         writer.writeByte(0);
@@ -51,8 +59,12 @@ final class RawClient implements AutoCloseable {
     }
 
     void logIn() throws IOException {
+        logIn(0);
+    }
+
+    void logIn(int extraCapabilities) throws IOException {
         readPayload();
-        sendPayload(encodeLogin());
+        sendPayload(encodeLogin(extraCapabilities));
         assertThat(readErrorNumber()).isZero();
     }
 

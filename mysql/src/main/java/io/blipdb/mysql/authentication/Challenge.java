@@ -18,7 +18,8 @@ public final class Challenge {
     private static final int RESERVED_BYTES = 10;
     private static final int STATUS_AUTOCOMMIT = 2;
     private static final int PLUGIN_SWITCH_HEADER = 0xFE;
-    private static final byte[] FAST_AUTHENTICATION_SUCCESS = {1, 3};
+    private static final byte PLUGIN_DATA_HEADER = 1;
+    private static final byte[] FAST_AUTHENTICATION_SUCCESS = {PLUGIN_DATA_HEADER, 3};
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final byte[] nonce;
@@ -45,6 +46,15 @@ public final class Challenge {
         writer.writeBytes(Arrays.copyOfRange(nonce, NONCE_FIRST_PART_BYTES, NONCE_BYTES));
         writer.writeByte(0);
         writer.writeTerminatedString(CACHING_SHA2_PASSWORD);
+        writer.endPacket();
+    }
+
+    /** Passes the greeting's nonce to the plugin that the client is already running. */
+    public void writeNonce(PacketWriter writer) {
+        writer.startPacket();
+        writer.writeByte(PLUGIN_DATA_HEADER);
+        writer.writeBytes(nonce);
+        writer.writeByte(0);
         writer.endPacket();
     }
 

@@ -5,14 +5,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.blipdb.mysql.packet.Capabilities;
 import io.blipdb.mysql.packet.PayloadReader;
 import io.blipdb.sql.account.AuthenticationPlugin;
+import java.util.Set;
 
 /**
  * The contents of a handshake response or of COM_CHANGE_USER.
  *
  * @param database the initial database, or an empty string
  * @param collationId the client's collation, or 0 if it names none
+ * @param isWaitingForNonce whether {@code response} is empty because the client's plugin has not been given a nonce.
+ *     Only the name of the client's library tells that from an empty password.
  */
-public record LoginRequest(String user, byte[] response, String database, int collationId, String pluginName) {
+public record LoginRequest(
+        String user, byte[] response, String database, int collationId, String pluginName, boolean isWaitingForNonce) {
+    private static final String MYSQL_C_LIBRARY = "libmysql";
+    private static final String MARIADB_C_LIBRARY = "libmariadb";
+    private static final String NATIVE_PASSWORD = AuthenticationPlugin.MYSQL_NATIVE_PASSWORD.getPluginName();
     private static final int MAX_PACKET_SIZE_BYTES = 4;
     private static final int FILLER_BYTES = 23;
 
@@ -26,7 +33,12 @@ public record LoginRequest(String user, byte[] response, String database, int co
                 ? reader.readLengthEncodedBytes()
                 : readShortResponse(reader, capabilities);
         String database = capabilities.contains(Capabilities.CONNECT_WITH_DB) ? readString(reader) : "";
-        return new LoginRequest(user, response, database, collationId, readPluginName(reader, capabilities));
+        String pluginName = readPluginName(reader, capabilities);
+        // The C libraries give the greeting's nonce only to the plugin that the greeting names.
+        boolean isWaitingForNonce = response.length == 0
+                && pluginName.equals(NATIVE_PASSWORD)
+                && Set.of(MYSQL_C_LIBRARY, MARIADB_C_LIBRARY).contains(readLibraryName(reader, capabilities));
+        return new LoginRequest(user, response, database, collationId, pluginName, isWaitingForNonce);
     }
 
     /** Reads COM_CHANGE_USER from after its command byte. */
@@ -35,7 +47,12 @@ public record LoginRequest(String user, byte[] response, String database, int co
         byte[] response = readShortResponse(reader, capabilities);
         String database = readString(reader);
         int collationId = reader.hasRemaining() ? (int) reader.readInteger(2) : 0;
-        return new LoginRequest(user, response, database, collationId, readPluginName(reader, capabilities));
+        String pluginName = readPluginName(reader, capabilities);
+        // Other libraries answer an earlier nonce of the connection.
+        boolean isWaitingForNonce = response.length == 0
+                && AuthenticationPlugin.findByName(pluginName).isPresent()
+                && readLibraryName(reader, capabilities).equals(MYSQL_C_LIBRARY);
+        return new LoginRequest(user, response, database, collationId, pluginName, isWaitingForNonce);
     }
 
     private static byte[] readShortResponse(PayloadReader reader, Capabilities capabilities) {
@@ -45,9 +62,22 @@ public record LoginRequest(String user, byte[] response, String database, int co
     }
 
     private static String readPluginName(PayloadReader reader, Capabilities capabilities) {
-        return capabilities.contains(Capabilities.PLUGIN_AUTH)
-                ? readString(reader)
-                : AuthenticationPlugin.MYSQL_NATIVE_PASSWORD.getPluginName();
+        return capabilities.contains(Capabilities.PLUGIN_AUTH) ? readString(reader) : NATIVE_PASSWORD;
+    }
+
+    /** Returns the connection attribute {@code _client_name}, or an empty string. */
+    private static String readLibraryName(PayloadReader reader, Capabilities capabilities) {
+        if (capabilities.contains(Capabilities.CONNECT_ATTRS) && reader.hasRemaining()) {
+            PayloadReader attributes = new PayloadReader(reader.readLengthEncodedBytes());
+            while (attributes.hasRemaining()) {
+                String name = new String(attributes.readLengthEncodedBytes(), UTF_8);
+                String value = new String(attributes.readLengthEncodedBytes(), UTF_8);
+                if (name.equals("_client_name")) {
+                    return value;
+                }
+            }
+        }
+        return "";
     }
 
     private static String readString(PayloadReader reader) {
