@@ -2,20 +2,25 @@ package io.blipdb.testkit.fault;
 
 import static io.blipdb.testkit.fault.Blip.TargetRole.MEMBER;
 import static io.blipdb.testkit.fault.Blip.TargetRole.SEQUENCER;
+import static io.blipdb.testkit.fault.PinnedClients.Outcome.DISCONNECTED;
+import static io.blipdb.testkit.fault.PinnedClients.Outcome.REFUSED;
+import static io.blipdb.testkit.fault.PinnedClients.Outcome.SUCCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.blipdb.bench.load.LoadOptions;
+import io.blipdb.testkit.fault.PinnedClients.RequestKind;
 import io.blipdb.testkit.fault.host.SystemCommands;
 import io.blipdb.testkit.fault.report.MatrixTable;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A representative part of the fault matrix on real processes. It asserts the promises, not latency. */
+/** A representative part of the fault matrix on real processes. It asserts the promises, not latency. {@code SimulatedCustomerFailureTest} bounds the rate and the handovers of the same stalls and cuts. */
 class BlipTest {
     private static final int WRITE_RATE =
             Math.min(600, 40 * Runtime.getRuntime().availableProcessors());
@@ -71,15 +76,36 @@ class BlipTest {
 
     @Test
     void isolationBeyondTheEvictionTimeoutCostsOneViewChangeOutAndOneBack() throws Exception {
-        FaultRunResult result = runBlips("eviction", 5, new Blip(FaultType.NODE_ISOLATION, SEQUENCER, 15_000));
+        PinnedClients clients = new PinnedClients();
+        FaultRunResult result = runBlips(
+                clients.attachTo(createLauncher("eviction")),
+                "eviction",
+                5,
+                new Blip(FaultType.NODE_ISOLATION, SEQUENCER, 15_000));
 
-        assertThat(result.measurements().getFirst().injected().viewChangeCount())
-                .isEqualTo(2);
+        InjectedBlip injected = result.measurements().getFirst().injected();
+        assertThat(injected.viewChangeCount()).isEqualTo(2);
         assertThat(result.findingExamples()).anyMatch(example -> example.contains("error 1047"));
+        assertThat(clients.getOutcomes(injected.targetIndex(), RequestKind.READ))
+                .containsOnly(SUCCEEDED, REFUSED)
+                .endsWith(SUCCEEDED);
+        assertThat(clients.getOutcomes(injected.targetIndex(), RequestKind.WRITE))
+                .isSubsetOf(SUCCEEDED, REFUSED, DISCONNECTED)
+                .contains(REFUSED)
+                .endsWith(SUCCEEDED);
+        for (RequestKind kind : RequestKind.values()) {
+            assertThat(IntStream.range(0, injected.nodeCount()).filter(index -> index != injected.targetIndex()))
+                    .allSatisfy(index ->
+                            assertThat(clients.getOutcomes(index, kind)).containsOnly(SUCCEEDED));
+        }
+    }
+
+    private static ClusterUnderTest.Launcher createLauncher(String title) {
+        return new BlipDbLauncher(Path.of("target", "node-logs", title));
     }
 
     private void runInvisibleBlips(String title, int nodeCount, Blip... blips) throws Exception {
-        FaultRunResult result = runBlips(title, nodeCount, blips);
+        FaultRunResult result = runBlips(createLauncher(title), title, nodeCount, blips);
 
         assertThat(result.failedRequestCount())
                 .as("%s", result.findingExamples())
@@ -88,9 +114,10 @@ class BlipTest {
                 .allMatch(measurement -> measurement.injected().viewChangeCount() == 0);
     }
 
-    private FaultRunResult runBlips(String title, int nodeCount, Blip... blips) throws Exception {
+    private FaultRunResult runBlips(ClusterUnderTest.Launcher launcher, String title, int nodeCount, Blip... blips)
+            throws Exception {
         FaultRun run = new FaultRun(
-                new BlipDbLauncher(Path.of("target", "node-logs", title)),
+                launcher,
                 nodeCount,
                 LoadOptions.forRate(WRITE_RATE, 1),
                 1_000_000,

@@ -45,6 +45,11 @@ class SimulatedBlipTest {
         BRIDGE,
         ONE_WAY;
 
+        Runnable injectInto(ScriptedCluster test, SimulatedNode target) {
+            return test.network.cutLinks((senderId, receiverId) -> isLinkCut(
+                    Math.floorMod(senderId - target.getId(), 5), Math.floorMod(receiverId - target.getId(), 5)));
+        }
+
         boolean isLinkCut(int senderPosition, int receiverPosition) {
             boolean avoidsTarget = senderPosition != 0 && receiverPosition != 0;
             return switch (this) {
@@ -115,8 +120,7 @@ class SimulatedBlipTest {
                 SimulatedNode target = targetsSequencer
                         ? test.getSequencer()
                         : test.getFollowers().getFirst();
-                Runnable repair = test.network.cutLinks((senderId, receiverId) -> cut.isLinkCut(
-                        Math.floorMod(senderId - target.getId(), 5), Math.floorMod(receiverId - target.getId(), 5)));
+                Runnable repair = cut.injectInto(test, target);
                 assertThat(countHandovers(test, repair, LONG_CUT_MILLIS)).isLessThanOrEqualTo(2);
                 assertThat(test.findMaxLatency(List.of())).isLessThan(Duration.ofMillis(80));
             }
@@ -169,7 +173,7 @@ class SimulatedBlipTest {
     }
 
     /** Lets the blip pass, checks that it caused no error and no view change, and returns the number of handovers. */
-    private static long countHandovers(ScriptedCluster test, Runnable repair, int durationMillis) {
+    static long countHandovers(ScriptedCluster test, Runnable repair, int durationMillis) {
         GroupStatus before = test.getStatus();
         test.runForMillis(durationMillis);
         repair.run();

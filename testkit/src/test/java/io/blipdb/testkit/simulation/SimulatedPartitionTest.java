@@ -57,6 +57,14 @@ class SimulatedPartitionTest {
     }
 
     @Test
+    void weightDoesNotBreakTheTieOfAnEvenSplit() {
+        try (var test = new ScriptedCluster(ClusterProfile.createDefault(List.of(2, 1, 1, 1)), Variant.PRODUCTION)) {
+            assertThat(findPrimaryNodesDuringPartition(test, Set.of(0, 1))).isEmpty();
+            test.verifyRecovery();
+        }
+    }
+
+    @Test
     void primaryComponentNeedsAMajorityOfBothMembersAndWeight() {
         try (var test = new ScriptedCluster(ClusterProfile.createDefault(List.of(3, 1, 1)), Variant.PRODUCTION)) {
             assertThat(findPrimaryNodesDuringPartition(test, Set.of(0))).isEmpty();
