@@ -51,6 +51,16 @@ class AuthenticationTest {
     }
 
     @Test
+    void accountThatRequiresTlsRefusesPlainConnections() throws Exception {
+        try (JdbcClient root = server.connect("")) {
+            root.execute("CREATE USER clerk IDENTIFIED BY 'secret' REQUIRE SSL");
+        }
+
+        new JdbcClient(server.getPort(), "?sslMode=REQUIRED", "clerk", "secret").close();
+        assertFailsWith(1045, () -> new JdbcClient(server.getPort(), "?sslMode=DISABLED", "clerk", "secret"));
+    }
+
+    @Test
     void serverThatRequiresTlsRefusesPlainConnections() throws Exception {
         try (TestServer strictServer = new TestServer(10, true)) {
             assertFailsWith(3159, () -> strictServer.connect("sslMode=DISABLED"));

@@ -11,8 +11,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.testing.ClusterFixture;
 import io.blipdb.replication.testing.FakeGroup;
+import io.blipdb.replication.verification.ChecksumReport;
+import io.blipdb.storage.Mutation;
+import io.blipdb.storage.memory.MemoryStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -117,6 +121,23 @@ class NodeFaultTest extends ClusterFixture {
 
         assertThat(cluster.awaitFailure(commit)).isEqualTo(Reason.CONFLICT);
         cluster.assertReplicasAreIdentical();
+    }
+
+    @Test
+    void checksumsExposeAReplicaWithOneAlteredRow() {
+        insertRows(1);
+        assertThat(cluster.readValue(2, 1)).isEqualTo(10);
+        cluster.awaitSuccess(cluster.getNode(2).getCore().flushStore());
+        MemoryStore store = cluster.getNode(2).crash();
+        store.write(List.of(new Mutation.Put(createKey(1), createRow(11))));
+        cluster.startNode(2, store, DeltaEvaluator.REJECT_ALL);
+
+        CompletableFuture<ChecksumReport> report = cluster.getNode(0).getCore().requestChecksums();
+        cluster.awaitSuccess(report);
+
+        Map<Integer, String> checksums = report.join().checksumsByMemberId();
+        assertThat(checksums).containsOnlyKeys(0, 1, 2);
+        assertThat(checksums.get(0)).isEqualTo(checksums.get(1)).isNotEqualTo(checksums.get(2));
     }
 
     @Test

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDB;
 
 /** The production store, a buffer over RocksDB, with the memory store as its reference. */
 class StoreTest {
@@ -250,6 +252,21 @@ class StoreTest {
                     .isInstanceOf(StorageException.class)
                     .hasMessageContaining("LOCK");
         }
+        assertThat(directory.resolve("store/corrupt")).doesNotExist();
+    }
+
+    @Test
+    void storeOfALaterFormatVersionIsRefusedAndNotQuarantined() throws Exception {
+        openFilledStore("store").close();
+        try (RocksDB rocks = RocksDB.open(
+                        findFile(directory, "CURRENT").resolveSibling("").toString());
+                var flushOptions = new FlushOptions()) {
+            byte[] headerKey = Ints.toByteArray(-1);
+            rocks.put(headerKey, Ints.toByteArray(99));
+            rocks.flush(flushOptions);
+        }
+
+        assertThatThrownBy(() -> openStore("store")).hasMessageContaining("has format version 99");
         assertThat(directory.resolve("store/corrupt")).doesNotExist();
     }
 

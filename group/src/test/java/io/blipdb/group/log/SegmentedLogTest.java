@@ -1,8 +1,12 @@
 package io.blipdb.group.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.blipdb.group.log.LogRecovery.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,6 +37,17 @@ class SegmentedLogTest {
         assertThat(readVerdict(new FileSystemLogDirectory(copy))).isEqualTo(Verdict.RESTORED_COPY);
         assertThat(new LogFixture(new FileSystemLogDirectory(copy)).readEpochs())
                 .hasSize(5);
+    }
+
+    @Test
+    void logOfALaterFormatVersionIsRefusedAndNotTakenForDamaged(@TempDir Path root) throws IOException {
+        int headerBytes = 20;
+        byte[] header = Bytes.concat(Ints.toByteArray(headerBytes), Ints.toByteArray(99), Longs.toByteArray(1));
+        byte[] checksum = Ints.toByteArray(Hashing.crc32c().hashBytes(header).asInt());
+        Files.write(root.resolve(ManifestStore.FILE_NAMES.getFirst()), Bytes.concat(checksum, header));
+
+        assertThatThrownBy(() -> new LogFixture(new FileSystemLogDirectory(root)))
+                .hasMessageContaining("log format version 99 is not supported");
     }
 
     @Test

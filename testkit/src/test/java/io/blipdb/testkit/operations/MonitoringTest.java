@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -65,6 +66,46 @@ class MonitoringTest {
     void controlRequestWithoutTheTokenIsRefused() {
         assertThatThrownBy(() -> node.getAdminClient().fetchText("/control/checksums"))
                 .hasMessageContaining("control token");
+    }
+
+    @Test
+    void slowStatementAppearsInTheProcessListAndThenInTheLog() throws Exception {
+        String slowStatement = "DO GET_LOCK('slow', 60)";
+        try (Connection holder = Operator.openConnection(node);
+                Connection waiter = Operator.openConnection(node)) {
+            executeSql(holder, slowStatement);
+            var waiting = new FutureTask<>(() -> executeSql(waiter, slowStatement));
+            Thread.startVirtualThread(waiting);
+            waitUntil(
+                    "the statement is listed",
+                    () -> executeSql(holder, "SHOW PROCESSLIST").contains(slowStatement));
+            executeSql(holder, "DO RELEASE_LOCK('slow')");
+            waiting.get();
+
+            repeatUntilLoggedAsSlow(waiter, slowStatement, slowStatement);
+        }
+    }
+
+    @Test
+    void neitherTheLogNorTheAdminPortRevealsASecretOrARow() throws Exception {
+        String secret = "confidential-value";
+        executeSql(node, "SET GLOBAL slow_query_log = OFF");
+        executeSql(node, "CREATE TABLE shop.cards (number VARCHAR(20) PRIMARY KEY)");
+        executeSql(node, "INSERT INTO shop.cards VALUES ('" + secret + "')");
+        executeSql(node, "SET GLOBAL slow_query_log = ON");
+        try (Connection connection = Operator.openConnection(node)) {
+            repeatUntilLoggedAsSlow(
+                    connection, "CREATE USER IF NOT EXISTS clerk IDENTIFIED BY '" + secret + "'", "<redacted>");
+        }
+
+        StringBuilder output = new StringBuilder(Files.readString(node.getLogFile()));
+        for (String path : List.of("/", "/ready", "/metrics", "/status", "/history")) {
+            output.append(node.getAdminClient().fetchText(path));
+        }
+
+        String token = Files.readString(node.getConfig().dataDirectory().resolve("control-token"))
+                .strip();
+        assertThat(output).doesNotContain(secret, Operator.ROOT_PASSWORD, token, "PRIVATE KEY");
     }
 
     @Test
@@ -140,6 +181,17 @@ class MonitoringTest {
         } finally {
             haproxy.destroyForcibly();
         }
+    }
+
+    /** Repeats {@code sql}, because the log takes one slow statement a second. */
+    private static void repeatUntilLoggedAsSlow(Connection connection, String sql, String expectedText)
+            throws Exception {
+        executeSql(connection, "SET long_query_time = 0");
+        waitUntil("the statement is logged", () -> {
+            executeSql(connection, sql);
+            return Files.readAllLines(node.getLogFile()).stream()
+                    .anyMatch(line -> line.contains("Slow statement") && line.endsWith(expectedText));
+        });
     }
 
     private static void pauseQuorumForEightSeconds() throws Exception {
