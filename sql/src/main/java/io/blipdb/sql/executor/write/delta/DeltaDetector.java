@@ -1,5 +1,7 @@
 package io.blipdb.sql.executor.write.delta;
 
+import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
+import io.blipdb.sql.parser.tree.Limit;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.catalog.CheckConstraint;
@@ -53,13 +55,20 @@ public final class DeltaDetector {
         ExpressionNode where = update.where();
         if (where == null
                 || update.ignore()
-                || update.limit() != null
                 || needsStatementScope(where)
                 || update.assignments().stream().anyMatch(assignment -> needsStatementScope(assignment.value()))) {
             return null;
         }
-        return new DeltaDetector(writer, context)
-                .createTemplate(splitConjuncts(where), update.assignments(), updateTimeColumns);
+        var detector = new DeltaDetector(writer, context);
+        return detector.addLimit(update.limit())
+                ? detector.createTemplate(splitConjuncts(where), update.assignments(), updateTimeColumns)
+                : null;
+    }
+
+    /** A delta changes one row, so every limit but 0 admits it. */
+    private boolean addLimit(@Nullable Limit limit) {
+        return limit == null
+                || analyzer.addCondition(new Comparison(ComparisonOperator.GREATER, limit.rowCount(), Literal.ofInteger(0)));
     }
 
     private @Nullable DeltaTemplate createTemplate(

@@ -1,5 +1,9 @@
 package io.blipdb.sql.executor.write.delta;
 
+import java.util.Locale;
+import io.blipdb.sql.parser.tree.ExpressionNode.FunctionCall;
+import io.blipdb.sql.parser.tree.ExpressionNode.Parameter;
+import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
 import io.blipdb.sql.binder.ExpressionBinder;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
@@ -106,7 +110,7 @@ final class LinearAnalyzer {
         Expression expression = bindToRow(node);
         SqlType type = expression.type();
         if (expression.variability().isFixedInStatement()) {
-            return type.isInteger() || type.family() == TypeFamily.DECIMAL
+            return isExact(type) || type.family() == TypeFamily.STRING || type.family() == TypeFamily.DOUBLE
                     ? new LinearSum(List.of(), List.of(new ConstantTerm(expression, false)))
                     : null;
         }
@@ -117,6 +121,7 @@ final class LinearAnalyzer {
             case Arithmetic(ArithmeticOperator operator, ExpressionNode left, ExpressionNode right)
             when operator == ArithmeticOperator.ADD || operator == ArithmeticOperator.SUBTRACT ->
                 combineSums(left, right, operator == ArithmeticOperator.SUBTRACT);
+            case FunctionCall call when isExact(type) && call.arguments().size() == 2 -> analyzeCall(call);
             default -> null;
         };
         // A cell of BIGINT UNSIGNED from 2^63 up reads as negative, so its range guard rejects it too.
@@ -125,7 +130,29 @@ final class LinearAnalyzer {
                 && (node instanceof Arithmetic || (type.kind() == TypeKind.BIGINT && type.unsigned()))) {
             steps.add(GuardTemplate.ofTypeRange(sum, type.unsigned() ? SqlType.BIGINT_UNSIGNED : SqlType.BIGINT));
         }
+        if (sum != null && type.family() == TypeFamily.DOUBLE) {
+            steps.add(new GuardTemplate(sum, LinearSum.MAX_EXACT_DOUBLE.negate(), LinearSum.MAX_EXACT_DOUBLE));
+        }
         return sum;
+    }
+
+    /** Returns the first argument of {@code call}, and adds the guard under which that is its result. */
+    private @Nullable LinearSum analyzeCall(FunctionCall call) {
+        ExpressionNode first = call.arguments().getFirst();
+        ExpressionNode second = call.arguments().getLast();
+        boolean yieldsFirst = (second instanceof Literal || second instanceof Parameter)
+                && switch (call.name().toUpperCase(Locale.ROOT)) {
+                    // A step that reads NULL is rejected.
+                    case "COALESCE", "IFNULL" -> true;
+                    case "GREATEST" -> addInequality(ComparisonOperator.GREATER_OR_EQUAL, first, second);
+                    case "LEAST" -> addInequality(ComparisonOperator.LESS_OR_EQUAL, first, second);
+                    default -> false;
+                };
+        return yieldsFirst ? analyzeSum(first) : null;
+    }
+
+    private static boolean isExact(SqlType type) {
+        return type.isInteger() || type.family() == TypeFamily.DECIMAL;
     }
 
     private @Nullable LinearSum combineSums(ExpressionNode left, ExpressionNode right, boolean subtract) {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.write.delta;
 
+import java.util.regex.Pattern;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.executor.write.delta.RowDelta.Term;
 import io.blipdb.sql.expression.EvaluationContext;
@@ -11,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A signed sum of exact numeric columns of one scale, and of exact values that are fixed within a statement. */
 record LinearSum(List<ColumnTerm> columns, List<ConstantTerm> constants) {
+    /** DOUBLE arithmetic, which a string operand also selects, is exact for integers of several times this size. */
+    static final BigDecimal MAX_EXACT_DOUBLE = BigDecimal.TEN.pow(15);
+
+    private static final Pattern SMALL_INTEGER = Pattern.compile("-?[0-9]{1,9}");
+
     record ColumnTerm(Column column, boolean negated) {}
 
     record ConstantTerm(Expression value, boolean negated) {}
@@ -49,19 +55,23 @@ record LinearSum(List<ColumnTerm> columns, List<ConstantTerm> constants) {
     BigDecimal evaluateConstants(EvaluationContext context) {
         BigDecimal sum = BigDecimal.ZERO;
         for (ConstantTerm term : constants) {
-            Object value = term.value().evaluate(new Object[0], context);
-            if (value == null
-                    || (value instanceof Long bits
-                            && bits < 0
-                            && term.value().type().unsigned())) {
-                return null;
-            }
-            BigDecimal number = value instanceof Long integer ? BigDecimal.valueOf(integer) : (BigDecimal) value;
-            if (number.scale() > getScale()) {
+            BigDecimal number = evaluateNumber(term.value(), context);
+            if (number == null || number.scale() > getScale()) {
                 return null;
             }
             sum = term.negated() ? sum.subtract(number) : sum.add(number);
         }
         return sum.movePointRight(getScale());
+    }
+
+    /** Returns null unless SQL computes with the value of {@code constant} exactly. */
+    private @Nullable BigDecimal evaluateNumber(Expression constant, EvaluationContext context) {
+        return switch (constant.evaluate(new Object[0], context)) {
+            case Long integer when integer >= 0 || !constant.type().unsigned() -> BigDecimal.valueOf(integer);
+            case BigDecimal decimal -> decimal;
+            case Double number when getScale() == 0 && number == number.intValue() -> BigDecimal.valueOf(number.intValue());
+            case String text when getScale() == 0 && SMALL_INTEGER.matcher(text).matches() -> new BigDecimal(text);
+            case null, default -> null;
+        };
     }
 }
