@@ -45,6 +45,12 @@ public interface Transaction extends AutoCloseable {
     /** With false, a read that needs the disk throws {@link WouldBlockException}. The default is true. */
     void setBlockingAllowed(boolean blockingAllowed);
 
+    /**
+     * With true, a read may wait for a lock if it is contended and its recent readers went on to change what they read.
+     * That can move the snapshot forward, but never fails the read. The default is false.
+     */
+    void setUpdateLocksAllowed(boolean allowed);
+
     /** Sets the limit of each row lock wait. The default is 50 s. */
     void setLockWaitTimeout(Duration timeout);
 
@@ -146,6 +152,13 @@ public interface Transaction extends AutoCloseable {
      *     certified, and the caller takes its ordinary path
      */
     boolean addDelta(byte[] key, byte[] delta, long columnMask);
+
+    /**
+     * Below SERIALIZABLE, decides whether the transaction may use deltas: if transactions queue for {@code counterKey},
+     * it returns true, and all later reads, and at REPEATABLE READ the earlier ones, are certified. That replaces the
+     * protection that the row lock of an ordinary increment gives them.
+     */
+    boolean certifyReadsIfHot(byte[] counterKey);
 
     boolean hasWrites();
 

@@ -25,11 +25,24 @@ public record Access(AccessKind kind, byte[] key, byte @Nullable [] end, long co
         return OBJECT_OVERHEAD_BYTES + key.length + (end == null ? 0 : end.length);
     }
 
+    /** Returns a certified plain read of the same keys and columns. */
+    public Access toRead() {
+        return new Access(AccessKind.READ, key, end, columnMask);
+    }
+
     public byte[] getExclusiveEnd() {
         return end == null ? Keys.getSuccessor(key) : end;
     }
 
-    boolean conflictsAfter(Access committed) {
+    /**
+     * Returns the key under which conflicts are counted. For a range that is the shorter bound, because a scan that stops
+     * early has a constant prefix as one bound, and the complete key of a varying row as the other.
+     */
+    public byte[] getContentionKey() {
+        return end != null && end.length < key.length ? end : key;
+    }
+
+    public boolean conflictsAfter(Access committed) {
         return kind.conflictsAfter(columnMask, committed.kind, committed.columnMask)
                 && (containsKey(committed.key) || (committed.end != null && committed.containsKey(key)));
     }

@@ -24,7 +24,7 @@ public enum AccessKind {
         return this == READ || this == REFERENCE || this == SNAPSHOT_READ;
     }
 
-    boolean isCertifiedWrite() {
+    public boolean isCertifiedWrite() {
         return this == WRITE || this == DELTA;
     }
 

@@ -75,6 +75,8 @@ public final class Committer {
             }
             case CONFLICT -> {
                 Access access = requireNonNull(verdict.failedAccess());
+                validator.recordRangeConflicts(
+                        commit.getAccesses(), access, commit.getSnapshot().getSeqno());
                 commit.finish(0, validator.reportConflict(access, Counter.CERTIFICATION_FAILURES), completions);
             }
             case TOO_OLD -> resubmitCommit(commit, completions);

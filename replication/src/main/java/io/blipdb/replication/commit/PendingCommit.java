@@ -34,6 +34,10 @@ public final class PendingCommit {
         return snapshot;
     }
 
+    AccessSet getAccesses() {
+        return requireNonNull(encoded).accesses();
+    }
+
     /** Returns a payload that the group has not seen, so that its header may be changed. */
     CommitRequest.Encoded prepareWriteset() {
         encoded = encoded == null

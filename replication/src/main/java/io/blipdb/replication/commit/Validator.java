@@ -1,5 +1,6 @@
 package io.blipdb.replication.commit;
 
+import com.google.common.collect.Iterables;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
@@ -61,9 +62,23 @@ public final class Validator {
     /** Counts a conflict on {@code access} in {@code counter}, and returns the exception that reports it. */
     TransactionException reportConflict(Access access, Counter counter) {
         counters.increment(counter);
-        contention.recordConflict(access.key());
+        contention.recordConflict(access.getContentionKey());
         return new TransactionException(
                 TransactionException.Reason.CONFLICT, "The transaction conflicts with one that committed first");
+    }
+
+    /**
+     * Counts the conflicts of the ranges other than {@code reported}. Transactions that each take the first row of a
+     * range fail on a different row every time, so only the range can become contended.
+     */
+    void recordRangeConflicts(AccessSet accesses, Access reported, long sinceSeqno) {
+        for (Access access : Iterables.limit(accesses.getAccesses(), MAX_INLINE_LOOKUP_COUNT)) {
+            if (access.end() != null
+                    && !access.equals(reported)
+                    && appliedState.getWindow().hasConflict(access, sinceSeqno)) {
+                contention.recordConflict(access.getContentionKey());
+            }
+        }
     }
 
     static TransactionException createOvertakenException() {
@@ -117,6 +132,7 @@ public final class Validator {
     private List<Access> searchWindow(AccessSet accesses, ConflictWindow window, long sinceSeqno) {
         Access conflict = accesses.findConflict(window, sinceSeqno);
         if (conflict != null) {
+            recordRangeConflicts(accesses, conflict, sinceSeqno);
             throw reportConflict(conflict, Counter.VALIDATION_FAILURES);
         }
         return accesses.listUncovered(window, sinceSeqno);

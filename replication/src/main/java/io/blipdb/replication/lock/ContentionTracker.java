@@ -35,12 +35,18 @@ public final class ContentionTracker {
             .build();
     private final Map<RowKey, Long> announcementNanosByKey = new ConcurrentHashMap<>();
     private final Cache<RowKey, Boolean> observedCounters;
+    private final Cache<RowKey, Boolean> hotCounters;
     private final LockOutbox outbox;
     private final Ticker ticker;
 
     ContentionTracker(LockOutbox outbox, Ticker ticker) {
         this.outbox = outbox;
         this.ticker = ticker;
+        this.hotCounters = CacheBuilder.newBuilder()
+                .maximumSize(MAX_KEY_COUNT)
+                .ticker(ticker)
+                .expireAfterAccess(Duration.ofNanos(CONTENDED_NANOS))
+                .build();
         this.observedCounters = CacheBuilder.newBuilder()
                 .maximumSize(MAX_KEY_COUNT)
                 .ticker(ticker)
@@ -73,12 +79,30 @@ public final class ContentionTracker {
         return observedCounters.getIfPresent(new RowKey(key)) != null;
     }
 
+    /** Returns whether transactions have queued for the counter {@code key}, and have used it without a pause since. */
+    public boolean isHotCounter(byte[] key) {
+        var rowKey = new RowKey(key);
+        if (isContended(rowKey)) {
+            hotCounters.put(rowKey, true);
+        }
+        return hotCounters.getIfPresent(rowKey) != null;
+    }
+
+    /** Records a long queue of this node's transactions for {@code key}. */
+    void recordLocalQueue(RowKey key) {
+        hotCounters.put(key, true);
+    }
+
     public synchronized List<HotKey> getHotKeys() {
         return statistics.asMap().entrySet().stream()
                 .map(entry -> new HotKey(entry.getKey().bytes(), entry.getValue().conflictCount))
                 .sorted(Comparator.comparingLong(HotKey::conflictCount).reversed())
                 .limit(REPORTED_KEY_COUNT)
                 .toList();
+    }
+
+    public boolean isContended(byte[] key) {
+        return !announcementNanosByKey.isEmpty() && isContended(new RowKey(key));
     }
 
     boolean isContended(RowKey key) {

@@ -32,6 +32,9 @@ public final class LockManager {
      */
     private static final long MIXED_CYCLE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** A queue of this length shows that its key is hot, even if all waiters are on one node. */
+    private static final int HOT_QUEUE_LENGTH = 4;
+
     /** What a transaction knows about a row without asking the lock server. */
     enum Availability {
         HELD,
@@ -76,8 +79,17 @@ public final class LockManager {
                 throw sendRequest(owner, requestId -> new LockMessage.Acquire(owner.getId(), requestId, mode, rowKey));
             }
             switch (table.acquireLock(owner, rowKey, mode)) {
-                case GRANTED -> {}
-                case QUEUED -> throw startWait(owner, Counter.ROW_LOCK_WAITS);
+                case GRANTED -> {
+                    if (contended && mode == RowLockMode.EXCLUSIVE) {
+                        owner.recordContendedLock();
+                    }
+                }
+                case QUEUED -> {
+                    if (table.getWaiters(rowKey).size() >= HOT_QUEUE_LENGTH) {
+                        contention.recordLocalQueue(rowKey);
+                    }
+                    throw startWait(owner, Counter.ROW_LOCK_WAITS);
+                }
                 case DEADLOCK -> throw recordDeadlock();
             }
         }

@@ -18,6 +18,7 @@ public final class LockOwner extends LockTable.Owner<LockOwner> {
     private @Nullable Waiter waiter;
     private long waitStartNanos;
     private long waitTimeoutNanos;
+    private boolean holdsContendedLock;
 
     /** {@code timeoutNanos} is read at the start of each wait, on the transaction's thread. */
     public LockOwner(long id, Executor executor, LongSupplier timeoutNanos) {
@@ -33,6 +34,15 @@ public final class LockOwner extends LockTable.Owner<LockOwner> {
     /** The limit bounds memory. Further rows of the transaction are protected by certification alone. */
     public boolean isAtLockLimit() {
         return getHeldLockCount() >= MAX_LOCK_COUNT;
+    }
+
+    /** Returns whether the transaction has locked a contended key exclusively. */
+    public boolean holdsContendedLock() {
+        return holdsContendedLock;
+    }
+
+    void recordContendedLock() {
+        holdsContendedLock = true;
     }
 
     CompletableFuture<@Nullable Void> startWait(long nowNanos) {

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 /** Connects one node's lock manager, lock server and contention tracker to each other and to the group. */
 public final class LockService {
     private final ContentionTracker contention;
+    private final UpdatePredictor predictor = new UpdatePredictor();
     private final LockManager manager;
     private final RowReserver reserver;
     private final LockServer server;
@@ -29,6 +30,10 @@ public final class LockService {
 
     public ContentionTracker getContention() {
         return contention;
+    }
+
+    public UpdatePredictor getPredictor() {
+        return predictor;
     }
 
     public LockManager getManager() {

@@ -14,6 +14,8 @@ public enum Counter {
     SNAPSHOT_ADVANCES,
     ROW_LOCK_WAITS,
     CLUSTER_LOCK_REQUESTS,
+    /** Reads that waited for an update lock, or for the snapshot that follows it. */
+    UPDATE_LOCK_WAITS,
     DEADLOCKS,
     GUARDED_DELTAS,
     APPLIED_WRITESETS,

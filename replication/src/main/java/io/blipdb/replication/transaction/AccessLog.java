@@ -53,6 +53,13 @@ final class AccessLog {
         }
     }
 
+    /** Makes the earlier reads of a REPEATABLE READ transaction part of its writeset. */
+    void certifySnapshotReads() {
+        List<Access> certified = new ArrayList<>(accesses.getAccesses());
+        certified.replaceAll(access -> access.kind() == AccessKind.SNAPSHOT_READ ? access.toRead() : access);
+        accesses = new AccessSet(certified);
+    }
+
     void beginStatement() {
         statementStartIndex = accesses.getAccesses().size();
     }

@@ -16,6 +16,7 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.commit.CommitRequest;
+import io.blipdb.replication.lock.ContentionTracker;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
@@ -47,6 +48,8 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     private Duration lockWaitTimeout = DEFAULT_LOCK_WAIT_TIMEOUT;
     private boolean localRead;
     private boolean singleQuery;
+    private boolean updateLocksAllowed;
+    private boolean certifiesReads;
     private boolean ended;
 
     public ReplicatedTransaction(TransactionServices services, IsolationLevel isolationLevel, Executor executor) {
@@ -118,6 +121,14 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     }
 
     @Override
+    public void setUpdateLocksAllowed(boolean allowed) {
+        updateLocksAllowed = allowed;
+        if (data != null) {
+            data.getUpdateLocks().setEnabled(allowed);
+        }
+    }
+
+    @Override
     public void setLockWaitTimeout(Duration timeout) {
         lockWaitTimeout = timeout;
     }
@@ -139,6 +150,9 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public byte @Nullable [] get(byte[] key, long columnMask, LockMode mode, LockWaitPolicy waitPolicy) {
+        if (updateLocksAllowed && mode == LockMode.PLAIN) {
+            getData().getUpdateLocks().prepareKeyRead(key, columnMask);
+        }
         AccessKind kind = getAccessKind(mode);
         if (kind != null && kind.isColumnRead()) {
             getData().recordRead(Access.ofKey(kind, key, columnMask | ColumnMask.EXISTENCE));
@@ -216,6 +230,16 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     }
 
     @Override
+    public boolean certifyReadsIfHot(byte[] counterKey) {
+        ContentionTracker contention = services.locks().getContention();
+        if (!certifiesReads && contention.isHotCounter(counterKey) && !contention.isObservedCounter(counterKey)) {
+            certifiesReads = true;
+            getData().getAccessLog().certifySnapshotReads();
+        }
+        return certifiesReads;
+    }
+
+    @Override
     public boolean addDelta(byte[] key, byte[] delta, long columnMask) {
         return getData().addDelta(key, delta, columnMask);
     }
@@ -290,6 +314,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         if (data == null) {
             data = new TransactionData(
                     services, snapshot, executor, () -> TimeUnit.NANOSECONDS.convert(lockWaitTimeout));
+            data.getUpdateLocks().setEnabled(updateLocksAllowed);
         }
         return data;
     }
@@ -310,11 +335,13 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
             case SHARED, EXCLUSIVE -> getLockingKind(mode);
             case REFERENCED -> AccessKind.REFERENCE;
             case PLAIN ->
-                switch (singleQuery ? IsolationLevel.READ_COMMITTED : isolationLevel) {
-                    case SERIALIZABLE -> AccessKind.READ;
-                    case REPEATABLE_READ -> AccessKind.SNAPSHOT_READ;
-                    case READ_COMMITTED -> null;
-                };
+                certifiesReads
+                        ? AccessKind.READ
+                        : switch (singleQuery ? IsolationLevel.READ_COMMITTED : isolationLevel) {
+                            case SERIALIZABLE -> AccessKind.READ;
+                            case REPEATABLE_READ -> AccessKind.SNAPSHOT_READ;
+                            case READ_COMMITTED -> null;
+                        };
         };
     }
 

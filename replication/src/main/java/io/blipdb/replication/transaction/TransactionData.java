@@ -28,12 +28,14 @@ final class TransactionData {
     private final TransactionServices services;
     private final TransactionSnapshot snapshot;
     private final TransactionLocks locks;
+    private final UpdateLocks updateLocks;
     private final List<Cursor> openCursors = new ArrayList<>(0);
     private final List<Access> discardedDeltaReads = new ArrayList<>(0);
     private final Executor executor;
     private AccessLog accessLog = new AccessLog();
     private WriteBuffer writes = WriteBuffer.EMPTY;
     private long reservedBytes;
+    private @Nullable CompletableFuture<@Nullable Void> lastAdvance;
 
     TransactionData(
             TransactionServices services,
@@ -44,10 +46,15 @@ final class TransactionData {
         this.snapshot = snapshot;
         this.executor = executor;
         this.locks = new TransactionLocks(services, snapshot, executor, lockTimeoutNanos, this::restartAtSeqno);
+        this.updateLocks = new UpdateLocks(services, locks);
     }
 
     TransactionLocks getLocks() {
         return locks;
+    }
+
+    UpdateLocks getUpdateLocks() {
+        return updateLocks;
     }
 
     AccessLog getAccessLog() {
@@ -68,6 +75,9 @@ final class TransactionData {
     Cursor openCursor(
             MergingCursor.Range range, WriteBuffer visibleWrites, long columnMask, @Nullable AccessKind kind) {
         reserveReadMemory();
+        if (kind != null && Arrays.compareUnsigned(range.from(), range.to()) < 0) {
+            updateLocks.lockIfPredicted(new Access(kind, range.from(), range.to(), columnMask | ColumnMask.EXISTENCE));
+        }
         Cursor opened = new MergingCursor(range, snapshot, visibleWrites, new MergingCursor.Listener() {
             @Override
             public byte @Nullable [] resolveWrite(Write write) {
@@ -83,6 +93,7 @@ final class TransactionData {
                         locks.requireCurrent(access);
                     }
                     recordAccess(access);
+                    updateLocks.trackRead(access);
                 }
             }
         });
@@ -189,6 +200,7 @@ final class TransactionData {
     /** Encodes the writeset and drops the buffers, so that a large transaction is not in memory twice. */
     CommitRequest.Encoded takeWriteset() {
         List<Access> accesses = accessLog.getAccessSet().getAccesses();
+        updateLocks.recordOutcome(accesses, false);
         CommitRequest.Encoded writeset = WritesetBuilder.buildWriteset(locks.getTransactionId(), writes, accesses);
         writes = WriteBuffer.EMPTY;
         accessLog = new AccessLog();
@@ -196,6 +208,8 @@ final class TransactionData {
     }
 
     void releaseResources(long commitSeqno, CompletionBatch completions) {
+        updateLocks.recordOutcome(
+                accessLog.getAccessSet().getAccesses(), lastAdvance != null && lastAdvance.isCompletedExceptionally());
         locks.releaseAll(commitSeqno, completions);
         services.memoryBudget().releaseReservation(reservedBytes);
     }
@@ -222,7 +236,8 @@ final class TransactionData {
         // The cursors must be closed before the snapshot under them is.
         discardStatement();
         CompletableFuture<@Nullable Void> applied = services.appliedState().awaitSeqno(seqno, executor);
-        return new RestartStatementException(snapshot.advanceAfter(applied, accessLog.getAccessSet()));
+        lastAdvance = snapshot.advanceAfter(applied, accessLog.getAccessSet());
+        return new RestartStatementException(lastAdvance);
     }
 
     private byte @Nullable [] resolveWrite(Write write, long columnMask) {

@@ -16,6 +16,7 @@ import io.blipdb.replication.metrics.Counter;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ final class TransactionLocks {
     /** After this many advances a statement continues on its snapshot, and its commit reports the conflict. */
     private static final int MAX_ADVANCES_PER_STATEMENT = 16;
 
+    private static final long MAX_UPDATE_LOCK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final TransactionServices services;
     private final TransactionSnapshot snapshot;
     private final LongFunction<RestartStatementException> restartAtSeqno;
@@ -37,6 +40,7 @@ final class TransactionLocks {
 
     private boolean restartAllowed = true;
     private boolean restarted;
+    private long maxWaitNanos = Long.MAX_VALUE;
     private int advanceCount;
     private long statementStartSeqno;
 
@@ -91,6 +95,20 @@ final class TransactionLocks {
             throw new TransactionException(TransactionException.Reason.LOCK_NOT_AVAILABLE, "The row is locked");
         }
         return false;
+    }
+
+    /** See {@link UpdateLocks}. A transaction that holds a contended lock has already passed a queue, and takes none. */
+    void acquireUpdateLock(byte[] key) {
+        if (!restartAllowed || getOwner().holdsContendedLock()) {
+            return;
+        }
+        restarted = true;
+        maxWaitNanos = MAX_UPDATE_LOCK_WAIT_NANOS;
+        try {
+            getManager().acquireLock(getOwner(), key, RowLockMode.EXCLUSIVE);
+        } finally {
+            maxWaitNanos = Long.MAX_VALUE;
+        }
     }
 
     /** Restarts the statement on a newer snapshot if a commit since the current one conflicts with {@code access}. */
@@ -163,7 +181,10 @@ final class TransactionLocks {
 
     private LockOwner getOwner() {
         if (owner == null) {
-            owner = new LockOwner(services.transactionIds().getAsLong(), executor, timeoutNanos);
+            owner = new LockOwner(
+                    services.transactionIds().getAsLong(),
+                    executor,
+                    () -> Math.min(maxWaitNanos, timeoutNanos.getAsLong()));
         }
         return owner;
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.LockMode;
+import io.blipdb.replication.Transaction;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An UPDATE that is written as a guarded delta if possible, without the row lock.
  *
- * <p>Only SERIALIZABLE transactions use the delta. At a lower level reads are not certified, so an application can rely
- * on the conflict between two increments to protect what it reads afterwards.
+ * <p>A transaction with a delta must certify its reads, because an application can rely on the row lock of an increment
+ * to protect them. Below SERIALIZABLE that can add conflicts, so only a hot counter takes deltas there.
  *
  * @param rows finds the row of {@code source} without locking it or reading a changed column
  */
@@ -35,10 +36,16 @@ record DeltaUpdateStatement(
 
     @Override
     public void execute(StatementContext statement, ResultSink sink) {
-        if (statement.getTransaction().getIsolationLevel() != IsolationLevel.SERIALIZABLE
-                || !tryDelta(new WriteContext(statement, false), sink)) {
+        if (!allowsDelta(statement) || !tryDelta(new WriteContext(statement, false), sink)) {
             ordinaryUpdate.execute(statement, sink);
         }
+    }
+
+    /** Below SERIALIZABLE, {@link #tryDelta} finds the row a second time, which certifies that read. */
+    private boolean allowsDelta(StatementContext statement) {
+        Transaction transaction = statement.getTransaction();
+        return transaction.getIsolationLevel() == IsolationLevel.SERIALIZABLE
+                || findKeys(statement).stream().anyMatch(transaction::certifyReadsIfHot);
     }
 
     private boolean tryDelta(WriteContext context, ResultSink sink) {

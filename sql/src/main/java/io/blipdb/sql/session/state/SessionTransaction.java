@@ -104,6 +104,10 @@ public final class SessionTransaction {
     public void begin(Characteristics newCharacteristics) {
         characteristics = newCharacteristics;
         isExplicit = true;
+        if (transaction != null) {
+            // WITH CONSISTENT SNAPSHOT has taken the snapshot, which no plain read may move.
+            transaction.setUpdateLocksAllowed(false);
+        }
     }
 
     /** Makes an explicit transaction commit with the current statement, as enabling autocommit does. */
@@ -121,6 +125,8 @@ public final class SessionTransaction {
             transaction = transactionManager.begin(characteristics.isolationLevel(), eventLoop);
             if (isQuery && isAutocommitted()) {
                 transaction.declareSingleQuery();
+            } else {
+                transaction.setUpdateLocksAllowed(!characteristics.readOnly());
             }
         }
         transaction.setLockWaitTimeout(

@@ -54,6 +54,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public void setUpdateLocksAllowed(boolean allowed) {
+        replicated.setUpdateLocksAllowed(allowed);
+    }
+
+    @Override
     public void setLockWaitTimeout(Duration timeout) {
         replicated.setLockWaitTimeout(timeout);
     }
@@ -147,6 +152,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     @Override
     public boolean addDelta(byte[] key, byte[] delta, long columnMask) {
         return !isTemporary(key) && replicated.addDelta(key, delta, columnMask);
+    }
+
+    @Override
+    public boolean certifyReadsIfHot(byte[] counterKey) {
+        return replicated.certifyReadsIfHot(counterKey);
     }
 
     @Override

@@ -77,6 +77,66 @@ class ConcurrentWriteTest {
                 .isEqualTo("0|0");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "remaining - '1' WHERE id = '1' AND remaining >= '1'",
+                "remaining - 1e0 WHERE id = 1",
+                "COALESCE(events.remaining, 0) - 1 WHERE id = 1",
+                "GREATEST(remaining - 1, 0) WHERE id = 1",
+                "remaining - 1 WHERE id = 1 LIMIT 1"
+            })
+    void otherFormsOfAnIncrementCommute(String form) {
+        String decrement = "UPDATE events SET remaining = " + form;
+        first.execute("BEGIN; " + decrement);
+        second.execute("SET innodb_lock_wait_timeout = 1; " + decrement);
+        first.execute("COMMIT");
+        assertThat(first.queryRow("SELECT remaining FROM events")).isEqualTo("0");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            2 | GREATEST(amount - 5, 1) | 1 | 1
+            2 | LEAST(amount + 5, 4) | 1 | 4
+            NULL | IFNULL(amount, 7) + 1 | 1 | 8
+            2 | amount + '1.6' | 1 | 4
+            2 | amount + 1 | 0 | 2
+            9007199254740992 | amount + '1' | 1 | 9007199254740992
+            """)
+    void incrementThatIsNotLinearForItsRowHasTheOrdinaryResult(
+            String initialValue, String expression, int limit, String expectedValue) {
+        first.execute("CREATE TABLE counters (id INT PRIMARY KEY, amount BIGINT)");
+        first.execute("INSERT INTO counters VALUES (1, " + initialValue + ")");
+        first.execute("UPDATE counters SET amount = " + expression + " WHERE id = 1 LIMIT " + limit);
+        assertThat(first.queryRow("SELECT amount FROM counters")).isEqualTo(expectedValue);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"REPEATABLE READ", "READ COMMITTED"})
+    void hotCounterTakesDeltasBelowSerializableAndStillProtectsLaterReads(String isolationLevel) {
+        String increment = "UPDATE events SET remaining = remaining + 1 WHERE id = 1";
+        String sale = "SET TRANSACTION ISOLATION LEVEL " + isolationLevel + "; BEGIN; " + increment
+                + "; SELECT COUNT(*) FROM orders; INSERT INTO orders (note) VALUES (1)";
+        second.execute("SET innodb_lock_wait_timeout = 1");
+        // The key is hot for a few seconds after conflicts in quick succession, which a stalled machine can miss.
+        boolean isConcurrent = false;
+        for (int attempt = 0; attempt < 30 && !isConcurrent; attempt++) {
+            List.of(first, second).forEach(connection -> connection.execute("ROLLBACK"));
+            for (int round = 0; round < 8; round++) {
+                first.execute("START TRANSACTION WITH CONSISTENT SNAPSHOT; SELECT * FROM events WHERE id = 1");
+                second.execute(increment);
+                assertThat(first.getErrorNumber("DELETE FROM events WHERE id = 1"))
+                        .isEqualTo(1213);
+            }
+            first.execute(sale);
+            isConcurrent =
+                    second.submit(sale).handle((_, failure) -> failure == null).join();
+        }
+        assertThat(isConcurrent).isTrue();
+        first.execute("COMMIT");
+        assertThat(second.getErrorNumber("COMMIT")).isEqualTo(1213);
+    }
+
     @Test
     void incrementTakesRowLockBelowSerializable() {
         first.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN; " + BUY);

@@ -31,6 +31,7 @@ final class ClientTransaction {
     }
 
     void start() {
+        transaction.setUpdateLocksAllowed(true);
         long deliveredSeqno = context.invariants().oneOrder().getHighestSeqno();
         continueAfter(transaction.beginStatement(), () -> {
             FreshReads.checkSnapshot(record.getNodeId(), transaction.getSnapshotSeqno(), deliveredSeqno);

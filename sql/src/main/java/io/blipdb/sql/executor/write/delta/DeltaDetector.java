@@ -1,7 +1,5 @@
 package io.blipdb.sql.executor.write.delta;
 
-import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
-import io.blipdb.sql.parser.tree.Limit;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.catalog.CheckConstraint;
@@ -19,10 +17,12 @@ import io.blipdb.sql.parser.tree.ExpressionNode.Comparison;
 import io.blipdb.sql.parser.tree.ExpressionNode.DefaultValue;
 import io.blipdb.sql.parser.tree.ExpressionNode.Exists;
 import io.blipdb.sql.parser.tree.ExpressionNode.InSubquery;
+import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
 import io.blipdb.sql.parser.tree.ExpressionNode.Logical;
 import io.blipdb.sql.parser.tree.ExpressionNode.QuantifiedComparison;
 import io.blipdb.sql.parser.tree.ExpressionNode.ScalarSubquery;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
+import io.blipdb.sql.parser.tree.Limit;
 import io.blipdb.sql.parser.tree.LogicalOperator;
 import io.blipdb.sql.parser.tree.WriteStatement.Assignment;
 import io.blipdb.sql.parser.tree.WriteStatement.Update;
@@ -68,7 +68,8 @@ public final class DeltaDetector {
     /** A delta changes one row, so every limit but 0 admits it. */
     private boolean addLimit(@Nullable Limit limit) {
         return limit == null
-                || analyzer.addCondition(new Comparison(ComparisonOperator.GREATER, limit.rowCount(), Literal.ofInteger(0)));
+                || analyzer.addCondition(
+                        new Comparison(ComparisonOperator.GREATER, limit.rowCount(), Literal.ofInteger(0)));
     }
 
     private @Nullable DeltaTemplate createTemplate(

@@ -1,9 +1,5 @@
 package io.blipdb.sql.executor.write.delta;
 
-import java.util.Locale;
-import io.blipdb.sql.parser.tree.ExpressionNode.FunctionCall;
-import io.blipdb.sql.parser.tree.ExpressionNode.Parameter;
-import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
 import io.blipdb.sql.binder.ExpressionBinder;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
@@ -23,6 +19,9 @@ import io.blipdb.sql.parser.tree.ExpressionNode.Arithmetic;
 import io.blipdb.sql.parser.tree.ExpressionNode.Between;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.ExpressionNode.Comparison;
+import io.blipdb.sql.parser.tree.ExpressionNode.FunctionCall;
+import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
+import io.blipdb.sql.parser.tree.ExpressionNode.Parameter;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
@@ -30,6 +29,7 @@ import io.blipdb.sql.type.codec.RowCells;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**

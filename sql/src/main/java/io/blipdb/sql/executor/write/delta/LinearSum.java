@@ -1,12 +1,12 @@
 package io.blipdb.sql.executor.write.delta;
 
-import java.util.regex.Pattern;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.executor.write.delta.RowDelta.Term;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +69,8 @@ record LinearSum(List<ColumnTerm> columns, List<ConstantTerm> constants) {
         return switch (constant.evaluate(new Object[0], context)) {
             case Long integer when integer >= 0 || !constant.type().unsigned() -> BigDecimal.valueOf(integer);
             case BigDecimal decimal -> decimal;
-            case Double number when getScale() == 0 && number == number.intValue() -> BigDecimal.valueOf(number.intValue());
+            case Double number
+            when getScale() == 0 && number == number.intValue() -> BigDecimal.valueOf(number.intValue());
             case String text when getScale() == 0 && SMALL_INTEGER.matcher(text).matches() -> new BigDecimal(text);
             case null, default -> null;
         };
