@@ -1,5 +1,7 @@
 package io.blipdb.replication;
 
+import java.util.OptionalLong;
+
 /**
  * Iterates over a key range. It sees the writes that its transaction made before it was opened and none made since.
  * Only the part of the range that was traversed is certified. The transaction closes cursors that are still open when
@@ -15,6 +17,13 @@ public interface Cursor extends AutoCloseable {
      */
     default int skipEntries(int maxCount) {
         return next() ? 1 : 0;
+    }
+
+    /**
+     * Before the first step, returns the number of entries in the range if that is known without a scan. The cursor is then at its end, and the whole range counts as traversed.
+     */
+    default OptionalLong findEntryCount() {
+        return OptionalLong.empty();
     }
 
     byte[] getKey();

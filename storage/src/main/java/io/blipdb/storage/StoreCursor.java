@@ -1,5 +1,6 @@
 package io.blipdb.storage;
 
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over a range of a {@link StoreSnapshot}. One thread at a time may use it. */
@@ -13,6 +14,13 @@ public interface StoreCursor extends AutoCloseable {
      */
     default int skipEntries(byte @Nullable [] bound, int maxCount) {
         return 0;
+    }
+
+    /**
+     * Before the first step, returns the number of entries in the range if that is known without a scan. If it is not, a scan to the end may make it known to later cursors.
+     */
+    default OptionalLong findEntryCount() {
+        return OptionalLong.empty();
     }
 
     byte[] getKey();

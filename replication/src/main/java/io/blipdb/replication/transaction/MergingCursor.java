@@ -7,6 +7,7 @@ import io.blipdb.replication.Keys;
 import io.blipdb.storage.StoreCursor;
 import java.util.Arrays;
 import java.util.NavigableSet;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Merges a range of the snapshot with the transaction's own writes, and reports how far it was traversed. */
@@ -74,6 +75,17 @@ final class MergingCursor implements Cursor {
         int skipCount =
                 visibleWriteCount == 0 && currentKey != null && !closed ? stored.skipEntries(null, maxCount - 1) : 0;
         return next() ? skipCount + 1 : skipCount;
+    }
+
+    @Override
+    public OptionalLong findEntryCount() {
+        OptionalLong entryCount = writtenKey == null && !writes.hasRangeDeletions()
+                ? snapshot.findEntryCount(stored)
+                : OptionalLong.empty();
+        if (entryCount.isPresent()) {
+            closeRange(range.from(), range.to(), true);
+        }
+        return entryCount;
     }
 
     @Override

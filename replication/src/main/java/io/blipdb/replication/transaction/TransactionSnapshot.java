@@ -11,6 +11,7 @@ import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.StorageException;
 import io.blipdb.storage.StoreCursor;
 import java.util.ArrayList;
+import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -66,6 +67,14 @@ final class TransactionSnapshot {
     boolean moveCursor(StoreCursor cursor) {
         try {
             return cursor.next();
+        } catch (CacheMissException | StorageException failure) {
+            throw translateFailure(failure);
+        }
+    }
+
+    OptionalLong findEntryCount(StoreCursor cursor) {
+        try {
+            return cursor.findEntryCount();
         } catch (CacheMissException | StorageException failure) {
             throw translateFailure(failure);
         }

@@ -44,6 +44,10 @@ final class WriteBuffer {
 
     private int sortedCount;
 
+    boolean hasRangeDeletions() {
+        return !rangeDeletions.isEmpty();
+    }
+
     int getWriteCount() {
         return history.size();
     }

@@ -23,6 +23,10 @@ final class EntryArena implements KeyResolver {
     private long sizeBytes;
     private int freeBytes;
 
+    static boolean isSameChunk(long firstAddress, long secondAddress) {
+        return firstAddress >>> OFFSET_BITS == secondAddress >>> OFFSET_BITS;
+    }
+
     /** Returns a bound above the address of every existing entry, and at or below that of every future one. */
     long getEndAddress() {
         return endAddress;

@@ -6,6 +6,7 @@ import io.blipdb.storage.StoreCursor;
 import io.blipdb.storage.index.SearchKey;
 import io.blipdb.storage.index.TreeCursor;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor of a {@link BufferedSnapshot}. When a drain removes a layer, it reopens behind its current key. */
@@ -26,6 +27,8 @@ final class SnapshotCursor implements StoreCursor {
 
     private byte @Nullable [] key;
     private boolean exhausted;
+    private boolean recordsCount;
+    private long entryCount;
 
     SnapshotCursor(BufferedSnapshot snapshot, byte[] from, byte[] to, boolean reverse, boolean cacheOnly) {
         this.snapshot = snapshot;
@@ -53,6 +56,12 @@ final class SnapshotCursor implements StoreCursor {
             key = reverse ? openRange(stack, from, key) : openRange(stack, Arrays.copyOf(key, key.length + 1), to);
         }
         exhausted = key == null;
+        if (!exhausted) {
+            entryCount++;
+        } else if (recordsCount && stack.layers().length > 0) {
+            Layer newest = stack.layers()[0];
+            newest.buffer().getRangeCounts().recordCount(from, to, newest.version(), entryCount);
+        }
         return !exhausted;
     }
 
@@ -63,7 +72,18 @@ final class SnapshotCursor implements StoreCursor {
             return 0;
         }
         pinnedStack = stack;
-        return LayerCursor.skipEntries(newestLayer, baseCursor, stack.layers(), bound, maxCount);
+        int skipCount = LayerCursor.skipEntries(newestLayer, baseCursor, stack.layers(), bound, maxCount);
+        entryCount += skipCount;
+        return skipCount;
+    }
+
+    @Override
+    public OptionalLong findEntryCount() {
+        recordsCount = true;
+        LayerStack stack = snapshot.getStack();
+        return stack.layers().length == 0
+                ? OptionalLong.empty()
+                : stack.layers()[0].buffer().getRangeCounts().findCount(from, to, stack, cacheOnly);
     }
 
     @Override

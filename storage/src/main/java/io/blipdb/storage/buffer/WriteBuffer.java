@@ -7,6 +7,7 @@ import io.blipdb.storage.Mutation;
 import io.blipdb.storage.index.KeyTree;
 import io.blipdb.storage.index.SearchKey;
 import io.blipdb.storage.index.TreeCursor;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -31,10 +32,15 @@ final class WriteBuffer {
     private final EntryArena arena = new EntryArena();
     private final KeyTree latestAddresses = new KeyTree(arena);
     private final KeyFilter keyFilter;
+    private final RangeCountCache rangeCounts = new RangeCountCache();
     private volatile ImmutableList<RangeTombstone> rangeTombstones = ImmutableList.of();
 
     WriteBuffer(long capacityBytes) {
         keyFilter = new KeyFilter(capacityBytes);
+    }
+
+    RangeCountCache getRangeCounts() {
+        return rangeCounts;
     }
 
     EntryArena getArena() {
@@ -139,6 +145,28 @@ final class WriteBuffer {
             }
         }
         return maxCount;
+    }
+
+    /**
+     * Returns the addresses of the entries in a key range that were written between two versions, or null unless all
+     * writes between them are consecutive entries of one chunk.
+     */
+    @Nullable
+    List<Long> listChanges(byte[] from, byte[] to, long fromVersion, long toVersion) {
+        if (fromVersion > toVersion
+                || !EntryArena.isSameChunk(fromVersion, toVersion)
+                || (!rangeTombstones.isEmpty() && rangeTombstones.getLast().address() >= fromVersion)) {
+            return null;
+        }
+        List<Long> addresses = new ArrayList<>();
+        for (long address = fromVersion; address < toVersion; ) {
+            Entry entry = arena.getEntry(address);
+            if (entry.compareKey(from) >= 0 && entry.compareKey(to) < 0) {
+                addresses.add(address);
+            }
+            address += entry.getSizeBytes();
+        }
+        return addresses;
     }
 
     private void addRangeTombstone(Mutation.DeleteRange range) {

@@ -17,11 +17,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +42,7 @@ class BufferedStoreModelTest {
     Path directory;
 
     private final Store model = new MemoryStore();
+    private final LongAdder derivedCountTotal = new LongAdder();
     private long seqno;
     private int keyCount;
     private int flushInterval;
@@ -65,6 +68,7 @@ class BufferedStoreModelTest {
             for (Future<Object> result : executor.invokeAll(clients)) {
                 result.get();
             }
+            assertThat(derivedCountTotal.sum()).isPositive();
         }
     }
 
@@ -74,6 +78,7 @@ class BufferedStoreModelTest {
             snapshots.add(writeBatch(store, random));
             compareReads(snapshots.getLast(), random);
             compareReads(snapshots.get(random.nextInt(snapshots.size())), random);
+            compareCounts(random.nextBoolean() ? snapshots.getLast() : snapshots.getFirst(), random.nextInt(2));
             if (snapshots.size() == MAX_SNAPSHOT_COUNT) {
                 // The first two snapshots usually stay open across several flushes.
                 int index = random.nextInt(random.nextInt(30) == 0 ? 0 : 2, MAX_SNAPSHOT_COUNT);
@@ -115,6 +120,24 @@ class BufferedStoreModelTest {
             } catch (CacheMissException miss) {
                 assertThat(cacheOnly).isTrue();
             }
+        }
+    }
+
+    private void compareCounts(SnapshotPair pair, int firstId) {
+        byte[] from = createKey(firstId);
+        byte[] to = createKey(60 + keyCount / 50);
+        try (StoreCursor actual = pair.actual().scan(from, to, false, false);
+                StoreCursor expected = pair.expected().scan(from, to, false, false)) {
+            OptionalLong derivedCount = actual.findEntryCount();
+            derivedCountTotal.add(derivedCount.isPresent() ? 1 : 0);
+            long remainingCount = derivedCount.orElse(0);
+            while (derivedCount.isEmpty() && actual.next()) {
+                remainingCount += 1 + actual.skipEntries(null, 20);
+            }
+            while (expected.next()) {
+                remainingCount--;
+            }
+            assertThat(remainingCount).isZero();
         }
     }
 

@@ -28,6 +28,9 @@ final class EntrySkipper {
     }
 
     void skipEntries(Cursor cursor, StatementContext context) {
+        if (maximumCount == Long.MAX_VALUE) {
+            skippedCount += cursor.findEntryCount().orElse(0);
+        }
         while (skippedCount < maximumCount) {
             int entryCount = cursor.skipEntries((int) Math.min(STEP_ENTRY_COUNT, maximumCount - skippedCount));
             if (entryCount == 0) {
