@@ -28,6 +28,7 @@ import io.blipdb.sql.parser.tree.ArithmeticOperator;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.parser.tree.DataType;
 import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.IntervalUnit;
 import io.blipdb.sql.parser.tree.LiteralKind;
 import io.blipdb.sql.parser.tree.LogicalOperator;
 import io.blipdb.sql.parser.tree.UnaryOperator;
@@ -112,6 +113,9 @@ public final class ExpressionBinder {
                 Casts.createCollate(bind(collate.operand()), Collation.forName(collate.collation()));
             case ExpressionNode.DateArithmetic sum ->
                 IntervalArithmetic.createAddition(bind(sum.date()), bind(sum.amount()), sum.unit(), sum.subtract());
+            case ExpressionNode.Extract extract
+            when extract.unit() == IntervalUnit.WEEK ->
+                BuiltInFunctions.REGISTRY.bindCall(createCall("week", List.of(bind(extract.operand()))));
             case ExpressionNode.Extract extract ->
                 TemporalFields.createExtract(extract.unit(), bind(extract.operand()));
             case ExpressionNode.TimestampDifference difference ->
@@ -141,7 +145,7 @@ public final class ExpressionBinder {
     }
 
     private Call createCall(String name, List<Expression> arguments) {
-        return new Call(Ascii.toLowerCase(name), arguments, context.getConnectionCollation());
+        return new Call(Ascii.toLowerCase(name), arguments, context.getConnectionCollation(), context.hasSession());
     }
 
     private static Expression bindUnary(UnaryOperator operator, Expression operand) {

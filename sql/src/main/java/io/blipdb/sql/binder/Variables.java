@@ -9,6 +9,7 @@ import io.blipdb.sql.expression.UserVariableValue;
 import io.blipdb.sql.expression.Variability;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.TypedValue;
 import io.blipdb.sql.type.convert.Conversions;
 import java.util.List;
@@ -35,7 +36,7 @@ final class Variables {
     static Expression bindAssignment(String name, Expression source) {
         SqlType type = widenType(source.type());
         Expression converted = Coercions.coerceFamily(source, type);
-        return Derivation.of(source.type().isInteger() ? type : converted.type())
+        return Derivation.of(type.isInteger() || source.type().kind() == TypeKind.FLOAT ? type : converted.type())
                 .withVariability(Variability.VOLATILE)
                 .build(List.of(source), (row, context) -> {
                     Object value = converted.evaluate(row, context);

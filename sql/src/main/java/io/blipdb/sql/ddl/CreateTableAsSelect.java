@@ -40,7 +40,7 @@ final class CreateTableAsSelect {
         }
 
         try {
-            context.setAffectedRowCount(context.session().executeNested(selection.createInsert(statement.name())));
+            context.setAffectedRowCount(context.session().executeNested(selection.createInsert(statement)));
         } catch (SqlException | TransactionException failure) {
             dropIfEmpty(name, context);
             throw failure;

@@ -12,7 +12,6 @@ import io.blipdb.sql.ddl.table.Identifiers;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.TableOptions;
-import io.blipdb.sql.type.Collation;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -27,7 +26,7 @@ final class DatabaseStatements {
             return;
         }
         String name = context.authorizeDatabase(statement.name(), Privilege.CREATE);
-        Database database = applyOptions(new Database(name, Collation.DEFAULT), statement.options());
+        Database database = applyOptions(new Database(name, context.getServerCollation()), statement.options());
         boolean existed = context.computeEdit(editor -> {
             boolean exists = editor.getOriginalCatalog().findDatabase(name) != null;
             if (!exists) {

@@ -21,6 +21,7 @@ import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.UserName;
 import io.blipdb.sql.parser.tree.VariableScope;
+import io.blipdb.sql.type.Collation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -39,6 +40,12 @@ record DefinitionContext(
 
     Account getAccount() {
         return session.getSessionMetadata().getAccount();
+    }
+
+    Collation getServerCollation() {
+        return Collation.forName(String.valueOf(session.getSession()
+                .getSystemVariable(VariableScope.SESSION, "collation_server")
+                .value()));
     }
 
     boolean hasForeignKeyChecks() {

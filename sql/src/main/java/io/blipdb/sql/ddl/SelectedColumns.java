@@ -10,7 +10,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.Query;
-import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.planner.QueryPlanner;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
@@ -29,10 +29,10 @@ public record SelectedColumns(Query query, List<Column> columns) {
     }
 
     /** Returns the statement that fills the new table. */
-    public WriteStatement createInsert(TableName table) {
+    public WriteStatement createInsert(SchemaStatement.CreateTable statement) {
         return new WriteStatement.Insert(
-                table,
-                WriteStatement.DuplicateHandling.ERROR,
+                statement.name(),
+                statement.duplicateHandling(),
                 columns.stream()
                         .map(column -> new ExpressionNode.ColumnReference(null, null, column.name()))
                         .toList(),

@@ -162,6 +162,7 @@ public enum ErrorCode {
             1356,
             "HY000",
             "View '%s.%s' references invalid table(s) or column(s) or function(s) or definer/invoker of view lack rights to use them"),
+    TRG_DOES_NOT_EXIST(1360, "HY000", "Trigger does not exist"),
     NO_DEFAULT_FOR_FIELD(1364, "HY000", "Field '%s' doesn't have a default value"),
     DIVISION_BY_ZERO(1365, "22012", "Division by 0"),
     TRUNCATED_WRONG_VALUE_FOR_FIELD(1366, "HY000", "Incorrect %s value: '%s' for column '%s' at row %s"),
@@ -192,6 +193,7 @@ public enum ErrorCode {
     NON_INSERTABLE_TABLE(1471, "HY000", "The target table %s of the INSERT is not insertable-into"),
     PLUGIN_IS_NOT_LOADED(1524, "HY000", "Plugin '%s' is not loaded"),
     WRONG_VALUE(1525, "HY000", "Incorrect %s value: '%s'"),
+    EVENT_DOES_NOT_EXIST(1539, "HY000", "Unknown event '%s'"),
     DROP_INDEX_FK(1553, "HY000", "Cannot drop index '%s': needed in a foreign key constraint"),
     CANT_CHANGE_TX_CHARACTERISTICS(
             1568, "25001", "Transaction characteristics can't be changed while a transaction is in progress"),
@@ -210,6 +212,8 @@ public enum ErrorCode {
     FK_COLUMN_NOT_NULL(
             1830, "HY000", "Column '%s' cannot be NOT NULL: needed in a foreign key constraint '%s' SET NULL"),
     MALFORMED_PACKET(1835, "HY000", "Malformed communication packet."),
+    AES_INVALID_IV(
+            1882, "HY000", "The initialization vector supplied to %s is too short. Must be at least %s bytes long"),
     FK_DEPTH_EXCEEDED(3008, "HY000", "Foreign key cascade delete/update exceeds max depth of %s."),
     INVALID_ARGUMENT_FOR_LOGARITHM(3020, "HY000", "Invalid argument for logarithm"),
     QUERY_TIMEOUT(3024, "HY000", "Query execution was interrupted, maximum statement execution time exceeded"),
@@ -309,6 +313,9 @@ public enum ErrorCode {
             3636,
             "HY000",
             "Recursive query aborted after %s iterations. Try increasing @@cte_max_recursion_depth to a larger value."),
+    MISSING_JSON_TABLE_VALUE(3665, "22035", "Missing value for JSON_TABLE column '%s'"),
+    WRONG_JSON_TABLE_VALUE(3666, "2203F", "Can't store an array or an object in the scalar JSON_TABLE column '%s'"),
+    JT_VALUE_OUT_OF_RANGE(3669, "22003", "Value is out of range for JSON_TABLE's column '%s'"),
     REGEXP_ILLEGAL_ARGUMENT(3685, "HY000", "Illegal argument to a regular expression."),
     REGEXP_INDEX_OUTOFBOUNDS_ERROR(3686, "HY000", "Index out of bounds in regular expression search."),
     REGEXP_RULE_SYNTAX(3688, "HY000", "Syntax error in regular expression on line %s, character %s."),
@@ -369,6 +376,9 @@ public enum ErrorCode {
     MULTIPLE_INTO_CLAUSES(3955, "HY000", "Multiple INTO clauses in one query block."),
     DEPENDENT_BY_CHECK_CONSTRAINT(
             3959, "HY000", "Check constraint '%s' uses column '%s', hence column cannot be dropped or renamed."),
+    MISSING_JSON_VALUE(3966, "22035", "No value was found by '%s' on the specified path."),
+    MULTIPLE_JSON_VALUES(3967, "22034", "More than one value was found by '%s' on the specified path."),
+    INVALID_CAST(3998, "HY000", "Cannot cast value to %s."),
     ROLE_GRANTED_TO_ITSELF(
             4027,
             "HY000",

@@ -19,4 +19,9 @@ public interface BindingContext {
 
     /** Returns whether {@code sql_mode} contains the flag {@code name}. The plan is valid only while that holds. */
     boolean hasSqlMode(String name);
+
+    /** Returns false for the expressions of a table definition, whose results must not depend on a session. */
+    default boolean hasSession() {
+        return true;
+    }
 }

@@ -14,7 +14,8 @@ public final class JsonOperands {
     public static Operand<JsonValue> asDocument(Expression expression, int argumentNumber, String functionName) {
         return Operand.asValue(expression).mapCached((value, context) -> switch (value) {
             case JsonValue document -> document;
-            case String text -> {
+            case String text
+            when !expression.type().hasMembers() -> {
                 context.reserveValueMemory(expression, JsonReader.estimateDocumentBytes(text));
                 yield JsonReader.parseArgument(text, argumentNumber, functionName);
             }

@@ -10,6 +10,8 @@ import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.Variability;
+import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Values;
@@ -23,7 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A function call that is being bound: its lower-case name and its bound arguments. */
-public record Call(String name, List<Expression> arguments, Collation connectionCollation) {
+public record Call(String name, List<Expression> arguments, Collation connectionCollation, boolean hasSession) {
     /** The longest string that a function builds, which is the default of {@code max_allowed_packet}. */
     private static final int MAX_RESULT_LENGTH = 64 << 20;
 
@@ -55,7 +57,23 @@ public record Call(String name, List<Expression> arguments, Collation connection
         }
         Expression constant = new Constant(value, Values.inferType(value, connectionCollation));
         return new Call(
-                name, Stream.concat(arguments.stream(), Stream.of(constant)).toList(), connectionCollation);
+                name, Stream.concat(arguments.stream(), Stream.of(constant)).toList(), connectionCollation, hasSession);
+    }
+
+    /** Reads the session variable {@code variableName}, or {@code defaultValue} in a table definition. */
+    public Operand<Object> getSetting(String variableName, Object defaultValue) {
+        SqlType type = Values.inferType(defaultValue, connectionCollation);
+        return Operand.asValue(
+                hasSession
+                        ? Derivation.of(type)
+                                .withVariability(Variability.STATEMENT)
+                                .withNullable(false)
+                                .build(
+                                        List.of(),
+                                        (_, context) -> context.getSession()
+                                                .getSystemVariable(VariableScope.SESSION, variableName)
+                                                .value())
+                        : new Constant(defaultValue, type));
     }
 
     /** Returns the collation to which the arguments at {@code indexes} are converted. */

@@ -16,6 +16,7 @@ import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
+import io.blipdb.sql.type.ZeroDates;
 import io.blipdb.sql.type.convert.Conversions;
 import java.util.Collections;
 import java.util.Comparator;
@@ -66,17 +67,25 @@ public final class ControlFlowFunctions {
                 .map(date -> date.kind() == TypeKind.DATE ? date : SqlType.ofDateTime(getMaxFractionScale(call)))
                 .orElseGet(() -> resultType.withCollation(
                         Coercions.resolveResultCollation(call.arguments(), call.connectionCollation())));
+        Expression extreme = selectExtreme(call, type, direction);
+        if (!type.hasDate() || resultType.hasDate()) {
+            return Coercions.coerceTo(extreme, resultType);
+        }
+        // If an invalid date wins, the arguments are compared as strings instead.
+        Expression validDate =
+                Derivation.of(type).apply(Operand.asValue(extreme), (date, _) -> ZeroDates.isZero(date) ? null : date);
+        return Conditionals.createCoalesce(
+                List.of(Coercions.coerceTo(validDate, resultType), selectExtreme(call, resultType, direction)));
+    }
+
+    private static Expression selectExtreme(Call call, SqlType type, int direction) {
         Operand<List<Object>> candidates =
                 Operand.ofAll(call.convertFrom(0, index -> asCandidate(call.get(index), type)));
         Comparator<Object> order = (left, right) -> direction * Integer.signum(Values.compare(type, left, right));
         // Among equal strings, GREATEST returns the last and LEAST the first.
-        return Coercions.coerceTo(
-                Derivation.of(type)
-                        .withInheritedNullability()
-                        .apply(
-                                candidates,
-                                (values, _) -> Collections.max(direction > 0 ? values.reversed() : values, order)),
-                resultType);
+        return Derivation.of(type)
+                .withInheritedNullability()
+                .apply(candidates, (values, _) -> Collections.max(direction > 0 ? values.reversed() : values, order));
     }
 
     private static int getMaxFractionScale(Call call) {
@@ -96,7 +105,10 @@ public final class ControlFlowFunctions {
         }
         return Operand.asValue(argument)
                 .map((value, context) -> Objects.requireNonNullElse(
-                        Conversions.convert(value, argument.type(), type, context), Values.getImplicitDefault(type)));
+                        argument.type().kind() == TypeKind.YEAR
+                                ? null
+                                : Conversions.convert(value, argument.type(), type, context),
+                        Values.getImplicitDefault(type)));
     }
 
     /** INTERVAL(value, limits...) is the index of the first limit above the value, or -1 for NULL. */

@@ -39,10 +39,14 @@ final class ListingPlanner {
     private ListingPlanner() {}
 
     static ShowPlan planListing(ShowListing listing, PlanningContext planning) {
+        QualifiedName tableName = findSystemTableName(listing);
+        if (tableName == null) {
+            String[] names = getProjection(listing).stream().map(Element::name).toArray(String[]::new);
+            return new ShowPlan(Kind.LOCAL, ShowPlanner.createTextColumns(names), (_, _) -> {});
+        }
         String database = resolveDatabase(listing, planning);
         Catalog catalog = planning.getCatalog();
-        VirtualTable table = SystemTables.createTable(
-                getSystemTableName(listing), planning, new NameFilter(database, listing.table()));
+        VirtualTable table = SystemTables.createTable(tableName, planning, new NameFilter(database, listing.table()));
         List<Element> projection = getProjection(listing);
         List<Integer> positions = projection.stream()
                 .map(element -> findColumn(
@@ -74,7 +78,8 @@ final class ListingPlanner {
         });
     }
 
-    private static QualifiedName getSystemTableName(ShowListing listing) {
+    /** Returns null for a listing that is always empty, as on a MySQL server without replication. */
+    private static @Nullable QualifiedName findSystemTableName(ShowListing listing) {
         String scope = listing.scope() == VariableScope.GLOBAL ? "global_" : "session_";
         String name = switch (listing.kind()) {
             case VARIABLES -> scope + "variables";
@@ -85,10 +90,13 @@ final class ListingPlanner {
             case PROCEDURE_STATUS, FUNCTION_STATUS -> "ROUTINES";
             case TABLES, COLUMNS, PROCESSLIST, CHARACTER_SETS, COLLATIONS, ENGINES, PLUGINS, TRIGGERS, EVENTS ->
                 listing.kind().name();
+            case BINARY_LOG_STATUS, OPEN_TABLES, REPLICAS, REPLICA_STATUS -> null;
             case PRIVILEGES -> throw SqlException.unsupported("SHOW PRIVILEGES");
         };
-        return new QualifiedName(
-                name.startsWith(scope) ? Database.PERFORMANCE_SCHEMA : Database.INFORMATION_SCHEMA, name);
+        return name == null
+                ? null
+                : new QualifiedName(
+                        name.startsWith(scope) ? Database.PERFORMANCE_SCHEMA : Database.INFORMATION_SCHEMA, name);
     }
 
     private static List<Element> getProjection(ShowListing listing) {

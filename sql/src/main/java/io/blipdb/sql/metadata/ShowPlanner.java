@@ -175,7 +175,7 @@ public final class ShowPlanner {
                                 rows.addRow(diagnostic.level(), diagnostic.code(), diagnostic.message())));
     }
 
-    private static List<ResultColumn> createTextColumns(String... names) {
+    static List<ResultColumn> createTextColumns(String... names) {
         return Arrays.stream(names)
                 .map(name -> new ResultColumn(name, TEXT_TYPE))
                 .toList();

@@ -49,7 +49,7 @@ final class AlterTableParser {
                 parser.parseAction();
             } while (tokens.accept(","));
         }
-        tokens.rejectUnsupported("", "PARTITION");
+        parser.acceptPartitioning();
         return new AlterTable(name, List.copyOf(parser.actions));
     }
 
@@ -66,8 +66,11 @@ final class AlterTableParser {
     }
 
     private void parseAction() {
-        if (tokens.isAt(1, "PARTITION") || tokens.acceptSequence("REMOVE", "PARTITIONING")) {
-            throw SqlException.unsupported("PARTITION");
+        if (acceptPartitioning()) {
+            return;
+        }
+        if (tokens.isAt(1, "PARTITION")) {
+            throw SqlException.unsupported(tokens.peekKeyword() + " PARTITION");
         }
         tokens.rejectUnsupported(
                 "ALTER TABLE ... ", "ORDER", "DISCARD", "IMPORT", "SECONDARY_LOAD", "SECONDARY_UNLOAD");
@@ -94,6 +97,14 @@ final class AlterTableParser {
         } else if (!tokens.accept("FORCE") && !acceptMethodClause(tokens)) {
             actions.add(parseOptions());
         }
+    }
+
+    private boolean acceptPartitioning() {
+        boolean isPresent = PartitionParser.acceptPartitioning(tokens) || PartitionParser.acceptRepartitioning(tokens);
+        if (isPresent) {
+            actions.add(new AlterAction.Repartition());
+        }
+        return isPresent || tokens.acceptSequence("REMOVE", "PARTITIONING");
     }
 
     private void parseAdd() {

@@ -13,8 +13,10 @@ import io.blipdb.sql.parser.tree.ExpressionNode.InsertedValue;
 import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
 import io.blipdb.sql.parser.tree.ExpressionNode.RowConstructor;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Parses calls of scalar functions, and normalizes those with their own syntax. */
 final class FunctionParser {
@@ -116,8 +118,12 @@ final class FunctionParser {
         Cast typedNull =
                 new Cast(Literal.NULL, type.characterSet() == null ? type.withCollation("utf8mb4_0900_bin") : type);
         Map<String, ExpressionNode> defaultsByEvent = new HashMap<>();
+        Set<String> failingEvents = new HashSet<>();
         while (!tokens.isAt(")")) {
-            tokens.rejectUnsupported("JSON_VALUE with ", "ERROR");
+            if (tokens.acceptSequence("ERROR", "ON")) {
+                failingEvents.add(tokens.expectAny("EMPTY", "ERROR"));
+                continue;
+            }
             ExpressionNode value =
                     tokens.accept("NULL") ? Literal.NULL : ExpressionParser.parseAfter(tokens, "DEFAULT");
             tokens.expect("ON");
@@ -130,7 +136,9 @@ final class FunctionParser {
                         path,
                         typedNull,
                         defaultsByEvent.getOrDefault("EMPTY", Literal.NULL),
-                        defaultsByEvent.getOrDefault("ERROR", Literal.NULL)));
+                        defaultsByEvent.getOrDefault("ERROR", Literal.NULL),
+                        Literal.ofInteger(failingEvents.contains("EMPTY") ? 1 : 0),
+                        Literal.ofInteger(failingEvents.contains("ERROR") ? 1 : 0)));
     }
 
     private static RowConstructor parseRow(TokenCursor tokens) {
@@ -144,7 +152,9 @@ final class FunctionParser {
     private static Cast parseCast(TokenCursor tokens) {
         ExpressionNode operand = ExpressionParser.parseExpression(tokens);
         if (tokens.acceptSequence("AT", "TIME", "ZONE")) {
-            throw SqlException.unsupported("CAST ... AT TIME ZONE");
+            tokens.accept("INTERVAL");
+            operand = new FunctionCall(
+                    "AT TIME ZONE", List.of(operand, Literal.ofString(LiteralParser.parseString(tokens))));
         }
         tokens.expect("AS");
         DataType type = DataTypeParser.parseCastType(tokens);

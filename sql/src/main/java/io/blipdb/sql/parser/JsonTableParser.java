@@ -8,6 +8,7 @@ import io.blipdb.sql.parser.tree.TableReference.JsonTable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Parses what follows the keyword JSON_TABLE. */
 final class JsonTableParser {
@@ -57,11 +58,13 @@ final class JsonTableParser {
         JsonColumnKind kind = tokens.accept("EXISTS") ? JsonColumnKind.EXISTS : JsonColumnKind.VALUE;
         tokens.expect("PATH");
         String path = LiteralParser.parseString(tokens);
-        Map<String, String> defaultsByEvent = new HashMap<>();
+        Map<String, @Nullable String> defaultsByEvent = new HashMap<>();
         while (!tokens.isAt(",") && !tokens.isAt(")")) {
-            tokens.rejectUnsupported("JSON_TABLE with ", "ERROR");
-            String value =
-                    tokens.expectAny("NULL", "DEFAULT").equals("NULL") ? JSON_NULL : LiteralParser.parseString(tokens);
+            String value = switch (tokens.expectAny("NULL", "DEFAULT", "ERROR")) {
+                case "NULL" -> JSON_NULL;
+                case "DEFAULT" -> LiteralParser.parseString(tokens);
+                default -> null;
+            };
             tokens.expect("ON");
             defaultsByEvent.put(tokens.expectAny("EMPTY", "ERROR"), value);
         }

@@ -1,6 +1,6 @@
 package io.blipdb.sql.parser;
 
-/** Consumes the PARTITION BY clause of CREATE TABLE, so that dumps load. The table is stored without partitions. */
+/** Consumes partitioning clauses, so that dumps and migrations run. The table is stored without partitions. */
 final class PartitionParser {
     private PartitionParser() {}
 
@@ -10,6 +10,22 @@ final class PartitionParser {
         }
         acceptScheme(tokens, "SUBPARTITION");
         if (tokens.isAt("(") && tokens.isAt(1, "PARTITION")) {
+            skipParenthesized(tokens);
+        }
+        return true;
+    }
+
+    /** Consumes the actions of ALTER TABLE that define partitions and keep all rows. */
+    static boolean acceptRepartitioning(TokenCursor tokens) {
+        if (tokens.acceptSequence("REORGANIZE", "PARTITION")) {
+            tokens.parseList(NameParser::parseIdentifier);
+            tokens.expect("INTO");
+        } else if (!tokens.acceptSequence("ADD", "PARTITION")) {
+            return false;
+        }
+        if (tokens.accept("PARTITIONS")) {
+            LiteralParser.parseLong(tokens);
+        } else {
             skipParenthesized(tokens);
         }
         return true;

@@ -25,12 +25,14 @@ import io.blipdb.sql.parser.tree.SchemaStatement.RenameTable;
 import io.blipdb.sql.parser.tree.SchemaStatement.TableRename;
 import io.blipdb.sql.parser.tree.SchemaStatement.TruncateTable;
 import io.blipdb.sql.parser.tree.SchemaStatement.ViewMode;
+import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.TableElement;
 import io.blipdb.sql.parser.tree.TableElement.IndexKind;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableOptions;
 import io.blipdb.sql.parser.tree.UserName;
+import io.blipdb.sql.parser.tree.WriteStatement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -95,6 +97,12 @@ final class SchemaParser {
     }
 
     static Statement parseDrop(TokenCursor tokens) {
+        for (SessionStatement.ProgramKind kind : SessionStatement.ProgramKind.values()) {
+            if (tokens.accept(kind.name())) {
+                return new SessionStatement.DropProgram(
+                        kind, tokens.acceptSequence("IF", "EXISTS"), NameParser.parseTableName(tokens));
+            }
+        }
         tokens.rejectUnsupported("DROP ", UNSUPPORTED_OBJECTS);
         if (tokens.accept("INDEX")) {
             DropIndex action = new DropIndex(NameParser.parseIdentifier(tokens));
@@ -180,9 +188,11 @@ final class SchemaParser {
                 tokens.isAt("(") && !QueryParser.isAtQuery(tokens) ? parseTableElements(tokens) : List.of();
         TableOptions options = requireNonNullElse(TableOptionParser.parseTableOptions(tokens, true), TableOptions.NONE);
         boolean partitioned = PartitionParser.acceptPartitioning(tokens);
-        tokens.rejectUnsupported("CREATE TABLE ... ", "IGNORE", "REPLACE");
+        WriteStatement.DuplicateHandling duplicateHandling = tokens.isAt("IGNORE") || tokens.isAt("REPLACE")
+                ? WriteStatement.DuplicateHandling.valueOf(tokens.advance().keyword())
+                : WriteStatement.DuplicateHandling.ERROR;
         Query query = tokens.accept("AS") || QueryParser.isAtQuery(tokens) ? QueryParser.parseQuery(tokens) : null;
-        return new CreateTable(name, temporary, ifNotExists, elements, options, partitioned, query);
+        return new CreateTable(name, temporary, ifNotExists, elements, options, partitioned, duplicateHandling, query);
     }
 
     private static AlterTable parseCreateIndex(TokenCursor tokens) {

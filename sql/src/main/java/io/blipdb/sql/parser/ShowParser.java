@@ -20,27 +20,15 @@ final class ShowParser {
             ListingKind.COLUMNS,
             ListingKind.INDEXES,
             ListingKind.TRIGGERS,
-            ListingKind.EVENTS);
+            ListingKind.EVENTS,
+            ListingKind.OPEN_TABLES);
     private static final ImmutableSet<ListingKind> KINDS_WITH_FULL =
             ImmutableSet.of(ListingKind.TABLES, ListingKind.COLUMNS, ListingKind.PROCESSLIST, ListingKind.TRIGGERS);
 
     private ShowParser() {}
 
     static ShowStatement parseShow(TokenCursor tokens) {
-        tokens.rejectUnsupported(
-                "SHOW ",
-                "BINARY",
-                "BINLOG",
-                "MASTER",
-                "SLAVE",
-                "REPLICA",
-                "REPLICAS",
-                "RELAYLOG",
-                "ENGINE",
-                "OPEN",
-                "PROFILE",
-                "PROFILES",
-                "EXTENDED");
+
         if (tokens.isAt(1, "CODE")) {
             tokens.rejectUnsupported("SHOW CODE of a ", "FUNCTION", "PROCEDURE");
         }
@@ -130,6 +118,26 @@ final class ShowParser {
         if (tokens.acceptSequence("STORAGE", "ENGINES")) {
             return ListingKind.ENGINES;
         }
+        if (tokens.acceptSequence("BINARY", "LOG", "STATUS") || tokens.acceptSequence("MASTER", "STATUS")) {
+            return ListingKind.BINARY_LOG_STATUS;
+        }
+        if (tokens.acceptSequence("REPLICA", "STATUS") || tokens.acceptSequence("SLAVE", "STATUS")) {
+            return ListingKind.REPLICA_STATUS;
+        }
+        if (tokens.acceptSequence("OPEN", "TABLES")) {
+            return ListingKind.OPEN_TABLES;
+        }
+        tokens.rejectUnsupported(
+                "SHOW ",
+                "BINARY",
+                "BINLOG",
+                "MASTER",
+                "SLAVE",
+                "RELAYLOG",
+                "ENGINE",
+                "PROFILE",
+                "PROFILES",
+                "EXTENDED");
         if (tokens.isAt(1, "STATUS")) {
             return ListingKind.valueOf(tokens.expectAny("TABLE", "PROCEDURE", "FUNCTION")
                     + '_'
@@ -147,6 +155,7 @@ final class ShowParser {
                     "ENGINES",
                     "PLUGINS",
                     "PRIVILEGES",
+                    "REPLICAS",
                     "TRIGGERS",
                     "EVENTS" -> ListingKind.valueOf(tokens.peekKeyword());
             default -> throw tokens.createError("unknown SHOW statement");

@@ -3,6 +3,7 @@ package io.blipdb.sql.parser;
 import com.google.common.collect.ImmutableSet;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.SchemaStatement.MaintenanceOperation;
 import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.SessionStatement.CreateSavepoint;
@@ -10,6 +11,7 @@ import io.blipdb.sql.parser.tree.SessionStatement.Use;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.With;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 
 /** Chooses the grammar rule of a statement by its first keyword. */
@@ -98,8 +100,16 @@ final class StatementParser {
     }
 
     private static Statement parseExplain(TokenCursor tokens) {
+        boolean analyze = tokens.accept("ANALYZE");
         String format = tokens.acceptSequence("FORMAT", "=") ? tokens.expectAny("TRADITIONAL", "TREE", "JSON") : null;
-        tokens.rejectUnsupported("EXPLAIN ", "ANALYZE", "FOR", "INTO");
+        tokens.rejectUnsupported("EXPLAIN ", "FOR", "INTO");
+        if (analyze) {
+            if (!Objects.requireNonNullElse(format, "TREE").equals("TREE")
+                    || !(parseDataStatement(tokens) instanceof Query query)) {
+                throw SqlException.unsupported("EXPLAIN ANALYZE of a write, or in a format other than TREE");
+            }
+            return new Statement.ExplainAnalyze(query);
+        }
         return format == null && tokens.peek().isIdentifier()
                 ? ShowParser.parseDescribe(tokens)
                 : new Statement.Explain(parseDataStatement(tokens), format);

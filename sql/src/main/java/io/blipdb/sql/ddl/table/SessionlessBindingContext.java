@@ -32,4 +32,9 @@ public class SessionlessBindingContext implements BindingContext {
     public boolean hasSqlMode(String name) {
         return false;
     }
+
+    @Override
+    public boolean hasSession() {
+        return false;
+    }
 }

@@ -42,6 +42,8 @@ public final class TableAlteration {
         for (AlterAction action : actions) {
             if (action instanceof AddConstraint(TableElement constraint)) {
                 draft.addElement(constraint, context);
+            } else if (action instanceof AlterAction.Repartition) {
+                TableDraft.reportIgnoredPartitioning(context);
             }
         }
         for (AlterAction action : actions) {

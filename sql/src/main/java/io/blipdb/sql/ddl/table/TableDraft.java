@@ -70,9 +70,7 @@ public final class TableDraft {
     public void addDefinition(
             SchemaStatement.CreateTable statement, List<Column> selectedColumns, EvaluationContext context) {
         if (statement.partitioned()) {
-            context.addWarning(
-                    ErrorCode.NOT_SUPPORTED_YET,
-                    "PARTITION BY is ignored: the table has no partitions and accepts rows that match none");
+            reportIgnoredPartitioning(context);
         }
         applyOptions(statement.options());
         statement.elements().forEach(element -> addElement(element, context));
@@ -224,5 +222,11 @@ public final class TableDraft {
         columns.replaceAll(column -> Identifiers.containsName(keyColumnNames, column.name())
                 ? column.withType(column.type(), false)
                 : column);
+    }
+
+    static void reportIgnoredPartitioning(EvaluationContext context) {
+        context.addWarning(
+                ErrorCode.NOT_SUPPORTED_YET,
+                "PARTITION BY is ignored: the table has no partitions and accepts rows that match none");
     }
 }

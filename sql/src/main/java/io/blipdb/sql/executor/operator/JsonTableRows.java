@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.operator;
 
+import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
@@ -22,14 +23,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record JsonTableRows(Operand<JsonValue> document, JsonPath rowPath, int rowSlot, List<Field> fields)
         implements RowSource {
-    /** A column, whose value goes to the frame at {@code slot}. */
+    /** A column, whose value goes to the frame at {@code slot}. A null default stands for ERROR. */
     public record Field(
             int slot,
             JsonColumnKind kind,
             ColumnAssigner assigner,
             JsonPath path,
-            JsonValue onEmpty,
-            JsonValue onError) {
+            @Nullable JsonValue onEmpty,
+            @Nullable JsonValue onError) {
         private @Nullable Object computeValue(JsonValue row, long rowNumber, ConversionContext context) {
             List<JsonValue> matches = path.selectValues(row);
             return switch (kind) {
@@ -37,7 +38,7 @@ public record JsonTableRows(Operand<JsonValue> document, JsonPath rowPath, int r
                 case EXISTS -> assigner.assign(matches.isEmpty() ? 0L : 1L, SqlType.BIGINT, rowNumber, context);
                 case VALUE ->
                     matches.isEmpty()
-                            ? assigner.assignJsonScalar(onEmpty, context)
+                            ? assignDefault(onEmpty, ErrorCode.MISSING_JSON_TABLE_VALUE, context)
                             : convertMatch(
                                     matches.size() == 1 ? matches.getFirst() : new JsonValue.Array(matches), context);
             };
@@ -46,11 +47,21 @@ public record JsonTableRows(Operand<JsonValue> document, JsonPath rowPath, int r
         private @Nullable Object convertMatch(JsonValue match, ConversionContext context) {
             boolean isStorable = assigner.type().kind() == TypeKind.JSON
                     || !(match instanceof JsonValue.Array || match instanceof JsonValue.Mapping);
-            try {
-                return assigner.assignJsonScalar(isStorable ? match : onError, context);
-            } catch (SqlException _) {
-                return assigner.assignJsonScalar(onError, context);
+            if (!isStorable) {
+                return assignDefault(onError, ErrorCode.WRONG_JSON_TABLE_VALUE, context);
             }
+            try {
+                return assigner.assignJsonScalar(match, context);
+            } catch (SqlException _) {
+                return assignDefault(onError, ErrorCode.JT_VALUE_OUT_OF_RANGE, context);
+            }
+        }
+
+        private @Nullable Object assignDefault(@Nullable JsonValue value, ErrorCode error, ConversionContext context) {
+            if (value == null) {
+                throw new SqlException(error, assigner.columnName());
+            }
+            return assigner.assignJsonScalar(value, context);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.blipdb.sql.function.json;
 
+import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Coercions;
@@ -29,7 +30,7 @@ public final class JsonInspection {
 
     public static void registerAll(FunctionRegistry registry) {
         registry.define("json_extract", 2, FunctionRegistry.UNLIMITED, JsonInspection::bindExtract);
-        registry.define("json_value", 5, JsonInspection::bindValue);
+        registry.define("json_value", 7, JsonInspection::bindValue);
         registry.define(
                 "json_keys",
                 1,
@@ -95,6 +96,7 @@ public final class JsonInspection {
                         });
     }
 
+    /** The arguments are the document, the path, a NULL of the result type, and for ON EMPTY and ON ERROR the defaults and then whether they are ERROR. */
     private static Expression bindValue(Call call) {
         SqlType declared = call.getType(2);
         SqlType type = declared.isString() && declared.length() == 0
@@ -105,17 +107,27 @@ public final class JsonInspection {
                 .combineWith(JsonArguments.asPath(call, 1), (document, path) -> path.selectValues(document));
         Expression onEmpty = Coercions.coerceTo(call.get(3), type);
         Expression onError = Coercions.coerceTo(call.get(4), type);
+        boolean failsOnEmpty = call.getConstantOr(5, 0) != 0;
+        boolean failsOnError = call.getConstantOr(6, 0) != 0;
         return Derivation.of(type).withCoercibility(Coercibility.LITERAL).build(call.arguments(), (row, context) -> {
             List<JsonValue> matches = selection.evaluate(row, context);
             if (matches == null) {
                 return null;
             }
             if (matches.size() != 1) {
+                if (matches.isEmpty() ? failsOnEmpty : failsOnError) {
+                    throw new SqlException(
+                            matches.isEmpty() ? ErrorCode.MISSING_JSON_VALUE : ErrorCode.MULTIPLE_JSON_VALUES,
+                            call.name());
+                }
                 return (matches.isEmpty() ? onEmpty : onError).evaluate(row, context);
             }
             try {
                 return assigner.assignJsonScalar(matches.getFirst(), new StrictEvaluationContext(context));
             } catch (SqlException _) {
+                if (failsOnError) {
+                    throw new SqlException(ErrorCode.DATA_OUT_OF_RANGE, type.kind(), call.name());
+                }
                 return onError.evaluate(row, context);
             }
         });

@@ -15,6 +15,7 @@ import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.NumericRange;
+import io.blipdb.sql.type.SqlLocale;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.convert.Conversions;
@@ -25,7 +26,6 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Functions that write numbers and bytes as text, and read them back. */
@@ -103,10 +103,9 @@ public final class EncodingFunctions {
 
     /** A negative radix denotes a signed number. */
     private static Expression bindRadixConversion(Call call) {
-        Expression digits =
-                call.getType(0).kind() == TypeKind.BIT || call.getType(0).isBinaryLiteral()
-                        ? Coercions.coerceTo(call.get(0), SqlType.BIGINT_UNSIGNED)
-                        : call.get(0);
+        boolean isBits =
+                call.getType(0).kind() == TypeKind.BIT || call.getType(0).isBinaryLiteral();
+        Expression digits = isBits ? Coercions.coerceTo(call.get(0), SqlType.BIGINT_UNSIGNED) : call.get(0);
         return call.deriveText(MAX_RADIX_DIGITS)
                 .apply(
                         Operand.asString(digits, Collation.DEFAULT),
@@ -116,8 +115,10 @@ public final class EncodingFunctions {
                             if (text.isEmpty() || !isValidRadix(sourceRadix) || !isValidRadix(targetRadix)) {
                                 return null;
                             }
-                            long bits =
-                                    parseDigits(text.stripLeading(), Math.abs(sourceRadix.intValue()), sourceRadix < 0);
+                            long bits = parseDigits(
+                                    text.stripLeading(),
+                                    isBits ? 10 : Math.abs(sourceRadix.intValue()),
+                                    sourceRadix < 0);
                             return Ascii.toUpperCase(
                                     targetRadix < 0
                                             ? Long.toString(bits, -targetRadix.intValue())
@@ -195,17 +196,14 @@ public final class EncodingFunctions {
         RoundingMode rounding = Coercions.getNumericType(call.getType(0)).kind() == TypeKind.DOUBLE
                 ? RoundingMode.HALF_EVEN
                 : RoundingMode.HALF_UP;
-        Operand<Locale> locale = call.withDefault(2, "en_US")
+        Operand<SqlLocale> locale = call.withDefault(2, "en_US")
                 .asText(2)
-                .mapCached((name, _) -> switch (Ascii.toLowerCase(name)) {
-                    case "en_us", "en_gb" -> Locale.US;
-                    case "de_de" -> Locale.GERMANY;
-                    default -> throw SqlException.unsupported("FORMAT with locale " + name);
-                });
+                .mapCached((name, _) -> SqlLocale.forName(name))
+                .orElse(SqlLocale.DEFAULT);
         return call.deriveText(call.getDisplayLength(0) * 2 + SqlType.MAX_DECIMAL_SCALE)
                 .apply(call.asDecimal(0), call.asLong(1), locale, (number, digits, separators, _) -> {
                     int scale = Math.clamp(digits, 0, SqlType.MAX_DECIMAL_SCALE);
-                    return String.format(separators, "%,." + scale + "f", number.setScale(scale, rounding));
+                    return separators.formatNumber(number.setScale(scale, rounding));
                 });
     }
 

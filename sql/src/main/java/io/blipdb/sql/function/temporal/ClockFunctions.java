@@ -2,6 +2,7 @@ package io.blipdb.sql.function.temporal;
 
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
@@ -38,6 +39,7 @@ public final class ClockFunctions {
         registry.define("utc_timestamp", 0, 1, call -> bindCurrentTime(call, TypeKind.DATETIME, true));
         registry.define("utc_date", 0, call -> bindCurrentTime(call, TypeKind.DATE, true));
         registry.define("utc_time", 0, 1, call -> bindCurrentTime(call, TypeKind.TIME, true));
+        registry.define("at time zone", 2, ClockFunctions::bindUtcValue);
         registry.define("unix_timestamp", 0, 1, ClockFunctions::bindUnixTimestamp);
         registry.define(
                 "from_unixtime",
@@ -101,6 +103,20 @@ public final class ClockFunctions {
                             ? (Object) (micros / Temporals.MICROS_PER_SECOND)
                             : BigDecimal.valueOf(micros, SqlType.MAX_TEMPORAL_SCALE);
                 });
+    }
+
+    /** Binds the operand of {@code CAST(timestamp AT TIME ZONE 'UTC' AS DATETIME)}. MySQL accepts no other zone. */
+    private static Expression bindUtcValue(Call call) {
+        if (call.get(1) instanceof Constant(String zone, SqlType _) && !zone.equals("+00:00") && !zone.equals("UTC")) {
+            throw new SqlException(ErrorCode.UNKNOWN_TIME_ZONE, zone);
+        }
+        if (call.getType(0).kind() != TypeKind.TIMESTAMP && call.getType(0).kind() != TypeKind.NULL) {
+            throw new SqlException(ErrorCode.INVALID_CAST, "TIMESTAMP WITH TIME ZONE");
+        }
+        return Derivation.of(SqlType.ofDateTime(call.getType(0).scale()))
+                .apply(
+                        Operand.asValue(call.get(0)),
+                        (value, _) -> Temporals.toDateTime((Instant) value, ZoneOffset.UTC));
     }
 
     private static Expression bindFromUnixTime(Call call) {

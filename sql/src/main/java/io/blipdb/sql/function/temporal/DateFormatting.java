@@ -1,21 +1,24 @@
 package io.blipdb.sql.function.temporal;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
+import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
+import io.blipdb.sql.type.SqlLocale;
+import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.ZeroDates;
 import java.time.Duration;
 import java.time.LocalDate;
-import java.time.format.TextStyle;
-import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** DATE_FORMAT, TIME_FORMAT and GET_FORMAT. Names are English, as under the default {@code lc_time_names}. */
+/** DATE_FORMAT, TIME_FORMAT and GET_FORMAT.  */
 public final class DateFormatting {
     private static final int MAX_SPECIFIER_EXPANSION = 10;
     private static final String DATE_SPECIFIERS = "abcDdejMmUuVvWwXxYy";
@@ -70,7 +73,7 @@ public final class DateFormatting {
                         .apply(
                                 call.asTime(0),
                                 call.asText(1),
-                                (time, format, _) -> formatFields(format, ZeroDates.DATE, time)));
+                                (time, format, _) -> formatFields(format, ZeroDates.DATE, time, SqlLocale.DEFAULT)));
         registry.define(
                 "get_format",
                 2,
@@ -90,14 +93,26 @@ public final class DateFormatting {
                 .apply(
                         TemporalOperands.asDateFields(date),
                         call.asText(1),
-                        (value, format, _) -> formatFields(format, value.toLocalDate(), Temporals.getTimeOfDay(value)));
+                        asLocale(call),
+                        (value, format, locale, _) ->
+                                formatFields(format, value.toLocalDate(), Temporals.getTimeOfDay(value), locale));
+    }
+
+    /** A constant format without names does not depend on the session, so it can be folded. */
+    private static Operand<SqlLocale> asLocale(Call call) {
+        boolean hasNames = !(call.get(1) instanceof Constant(String format, SqlType _))
+                || CharMatcher.anyOf("abMW").matchesAnyOf(format);
+        return hasNames
+                ? call.getSetting("lc_time_names", SqlLocale.DEFAULT.toString())
+                        .mapCached((name, _) -> SqlLocale.forName((String) name))
+                : Operand.asValue(Constant.TRUE).map((_, _) -> SqlLocale.DEFAULT);
     }
 
     private static Derivation deriveResult(Call call) {
         return call.deriveText(call.getDisplayLength(1) * MAX_SPECIFIER_EXPANSION);
     }
 
-    private static @Nullable String formatFields(String format, LocalDate date, Duration time) {
+    private static @Nullable String formatFields(String format, LocalDate date, Duration time, SqlLocale locale) {
         StringBuilder text = new StringBuilder(time.isNegative() ? "-" : "");
         int index = 0;
         while (index < format.length()) {
@@ -109,7 +124,9 @@ public final class DateFormatting {
             char specifier = format.charAt(index++);
             String field = DATE_SPECIFIERS.indexOf(specifier) < 0
                     ? formatTimeField(specifier, time.abs())
-                    : ZeroDates.isZero(date) ? formatZeroDateField(specifier) : formatDateField(specifier, date);
+                    : ZeroDates.isZero(date)
+                            ? formatZeroDateField(specifier)
+                            : formatDateField(specifier, date, locale);
             if (field == null) {
                 return null;
             }
@@ -118,12 +135,10 @@ public final class DateFormatting {
         return format.isEmpty() ? null : text.toString();
     }
 
-    private static String formatDateField(char specifier, LocalDate date) {
+    private static String formatDateField(char specifier, LocalDate date, SqlLocale locale) {
         return switch (specifier) {
-            case 'a' -> date.getDayOfWeek().getDisplayName(TextStyle.SHORT, Locale.US);
-            case 'W' -> date.getDayOfWeek().getDisplayName(TextStyle.FULL, Locale.US);
-            case 'b' -> date.getMonth().getDisplayName(TextStyle.SHORT, Locale.US);
-            case 'M' -> date.getMonth().getDisplayName(TextStyle.FULL, Locale.US);
+            case 'a', 'W' -> locale.getDayName(date.getDayOfWeek(), specifier == 'a');
+            case 'b', 'M' -> locale.getMonthName(date.getMonth(), specifier == 'b');
             case 'c' -> padNumber(date.getMonthValue(), 1);
             case 'm' -> padNumber(date.getMonthValue(), 2);
             case 'D' -> date.getDayOfMonth() + getOrdinalSuffix(date.getDayOfMonth());
@@ -158,8 +173,8 @@ public final class DateFormatting {
             case 'S', 's' -> padNumber(time.toSecondsPart(), 2);
             case 'f' -> padNumber(time.toNanosPart() / Temporals.NANOS_PER_MICRO, 6);
             case 'p' -> time.toHoursPart() < 12 ? "AM" : "PM";
-            case 'r' -> formatFields("%I:%i:%S %p", ZeroDates.DATE, time);
-            case 'T' -> formatFields("%H:%i:%S", ZeroDates.DATE, time);
+            case 'r' -> formatFields("%I:%i:%S %p", ZeroDates.DATE, time, SqlLocale.DEFAULT);
+            case 'T' -> formatFields("%H:%i:%S", ZeroDates.DATE, time, SqlLocale.DEFAULT);
             default -> String.valueOf(specifier);
         };
     }

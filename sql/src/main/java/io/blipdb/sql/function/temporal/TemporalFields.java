@@ -51,8 +51,13 @@ public final class TemporalFields {
                 1,
                 2,
                 call -> Derivation.of(SqlType.BIGINT)
-                        .apply(call.asDateTime(0), call.withDefault(1, 0L).asLong(1), (value, mode, _) ->
-                                (long) Weeks.getWeek(value.toLocalDate(), mode)));
+                        .apply(
+                                call.asDateTime(0),
+                                call.size() > 1
+                                        ? call.asLong(1).orElse(0L)
+                                        : call.getSetting("default_week_format", 0L)
+                                                .mapCached((mode, _) -> (Long) mode),
+                                (value, mode, _) -> (long) Weeks.getWeek(value.toLocalDate(), mode)));
         registry.define(
                 "yearweek",
                 1,
@@ -60,7 +65,7 @@ public final class TemporalFields {
                 call -> Derivation.of(SqlType.BIGINT)
                         .apply(
                                 call.asDateTime(0),
-                                call.withDefault(1, 0L).asLong(1),
+                                call.withDefault(1, 0L).asLong(1).orElse(0L),
                                 (value, mode, _) -> Weeks.getYearAndWeek(value.toLocalDate(), mode)));
     }
 
@@ -72,7 +77,7 @@ public final class TemporalFields {
             case QUARTER ->
                 createDateField(operand, date -> Math.ceilDiv(date.getMonthValue(), Interval.MONTHS_PER_QUARTER));
             case MONTH -> createDateField(operand, LocalDate::getMonthValue);
-            case WEEK -> createCalendarField(operand, date -> Weeks.getWeek(date, 0));
+            case WEEK -> throw new IllegalArgumentException("unit WEEK must be bound as the function WEEK");
             case DAY -> createDateField(operand, LocalDate::getDayOfMonth);
             default -> {
                 List<ChronoUnit> fields = Interval.getFields(unit);

@@ -34,7 +34,7 @@ public final class TimeFunctions {
                 call -> Derivation.of(SqlType.ofDateTime(getMaxScale(call)))
                         .apply(
                                 call.asDateTime(0),
-                                call.withDefault(1, Duration.ZERO).asTime(1),
+                                asAmount(call.withDefault(1, Duration.ZERO)),
                                 TimeFunctions::addTime));
         registry.define("addtime", 2, call -> bindAddition(call, asAmount(call)));
         registry.define("subtime", 2, call -> bindAddition(call, asAmount(call).map((time, _) -> time.negated())));

@@ -51,4 +51,7 @@ public sealed interface AlterAction {
 
     record ConvertCharacterSet(
             String characterSet, @Nullable String collation) implements AlterAction {}
+
+    /** A change of the partitioning, which has no effect. */
+    record Repartition() implements AlterAction {}
 }

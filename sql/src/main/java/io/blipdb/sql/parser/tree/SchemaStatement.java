@@ -19,6 +19,7 @@ public sealed interface SchemaStatement extends Statement {
             List<TableElement> elements,
             TableOptions options,
             boolean partitioned,
+            WriteStatement.DuplicateHandling duplicateHandling,
             @Nullable Query query)
             implements SchemaStatement {}
 

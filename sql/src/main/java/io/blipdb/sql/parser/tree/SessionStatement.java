@@ -42,6 +42,16 @@ public sealed interface SessionStatement extends Statement {
 
     record UnlockTables() implements SessionStatement {}
 
+    enum ProgramKind {
+        PROCEDURE,
+        FUNCTION,
+        TRIGGER,
+        EVENT
+    }
+
+    /** No stored program can exist, so dropping one only commits. Dumps and migrations do that unconditionally. */
+    record DropProgram(ProgramKind kind, boolean ifExists, TableName name) implements SessionStatement {}
+
     enum FlushTarget {
         PRIVILEGES,
         TABLES,

@@ -21,7 +21,11 @@ public sealed interface ShowStatement extends Statement {
         TRIGGERS,
         EVENTS,
         PROCEDURE_STATUS,
-        FUNCTION_STATUS
+        FUNCTION_STATUS,
+        BINARY_LOG_STATUS,
+        OPEN_TABLES,
+        REPLICAS,
+        REPLICA_STATUS
     }
 
     /** A list of objects. Only COLUMNS and INDEXES have a {@code table}, and only VARIABLES and STATUS a scope. */

@@ -8,6 +8,7 @@ public sealed interface Statement
         permits Query,
                 Statement.SelectInto,
                 Statement.Explain,
+                Statement.ExplainAnalyze,
                 WriteStatement,
                 SchemaStatement,
                 AccountStatement,
@@ -18,4 +19,6 @@ public sealed interface Statement
 
     /** EXPLAIN of a query or write statement; {@code format} is null, TRADITIONAL, TREE or JSON. */
     record Explain(Statement statement, @Nullable String format) implements Statement {}
+
+    record ExplainAnalyze(Query query) implements Statement {}
 }

@@ -21,7 +21,7 @@ public sealed interface TableReference {
     }
 
     /**
-     * {@code onEmpty} and {@code onError} are JSON texts; {@code null} as a text stands for SQL NULL. NESTED PATH has
+     * {@code onEmpty} and {@code onError} are JSON texts, or absent for ERROR; {@code null} as a text stands for SQL NULL. NESTED PATH has
      * only {@code path} and {@code nestedColumns}.
      */
     record JsonColumn(
@@ -29,8 +29,8 @@ public sealed interface TableReference {
             JsonColumnKind kind,
             DataType type,
             String path,
-            String onEmpty,
-            String onError,
+            @Nullable String onEmpty,
+            @Nullable String onError,
             List<JsonColumn> nestedColumns) {}
 
     /**

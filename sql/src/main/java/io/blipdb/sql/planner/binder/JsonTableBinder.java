@@ -16,6 +16,7 @@ import io.blipdb.sql.planner.optimizer.ComputedRelation;
 import io.blipdb.sql.planner.optimizer.PlanningState;
 import io.blipdb.sql.planner.optimizer.Relation;
 import io.blipdb.sql.planner.optimizer.RelationColumn;
+import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.convert.ColumnAssigner;
 import io.blipdb.sql.type.json.JsonPathParser;
@@ -23,6 +24,7 @@ import io.blipdb.sql.type.json.JsonReader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Binds one JSON_TABLE. The NESTED PATH clauses of a level are a union that is outer-joined to its rows. */
 final class JsonTableBinder {
@@ -86,7 +88,11 @@ final class JsonTableBinder {
                 column.kind(),
                 new ColumnAssigner(column.name(), value.type()),
                 JsonPathParser.parsePath(column.path()),
-                JsonReader.parseArgument(column.onEmpty(), 1, FUNCTION_NAME),
-                JsonReader.parseArgument(column.onError(), 1, FUNCTION_NAME));
+                parseDefault(column.onEmpty()),
+                parseDefault(column.onError()));
+    }
+
+    private static @Nullable JsonValue parseDefault(@Nullable String text) {
+        return text == null ? null : JsonReader.parseArgument(text, 1, FUNCTION_NAME);
     }
 }

@@ -137,7 +137,8 @@ final class SelectList {
 
     /** Returns the index of the item that an ORDER BY or GROUP BY {@code key} denotes by position or name, or -1. */
     int findItem(ExpressionNode key) {
-        if (key instanceof ExpressionNode.Literal(LiteralKind kind, Long position) && kind == LiteralKind.INTEGER) {
+        if (key instanceof ExpressionNode.Literal(LiteralKind kind, Long position)
+                && (kind == LiteralKind.INTEGER || kind == LiteralKind.UNSIGNED_INTEGER)) {
             if (position < 1 || position > nodes.size()) {
                 throw new SqlException(
                         ErrorCode.BAD_FIELD_ERROR, position, scope.getClause().getLabel());

@@ -1,10 +1,14 @@
 package io.blipdb.sql.session.command;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.Database;
+import io.blipdb.sql.catalog.NameResolver;
+import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.ddl.RoleStatements;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -60,6 +64,7 @@ public final class SessionCommandPlanner {
             case Kill kill -> planKill(kill, planning);
             case LockTables lock -> TableLockCommands.planLock(lock.locks(), planning);
             case UnlockTables _ -> SessionCommand.ofLocal(TableLockCommands::unlockTables);
+            case SessionStatement.DropProgram drop -> planDropProgram(drop, planning);
             case Flush _ -> planFlush(planning);
             case Prepare prepare -> planPrepare(prepare, planning);
             case Deallocate(String name) -> SessionCommand.ofLocal(context -> context.closeNamedStatement(name));
@@ -100,6 +105,21 @@ public final class SessionCommandPlanner {
     private static SessionCommand planFlush(PlanningContext planning) {
         planning.requirePrivilege(RequiredPrivilege.ofGlobal(Privilege.RELOAD));
         return SessionCommand.afterCommit(_ -> {});
+    }
+
+    private static SessionCommand planDropProgram(SessionStatement.DropProgram drop, PlanningContext planning) {
+        QualifiedName name = new NameResolver(planning.getDefaultDatabase()).resolveTable(drop.name());
+        return SessionCommand.afterCommit(context -> {
+            SqlException error = switch (drop.kind()) {
+                case PROCEDURE, FUNCTION -> new SqlException(ErrorCode.SP_DOES_NOT_EXIST, drop.kind(), name);
+                case TRIGGER -> new SqlException(ErrorCode.TRG_DOES_NOT_EXIST);
+                case EVENT -> new SqlException(ErrorCode.EVENT_DOES_NOT_EXIST, name.name());
+            };
+            if (!drop.ifExists()) {
+                throw error;
+            }
+            context.addNote(error.getCode(), requireNonNull(error.getMessage()));
+        });
     }
 
     private static SessionCommand planPrepare(Prepare prepare, PlanningContext planning) {

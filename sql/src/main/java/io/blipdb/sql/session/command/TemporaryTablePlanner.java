@@ -73,7 +73,7 @@ public final class TemporaryTablePlanner {
                 create.ifNotExists(),
                 draftFactory,
                 create.options(),
-                selection == null ? null : selection.createInsert(create.name()));
+                selection == null ? null : selection.createInsert(create));
     }
 
     private ExecutableStatement planCreateLike(SchemaStatement.CreateTableLike create) {

@@ -4,6 +4,7 @@ import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.ddl.CatalogService;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.AnalyzedQueryStatement;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.write.WritePlanner;
 import io.blipdb.sql.metadata.ShowPlanner;
@@ -91,6 +92,10 @@ public final class StatementPlanner {
             case Query query -> QueryPlanner.planSelect(query, context);
             case Statement.SelectInto selectInto -> QueryPlanner.planSelectInto(selectInto, context);
             case Statement.Explain explain -> QueryPlanner.planExplain(explain, context);
+            case Statement.ExplainAnalyze(Query query) ->
+                new AnalyzedQueryStatement(
+                        QueryPlanner.planQuery(query, context),
+                        QueryPlanner.planExplain(new Statement.Explain(query, "TREE"), context));
             case WriteStatement write -> WritePlanner.plan(write, context);
             case SchemaStatement schema -> new TemporaryTablePlanner(context, catalogService).planStatement(schema);
             case AccountStatement account -> catalogService.plan(account, context);

@@ -18,7 +18,9 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.function.string.EncryptionMode;
 import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.SqlLocale;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,14 +31,18 @@ public enum SystemVariable {
     AUTO_INCREMENT_INCREMENT(BOTH, ofInteger(1, 1, 65_535)),
     AUTO_INCREMENT_OFFSET(BOTH, ofInteger(1, 1, 65_535)),
     AUTOCOMMIT(BOTH, ofFlag(true)),
+    BLOCK_ENCRYPTION_MODE(BOTH, ofText(EncryptionMode.DEFAULT_NAME, EncryptionMode::parse)),
     CHARACTER_SET_CLIENT(BOTH, ofCharacterSet()),
     CHARACTER_SET_CONNECTION(BOTH, ofCharacterSet()),
     CHARACTER_SET_DATABASE(BOTH, ofCharacterSet()),
     CHARACTER_SET_RESULTS(BOTH, ofCharacterSet()),
+    CHARACTER_SET_SERVER(BOTH, ofCharacterSet()),
     COLLATION_CONNECTION(BOTH, ofCollation()),
     COLLATION_DATABASE(BOTH, ofCollation()),
+    COLLATION_SERVER(BOTH, ofCollation()),
     CONNECT_TIMEOUT(GLOBAL, ofTimeoutSeconds(10)),
     CTE_MAX_RECURSION_DEPTH(BOTH, ofInteger(1000)),
+    DEFAULT_WEEK_FORMAT(BOTH, ofInteger(0, 0, 7)),
     ERROR_COUNT(SESSION_READ_ONLY, ofInteger(0)),
     FOREIGN_KEY_CHECKS(BOTH, ofFlag(true)),
     GROUP_CONCAT_MAX_LEN(BOTH, ofInteger(1024, 4, Long.MAX_VALUE)),
@@ -44,6 +50,7 @@ public enum SystemVariable {
     INNODB_LOCK_WAIT_TIMEOUT(BOTH, ofTimeoutSeconds(50)),
     INTERACTIVE_TIMEOUT(BOTH, ofTimeoutSeconds(28_800)),
     LAST_INSERT_ID(SESSION, ofInteger(0)),
+    LC_TIME_NAMES(BOTH, ofText("en_US", SqlLocale::forName)),
     LOCAL_INFILE(GLOBAL, ofFlag(true)),
     LOCK_WAIT_TIMEOUT(BOTH, ofTimeoutSeconds(31_536_000)),
     LONG_QUERY_TIME(BOTH, new VariableType.FractionalSeconds(10.0)),
@@ -75,11 +82,8 @@ public enum SystemVariable {
 
     // Variables of which only the default is implemented.
     CHARACTER_SET_FILESYSTEM(FIXED, ofText("binary", CharacterSet::forName)),
-    CHARACTER_SET_SERVER(FIXED, ofCharacterSet()),
-    COLLATION_SERVER(FIXED, ofCollation()),
     COMPLETION_TYPE(FIXED, ofChoice("NO_CHAIN", "NO_CHAIN", "CHAIN", "RELEASE")),
     DEFAULT_COLLATION_FOR_UTF8MB4(FIXED, ofCollation()),
-    DEFAULT_WEEK_FORMAT(FIXED, ofInteger(0)),
     DIV_PRECISION_INCREMENT(FIXED, ofInteger(4)),
     EVENT_SCHEDULER(FIXED, ofChoice("OFF", "OFF", "ON")),
     EXPLICIT_DEFAULTS_FOR_TIMESTAMP(FIXED, ofFlag(true)),
@@ -87,8 +91,7 @@ public enum SystemVariable {
     INIT_CONNECT(FIXED, ofText("")),
     INSERT_ID(FIXED, ofInteger(0)),
     LC_MESSAGES(FIXED, ofText("en_US")),
-    LC_TIME_NAMES(FIXED, ofText("en_US")),
-    MAX_JOIN_SIZE(FIXED, ofInteger(Long.MAX_VALUE)),
+
     PROFILING(FIXED, ofFlag(false)),
     SQL_AUTO_IS_NULL(FIXED, ofFlag(false)),
     SQL_GENERATE_INVISIBLE_PRIMARY_KEY(FIXED, ofFlag(false)),
@@ -99,17 +102,27 @@ public enum SystemVariable {
     WSREP_SST_DONOR_REJECTS_QUERIES(FIXED, ofFlag(false)),
 
     // Hints and tuning that drivers and dumps set. They are stored, and no value changes a result.
+    BIG_TABLES(BOTH, ofFlag(false)),
+    BINLOG_FORMAT(BOTH, ofChoice("ROW", "MIXED", "STATEMENT", "ROW")),
+    BINLOG_ROW_IMAGE(BOTH, ofChoice("FULL", "MINIMAL", "NOBLOB", "FULL")),
+    BULK_INSERT_BUFFER_SIZE(BOTH, ofInteger(8 << 20)),
     DEFAULT_STORAGE_ENGINE(BOTH, ofText("InnoDB")),
     DEFAULT_TMP_STORAGE_ENGINE(BOTH, ofText("InnoDB")),
+    EQ_RANGE_INDEX_DIVE_LIMIT(BOTH, ofInteger(200)),
     GTID_PURGED(GLOBAL, ofText("")),
     INFORMATION_SCHEMA_STATS_EXPIRY(BOTH, ofInteger(0)),
     INNODB_STATS_AUTO_RECALC(GLOBAL, ofFlag(true)),
     INNODB_STRICT_MODE(BOTH, ofFlag(true)),
+    INTERNAL_TMP_MEM_STORAGE_ENGINE(BOTH, ofText("TempTable")),
     JOIN_BUFFER_SIZE(BOTH, ofInteger(262_144)),
     LOG_BIN_TRUST_FUNCTION_CREATORS(GLOBAL, ofFlag(false)),
     MAX_HEAP_TABLE_SIZE(BOTH, ofInteger(16 << 20)),
+    MAX_JOIN_SIZE(BOTH, ofInteger(Long.MAX_VALUE)),
+    MAX_LENGTH_FOR_SORT_DATA(BOTH, ofInteger(4096)),
+    MAX_SEEKS_FOR_KEY(BOTH, ofInteger(Long.MAX_VALUE)),
     MAX_SORT_LENGTH(BOTH, ofInteger(1024)),
     NET_BUFFER_LENGTH(GLOBAL, ofInteger(16_384)),
+    OPTIMIZER_PRUNE_LEVEL(BOTH, ofInteger(1, 0, 1)),
     OPTIMIZER_SEARCH_DEPTH(BOTH, ofInteger(62)),
     OPTIMIZER_SWITCH(BOTH, ofText("")),
     RANGE_OPTIMIZER_MAX_MEM_SIZE(BOTH, ofInteger(8 << 20)),
@@ -136,7 +149,6 @@ public enum SystemVariable {
     WSREP_SYNC_WAIT(BOTH, ofInteger(15, 0, 15)),
 
     // Descriptions of the server.
-    BINLOG_FORMAT(ofText("ROW")),
     CHARACTER_SET_SYSTEM(ofText("utf8mb3")),
     DATADIR(ofText("")),
     ENFORCE_GTID_CONSISTENCY(ofText("OFF")),

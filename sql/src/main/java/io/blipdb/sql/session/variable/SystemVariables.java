@@ -2,6 +2,7 @@ package io.blipdb.sql.session.variable;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableBiMap;
 import com.google.common.collect.Sets;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
@@ -23,6 +24,10 @@ public final class SystemVariables {
     private static final SqlType TEXT_TYPE = SqlType.ofVarchar(1024, Collation.UTF8MB3_GENERAL_CI);
     private static final SqlType SECONDS_TYPE = SqlType.of(TypeKind.DOUBLE, 21, SqlType.MAX_TEMPORAL_SCALE);
 
+    private static final ImmutableBiMap<SystemVariable, SystemVariable> COLLATION_VARIABLES = ImmutableBiMap.of(
+            SystemVariable.CHARACTER_SET_CONNECTION, SystemVariable.COLLATION_CONNECTION,
+            SystemVariable.CHARACTER_SET_DATABASE, SystemVariable.COLLATION_DATABASE,
+            SystemVariable.CHARACTER_SET_SERVER, SystemVariable.COLLATION_SERVER);
     private static final VarHandle ELEMENT = MethodHandles.arrayElementVarHandle(Object[].class);
 
     /** Every statement reads these, so they are adjacent: they then take two cache lines of a session, not ten. */
@@ -68,21 +73,13 @@ public final class SystemVariables {
     public void setValue(SystemVariable variable, @Nullable Object value) {
         storeValue(variable, value);
         switch (variable) {
-            case CHARACTER_SET_CONNECTION ->
+            case CHARACTER_SET_CONNECTION, CHARACTER_SET_DATABASE, CHARACTER_SET_SERVER ->
                 storeValue(
-                        SystemVariable.COLLATION_CONNECTION,
+                        requireNonNull(COLLATION_VARIABLES.get(variable)),
                         getCharacterSet(variable).getDefaultCollation());
-            case COLLATION_CONNECTION ->
+            case COLLATION_CONNECTION, COLLATION_DATABASE, COLLATION_SERVER ->
                 storeValue(
-                        SystemVariable.CHARACTER_SET_CONNECTION,
-                        getCollation(variable).getCharacterSet());
-            case CHARACTER_SET_DATABASE ->
-                storeValue(
-                        SystemVariable.COLLATION_DATABASE,
-                        getCharacterSet(variable).getDefaultCollation());
-            case COLLATION_DATABASE ->
-                storeValue(
-                        SystemVariable.CHARACTER_SET_DATABASE,
+                        requireNonNull(COLLATION_VARIABLES.inverse().get(variable)),
                         getCollation(variable).getCharacterSet());
             case LAST_INSERT_ID -> storeValue(SystemVariable.IDENTITY, value);
             case IDENTITY -> storeValue(SystemVariable.LAST_INSERT_ID, value);

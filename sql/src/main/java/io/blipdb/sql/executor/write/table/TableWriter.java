@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
+import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.catalog.IndexEntry;
 import io.blipdb.sql.catalog.IndexLayout;
 import io.blipdb.sql.catalog.Table;
@@ -67,6 +68,11 @@ public final class TableWriter {
 
     public RowRules getRules() {
         return rules;
+    }
+
+    /** Returns whether an insertion checks another unique index after {@code index}. */
+    public boolean hasLaterUniqueIndex(Index index) {
+        return table.getIndexes().stream().anyMatch(other -> other.unique() && other.keyspaceId() > index.keyspaceId());
     }
 
     /** Returns whether a foreign key refers to this table. */
