@@ -31,6 +31,11 @@ public interface Store extends AutoCloseable {
     /** Returns whether the writes since the last flush have filled the write buffer. */
     boolean isFlushNeeded();
 
+    /** Returns the rate to which writes must be held so that background work keeps up, or {@code Long.MAX_VALUE}. */
+    default long getMaxWriteBytesPerSecond() {
+        return Long.MAX_VALUE;
+    }
+
     /** Starts to make all earlier writes durable, atomically with {@code recoveryPoint}, and does not wait. */
     void flush(RecoveryPoint recoveryPoint);
 

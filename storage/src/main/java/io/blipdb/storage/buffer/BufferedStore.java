@@ -19,6 +19,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Puts a write buffer and a range cache in front of another store. A write or a snapshot touches only the heap. A flush
@@ -32,6 +34,7 @@ public final class BufferedStore implements Store {
     private static final int MAX_RANGE_TOMBSTONE_COUNT = 64;
 
     private static final int EXACT_KEY_COUNT = 2048;
+    private static final long MAX_WRITE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Store backingStore;
     private final long bufferCapacityBytes;
@@ -177,9 +180,19 @@ public final class BufferedStore implements Store {
     }
 
     private void writeToBuffer(List<Mutation> mutations) {
+        long initialBytes = buffer.getSizeBytes();
         buffer.applyMutations(mutations);
         registry.publishWrite(buffer, mutations);
         latestPacer.setNextBufferBytes(buffer.getSizeBytes());
+        throttleWrite(buffer.getSizeBytes() - initialBytes);
+    }
+
+    private void throttleWrite(long sizeBytes) {
+        long bytesPerSecond = backingStore.getMaxWriteBytesPerSecond();
+        if (bytesPerSecond != Long.MAX_VALUE) {
+            long delayNanos = Math.min(TimeUnit.SECONDS.toNanos(sizeBytes) / bytesPerSecond, MAX_WRITE_DELAY_NANOS);
+            LockSupport.parkNanos(delayNanos);
+        }
     }
 
     private synchronized BufferedSnapshot createSnapshotConcurrently() {

@@ -28,6 +28,7 @@ final class BackgroundRateLimit implements AutoCloseable {
     private long lastAdjustmentNanos = lastFlushNanos;
     private long lastWrittenBytes;
     private boolean timerStarted;
+    private volatile int level0FileCount;
 
     Options applyTo(Options options) {
         return options.setRateLimiter(limiter);
@@ -37,12 +38,20 @@ final class BackgroundRateLimit implements AutoCloseable {
     void recordFlush(RocksDB rocks, long flushedBytes) throws RocksDBException {
         long intervalNanos = System.nanoTime() - lastFlushNanos;
         lastFlushNanos += intervalNanos;
+        level0FileCount = readLevel0FileCount(rocks);
         if (rocks.getLongProperty("rocksdb.num-immutable-mem-table") > 0) {
             removeLimit();
         } else {
-            int level0FileCount = Integer.parseInt(rocks.getProperty("rocksdb.num-files-at-level0"));
             setBudget(BackgroundBudget.of(flushedBytes, intervalNanos, level0FileCount));
         }
+    }
+
+    /** Level 0 grows only by a flush, so RocksDB is asked only while the last count calls for a limit. */
+    long getMaxWriteBytesPerSecond(Database database) {
+        if (level0FileCount >= RocksSettings.LEVEL0_SLOWDOWN_FILE_COUNT) {
+            level0FileCount = database.execute(BackgroundRateLimit::readLevel0FileCount);
+        }
+        return WriteRateLimit.computeBytesPerSecond(level0FileCount);
     }
 
     synchronized void removeLimit() {
@@ -56,6 +65,10 @@ final class BackgroundRateLimit implements AutoCloseable {
         timer.close();
         removeLimit();
         limiter.close();
+    }
+
+    private static int readLevel0FileCount(RocksDB rocks) throws RocksDBException {
+        return Integer.parseInt(rocks.getProperty("rocksdb.num-files-at-level0"));
     }
 
     private synchronized void setBudget(BackgroundBudget nextBudget) {

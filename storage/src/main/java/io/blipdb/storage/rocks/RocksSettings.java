@@ -22,6 +22,9 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
 
     static final int LEVEL0_SLOWDOWN_FILE_COUNT = 40;
 
+    /** {@link WriteRateLimit} keeps level 0 far below this. */
+    private static final int LEVEL0_STOP_FILE_COUNT = 96;
+
     /** The fsync of the group log waits behind each background read or write, and the rate limit acts between them. */
     static final int BACKGROUND_IO_BYTES = 256 << 10;
 
@@ -83,9 +86,8 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
                     .setMaxSubcompactions(Math.clamp(coreCount / 4, 1, 4))
                     .setMaxBytesForLevelBase(16 * getWriteBufferBytes())
                     .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILE_COUNT)
-                    .setLevel0SlowdownWritesTrigger(LEVEL0_SLOWDOWN_FILE_COUNT)
-                    .setLevel0StopWritesTrigger(LEVEL0_SLOWDOWN_FILE_COUNT + 4)
-                    .setDelayedWriteRate(64 * MIB)
+                    .setLevel0SlowdownWritesTrigger(LEVEL0_STOP_FILE_COUNT)
+                    .setLevel0StopWritesTrigger(LEVEL0_STOP_FILE_COUNT)
                     // Larger merges within level 0 would let it, and the space to compact it, grow without a bound.
                     .setMaxCompactionBytes(256 * MIB)
                     .setBytesPerSync(BACKGROUND_IO_BYTES)

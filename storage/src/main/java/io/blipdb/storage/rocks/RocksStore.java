@@ -128,6 +128,11 @@ public final class RocksStore implements Store {
     }
 
     @Override
+    public long getMaxWriteBytesPerSecond() {
+        return rateLimit.getMaxWriteBytesPerSecond(database);
+    }
+
+    @Override
     public void flush(RecoveryPoint recoveryPoint) {
         write(RecoveryRecord.encode(recoveryPoint));
         database.execute(rocks -> {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +31,13 @@ class BackgroundBudgetTest {
         assertThat(BackgroundBudget.of(100, DAYS.toNanos(1), LEVEL0_SLOWDOWN_FILE_COUNT)
                         .coreCount())
                 .isGreaterThan(16);
+    }
+
+    @Test
+    void writesSlowDownGraduallyAndNeverStop() {
+        assertThat(IntStream.of(-1, 0, 2, 4, 50)
+                        .mapToLong(excess -> WriteRateLimit.computeBytesPerSecond(LEVEL0_SLOWDOWN_FILE_COUNT + excess)))
+                .containsExactly(Long.MAX_VALUE, 64_000_000L, 32_000_000L, 16_000_000L, 1L << 20);
     }
 
     @Test
