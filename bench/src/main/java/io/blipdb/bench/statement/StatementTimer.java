@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 /** Executes a {@link StatementCase} on one connection to each server, alternately, and compares their answers. */
 public final class StatementTimer implements AutoCloseable {
     private static final int FETCH_ROW_COUNT = 1000;
+private static final int ID_COUNT = 2000;
 
     /**
      * The median time on each server, and whether all executions had the same rows, in any order, and update counts.
@@ -32,9 +33,10 @@ public final class StatementTimer implements AutoCloseable {
     private final int rowCount;
     private final Path dataFile;
     private final String valueList;
+ private final String idList;
 
     /**
-     * {@code rowCount} replaces {@code {rows}}. {@code {file}} has a tenth as many rows, {@code {values}} a hundredth.
+     * {@code rowCount} replaces {@code {rows}}. {@code {file}} has a tenth as many rows, {@code {values}} a hundredth. {@code {ids}} is a list of 2,000 keys.
      */
     public StatementTimer(Target target, int rowCount) throws SQLException, IOException {
         this.rowCount = rowCount;
@@ -48,6 +50,7 @@ public final class StatementTimer implements AutoCloseable {
                 .toList();
         dataFile = Files.write(Files.createTempFile("blipdb-bench", ".csv"), rows);
         valueList = rows.stream().limit(rowCount / 100).collect(Collectors.joining("),(", "(", ")"));
+idList = IntStream.range(0, ID_COUNT).mapToObj(index -> Long.toString(index * 7919L % (rowCount / 10))).collect(Collectors.joining(","));
     }
 
     /** Repeats {@code statementCase} at least {@code minRoundCount} times, and for at least {@code minDuration}. */
@@ -84,7 +87,7 @@ public final class StatementTimer implements AutoCloseable {
                 .map(sql -> sql.replace("{rows}", Integer.toString(rowCount))
                         .replace("{half}", Integer.toString(rowCount / 2))
                         .replace("{file}", dataFile.toString())
-                        .replace("{values}", valueList))
+                        .replace("{ids}", idList).replace("{values}", valueList))
                 .toList();
     }
 
