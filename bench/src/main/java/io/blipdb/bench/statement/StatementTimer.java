@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 /** Executes a {@link StatementCase} on one connection to each server, alternately, and compares their answers. */
 public final class StatementTimer implements AutoCloseable {
     private static final int FETCH_ROW_COUNT = 1000;
-private static final int ID_COUNT = 2000;
+    private static final int ID_COUNT = 2000;
 
     /**
      * The median time on each server, and whether all executions had the same rows, in any order, and update counts.
@@ -33,7 +33,7 @@ private static final int ID_COUNT = 2000;
     private final int rowCount;
     private final Path dataFile;
     private final String valueList;
- private final String idList;
+    private final String idList;
 
     /**
      * {@code rowCount} replaces {@code {rows}}. {@code {file}} has a tenth as many rows, {@code {values}} a hundredth. {@code {ids}} is a list of 2,000 keys.
@@ -50,7 +50,9 @@ private static final int ID_COUNT = 2000;
                 .toList();
         dataFile = Files.write(Files.createTempFile("blipdb-bench", ".csv"), rows);
         valueList = rows.stream().limit(rowCount / 100).collect(Collectors.joining("),(", "(", ")"));
-idList = IntStream.range(0, ID_COUNT).mapToObj(index -> Long.toString(index * 7919L % (rowCount / 10))).collect(Collectors.joining(","));
+        idList = IntStream.range(0, ID_COUNT)
+                .mapToObj(index -> Long.toString(index * 7919L % (rowCount / 10)))
+                .collect(Collectors.joining(","));
     }
 
     /** Repeats {@code statementCase} at least {@code minRoundCount} times, and for at least {@code minDuration}. */
@@ -87,7 +89,8 @@ idList = IntStream.range(0, ID_COUNT).mapToObj(index -> Long.toString(index * 79
                 .map(sql -> sql.replace("{rows}", Integer.toString(rowCount))
                         .replace("{half}", Integer.toString(rowCount / 2))
                         .replace("{file}", dataFile.toString())
-                        .replace("{ids}", idList).replace("{values}", valueList))
+                        .replace("{ids}", idList)
+                        .replace("{values}", valueList))
                 .toList();
     }
 

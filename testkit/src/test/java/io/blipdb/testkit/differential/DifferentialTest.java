@@ -123,6 +123,27 @@ class DifferentialTest {
         compareReads(createTables("queries", seed, Protocol.TEXT), "<query>", 1500, Detail.TYPE_FAMILIES);
     }
 
+    /** The tables are large and skewed enough for the planner to count ranges, skip entries and start with subqueries. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void everyAccessPathReturnsTheSameRowsAndSeesUncommittedWrites(long seed) throws IOException {
+        Grammar grammar = new Grammar(seed, "access-paths.grammar");
+        createDatabase("access_paths_" + seed);
+        for (String table : List.of("t1", "t2")) {
+            servers.compareStatement(
+                    grammar.expandTemplate("CREATE TABLE " + table + " <table_definition>"), Detail.TYPES);
+            servers.executeOnBlipDbOnly(grammar.expandTemplate(
+                    "ALTER TABLE " + table + " ADD <index>, ADD <index>, ADD <index>, ADD <index>, ADD <index>"));
+            servers.compareStatement(grammar.expandTemplate("INSERT INTO " + table + " <table_rows>"), Detail.TYPES);
+        }
+        for (String transactionStatement : List.of("COMMIT", "BEGIN")) {
+            for (String template : List.of(transactionStatement, "<write>", "<write>", "<write>", "<write>")) {
+                servers.compareStatement(grammar.expandTemplate(template), Detail.TYPES);
+            }
+            compareReads(grammar, "<query>", 150, Detail.TYPE_FAMILIES);
+        }
+    }
+
     @ParameterizedTest
     @MethodSource("listSeeds")
     void writesLeaveTheSameRows(long seed) throws IOException {

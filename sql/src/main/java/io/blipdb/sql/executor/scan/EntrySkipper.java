@@ -7,7 +7,7 @@ import io.blipdb.sql.executor.StatementContext;
 /** Counts and discards the first entries of a sequence of ranges without decoding them. */
 final class EntrySkipper {
     /** Skipping this many entries takes about as long as one read by key. */
-    private static final int STEP_ENTRY_COUNT = 128;
+    static final int STEP_ENTRY_COUNT = 128;
 
     private final long maximumCount;
     private long skippedCount;

@@ -60,13 +60,16 @@ public record IndexScan(
 
     private boolean readRanges(
             EntrySkipper skipper, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+        if (ranges.filter() != null) {
+            return readEntries(openCursor(frame, context), skipper, frame, context, consumer);
+        }
         List<KeyRange> keyRanges = ranges.computeRanges(frame, context);
         for (int index = 0; index < keyRanges.size(); index++) {
             KeyRange range = keyRanges.get(reverse ? keyRanges.size() - 1 - index : index);
             context.countExaminedRow();
             if (!(range.isPoint()
                     ? readPoint(range.from(), skipper, frame, context, consumer)
-                    : readRange(range, skipper, frame, context, consumer))) {
+                    : readEntries(openRange(range, reverse, context), skipper, frame, context, consumer))) {
                 return false;
             }
         }
@@ -87,28 +90,39 @@ public record IndexScan(
                 || consumer.acceptRow();
     }
 
-    private boolean readRange(
-            KeyRange range,
+    IndexCursor openCursor(@Nullable Object[] frame, StatementContext context) {
+        return IndexCursor.open(
+                ranges, reverse, (range, isReverse) -> openRange(range, isReverse, context), frame, context);
+    }
+
+    private Cursor openRange(KeyRange range, boolean isReverse, StatementContext context) {
+        return context.getTransaction()
+                .scan(range.from(), range.to(), isReverse, getEntryMask(), access.lockMode(), access.waitPolicy());
+    }
+
+    private boolean readEntries(
+            Cursor cursor,
             EntrySkipper skipper,
             @Nullable Object[] frame,
             StatementContext context,
             RowConsumer consumer) {
-        Transaction transaction = context.getTransaction();
-
-        // The entries of a non-unique index have no value, and asking the store for one costs a native call.
-        boolean hasValue = layout.getIndex().unique();
-        try (Cursor cursor = transaction.scan(
-                range.from(), range.to(), reverse, getEntryMask(), access.lockMode(), access.waitPolicy())) {
+        try (cursor) {
             skipper.skipEntries(cursor, context);
             while (cursor.next()) {
-                context.countWork(fetchesRow ? RowWork.KEYED : RowWork.SCANNED);
-                byte[] value = hasValue ? cursor.getValue() : EMPTY_VALUE;
-                if (loadRow(cursor.getKey(), value, false, context, frame) && !consumer.acceptRow()) {
+                if (loadEntry(cursor, frame, context) && !consumer.acceptRow()) {
                     return false;
                 }
             }
         }
         return true;
+    }
+
+    /** Like {@link #loadRow}, for the current entry of {@code cursor}. */
+    boolean loadEntry(Cursor cursor, @Nullable Object[] frame, StatementContext context) {
+        context.countWork(fetchesRow ? RowWork.KEYED : RowWork.SCANNED);
+        // The entries of a non-unique index have no value, and asking the store for one costs a native call.
+        byte[] value = layout.getIndex().unique() ? cursor.getValue() : EMPTY_VALUE;
+        return loadRow(cursor.getKey(), value, false, context, frame);
     }
 
     private byte @Nullable [] fetchRow(byte[] key, boolean isPoint, Transaction transaction) {

@@ -3,14 +3,21 @@ package io.blipdb.sql.executor.scan;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.blipdb.replication.Keys;
+import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.operator.LikePattern;
 import io.blipdb.sql.type.codec.KeyPart;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Restricts a column to an interval of values that are not NULL. */
+/** Restricts a column to an interval of values, possibly without some of them. */
 public abstract sealed class IntervalCondition implements KeyCondition {
+    private static final double TYPICAL_SELECTIVITY = 0.25;
+
+    /** So high that an index is read only by an execution that has counted its entries. */
+    private static final double WEAK_SELECTIVITY = 0.9;
+
     /** Creates {@code >} or {@code >=} if {@code isLower}, and otherwise {@code <} or {@code <=}. */
     public static IntervalCondition ofBound(IndexProbe probe, boolean isLower, boolean inclusive) {
         return new Inequality(probe, isLower, inclusive);
@@ -24,6 +31,35 @@ public abstract sealed class IntervalCondition implements KeyCondition {
     public static IntervalCondition ofPattern(Expression pattern) {
         return new PatternPrefix(pattern);
     }
+
+    /** Creates {@code <>} or NOT IN. */
+    public static IntervalCondition ofExclusion(List<IndexProbe> probes) {
+        return new Exclusion(probes);
+    }
+
+    /** Creates a condition that admits every value, and NULL, if {@code guard} is true, and otherwise none. */
+    public static IntervalCondition ofGuard(Expression guard) {
+        return new Guard(guard);
+    }
+
+    /** Returns the number of values that split the interval. */
+    public int getExcludedValueCount() {
+        return this instanceof Exclusion exclusion ? exclusion.probes.size() : 0;
+    }
+
+    /** Guesses the fraction of rows that the condition admits. */
+    public double estimateSelectivity() {
+        return this instanceof Inequality || this instanceof PatternPrefix ? TYPICAL_SELECTIVITY : WEAK_SELECTIVITY;
+    }
+
+    @Override
+    public boolean rejectsNull() {
+        return !(this instanceof Guard);
+    }
+
+    /** Adds the keys that {@link #computeRange} includes although they are not admitted to {@code excluded}. */
+    void addExcludedRanges(
+            byte[] prefix, KeyPart part, @Nullable Object[] frame, StatementContext context, List<KeyRange> excluded) {}
 
     /** Returns the admitted keys among those in which {@code part} follows {@code prefix}, or null for none. */
     abstract @Nullable KeyRange computeRange(
@@ -67,10 +103,54 @@ public abstract sealed class IntervalCondition implements KeyCondition {
         }
     }
 
-    private static final class NotNull extends IntervalCondition {
+    private static sealed class NotNull extends IntervalCondition {
         @Override
         KeyRange computeRange(byte[] prefix, KeyPart part, @Nullable Object[] frame, StatementContext context) {
             return createNotNullRange(prefix, part);
+        }
+    }
+
+    private static final class Exclusion extends NotNull {
+        private final List<IndexProbe> probes;
+
+        Exclusion(List<IndexProbe> probes) {
+            this.probes = probes;
+        }
+
+        @Override
+        void addExcludedRanges(
+                byte[] prefix,
+                KeyPart part,
+                @Nullable Object[] frame,
+                StatementContext context,
+                List<KeyRange> excluded) {
+            for (IndexProbe probe : probes) {
+                context.countWork(RowWork.BUFFERED);
+                IndexProbe.Bound bound = probe.evaluate(frame, context);
+                if (bound == null) {
+                    excluded.add(KeyRange.ofPrefix(prefix, false));
+                } else if (bound.operandOrder() == 0 && part.hasExactRanges()) {
+                    excluded.add(KeyRange.ofPrefix(
+                            KeyRange.continueKey(prefix)
+                                    .writeValue(part, bound.value())
+                                    .toByteArray(),
+                            false));
+                }
+            }
+        }
+    }
+
+    private static final class Guard extends IntervalCondition {
+        private final Expression guard;
+
+        Guard(Expression guard) {
+            this.guard = guard;
+        }
+
+        @Override
+        @Nullable
+        KeyRange computeRange(byte[] prefix, KeyPart part, @Nullable Object[] frame, StatementContext context) {
+            return guard.isTrue(frame, context) ? KeyRange.ofPrefix(prefix, false) : null;
         }
     }
 

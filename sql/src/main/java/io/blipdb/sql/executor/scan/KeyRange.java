@@ -1,6 +1,8 @@
 package io.blipdb.sql.executor.scan;
 
 import io.blipdb.replication.Keys;
+import io.blipdb.sql.type.codec.KeyPart;
+import io.blipdb.sql.type.codec.KeyReader;
 import io.blipdb.sql.type.codec.KeyWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,5 +47,33 @@ record KeyRange(byte[] from, byte[] to, boolean isPoint) {
 
     static KeyWriter continueKey(byte[] prefix) {
         return new KeyWriter().writeBytes(prefix, 0, prefix.length);
+    }
+
+    boolean containsKey(byte[] key) {
+        return Keys.isInRange(key, from, to);
+    }
+
+    /** Returns the length of the start of {@code key} that ends with the values of {@code leadingParts}. */
+    static int findPrefixLength(byte[] key, List<KeyPart> leadingParts) {
+        KeyReader reader = new KeyReader(key, Keys.KEYSPACE_ID_BYTES);
+        for (int index = 0; index < leadingParts.size(); index++) {
+            reader.skipValue(leadingParts.get(index));
+        }
+        return reader.getOffset();
+    }
+
+    /** Adds the keys of this range that are not in the sorted, disjoint {@code excluded} to {@code output}. */
+    void subtractRanges(List<KeyRange> excluded, List<KeyRange> output) {
+        KeyRange rest = this;
+        for (int index = 0; index < excluded.size() && rest != null; index++) {
+            KeyRange preceding = rest.intersectWith(new KeyRange(from, excluded.get(index).from, false));
+            if (preceding != null) {
+                output.add(preceding);
+            }
+            rest = rest.intersectWith(new KeyRange(excluded.get(index).to, to, false));
+        }
+        if (rest != null) {
+            output.add(rest);
+        }
     }
 }

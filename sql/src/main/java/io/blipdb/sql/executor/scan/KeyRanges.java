@@ -13,13 +13,56 @@ import org.jspecify.annotations.Nullable;
  * Computes the ranges of one index that a scan reads: the union of those of its {@code patterns}.
  *
  * @param unique whether values for all {@code parts}, none of them NULL, form a complete key
+ * @param filter further restricts the keys within the ranges
  */
-public record KeyRanges(int keyspaceId, List<KeyPart> parts, boolean unique, List<Pattern> patterns) {
+public record KeyRanges(
+        int keyspaceId,
+        List<KeyPart> parts,
+        boolean unique,
+        List<Pattern> patterns,
+        @Nullable KeyFilter filter) {
     /** Bounds the cross product of IN and OR lists. Beyond it, the remaining columns are left to the filter. */
     private static final int MAXIMUM_COMBINATION_COUNT = 100_000;
 
     /** Conditions on the leading parts of the index, one each, and then {@code intervals} on the next part. */
-    public record Pattern(List<PointCondition> points, List<IntervalCondition> intervals) {}
+    public record Pattern(List<PointCondition> points, List<IntervalCondition> intervals) {
+        public boolean isEmpty() {
+            return points.isEmpty() && intervals.isEmpty();
+        }
+
+        public double estimateRangeCount() {
+            return points.stream()
+                    .mapToDouble(PointCondition::estimateValueCount)
+                    .reduce(1, (left, right) -> left * right);
+        }
+    }
+
+    public KeyRanges withoutFilter() {
+        return new KeyRanges(keyspaceId, parts, unique, patterns, null);
+    }
+
+    /** Returns whether every selected key satisfies {@code condition} on the part at {@code partIndex}. */
+    public boolean enforcesCondition(int partIndex, KeyCondition condition) {
+        if (filter != null && partIndex >= filter.leadingParts().size()) {
+            return filter.suffixRanges()
+                    .enforcesCondition(partIndex - filter.leadingParts().size(), condition);
+        }
+        Pattern pattern = patterns.getFirst();
+        // Conditions are omitted if several lists of values have too many combinations.
+        if (patterns.size() > 1
+                || pattern.points.stream()
+                                .filter(point -> !point.isSingleValue())
+                                .count()
+                        > 1
+                || partIndex < 0
+                || partIndex > pattern.points.size()
+                || !parts.get(partIndex).hasExactRanges()) {
+            return false;
+        }
+        return partIndex < pattern.points.size()
+                ? pattern.points.get(partIndex).equals(condition)
+                : pattern.intervals.contains(condition);
+    }
 
     private record Prefix(byte[] key, boolean containsNull) {}
 
@@ -57,13 +100,29 @@ public record KeyRanges(int keyspaceId, List<KeyPart> parts, boolean unique, Lis
         List<IntervalCondition> intervals = partCount == pattern.points.size() ? pattern.intervals : List.of();
         for (Prefix prefix : prefixes) {
             KeyRange range = KeyRange.ofPrefix(prefix.key, unique && partCount == parts.size() && !prefix.containsNull);
-            for (int index = 0; index < intervals.size() && range != null; index++) {
-                range = range.intersectWith(
-                        intervals.get(index).computeRange(prefix.key, parts.get(partCount), frame, context));
-            }
-            if (range != null) {
+            if (intervals.isEmpty()) {
                 ranges.add(range);
+            } else {
+                addIntervals(range, intervals, parts.get(partCount), frame, context, ranges);
             }
+        }
+    }
+
+    private static void addIntervals(
+            KeyRange prefixRange,
+            List<IntervalCondition> intervals,
+            KeyPart part,
+            @Nullable Object[] frame,
+            StatementContext context,
+            List<KeyRange> ranges) {
+        KeyRange range = prefixRange;
+        List<KeyRange> excluded = new ArrayList<>();
+        for (int index = 0; index < intervals.size() && range != null; index++) {
+            range = range.intersectWith(intervals.get(index).computeRange(prefixRange.from(), part, frame, context));
+            intervals.get(index).addExcludedRanges(prefixRange.from(), part, frame, context, excluded);
+        }
+        if (range != null) {
+            range.subtractRanges(excluded.size() > 1 ? KeyRange.mergeRanges(excluded) : excluded, ranges);
         }
     }
 

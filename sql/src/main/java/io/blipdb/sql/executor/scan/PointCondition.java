@@ -20,6 +20,11 @@ public sealed interface PointCondition extends KeyCondition {
         return true;
     }
 
+    @Override
+    default boolean rejectsNull() {
+        return !(this instanceof NullSafe);
+    }
+
     /** {@code =} or IN with a list. */
     record AnyOf(List<IndexProbe> probes) implements PointCondition {
         @Override
@@ -42,8 +47,14 @@ public sealed interface PointCondition extends KeyCondition {
         }
     }
 
-    /** {@code <=>}, or IS NULL if {@code probe} is null. */
-    record NullSafe(@Nullable IndexProbe probe) implements PointCondition {
+    /** {@code <=>}, or IS NULL if {@code probe} is null. Like other conditions, it equals no other occurrence of the same test. */
+    final class NullSafe implements PointCondition {
+        private final @Nullable IndexProbe probe;
+
+        public NullSafe(@Nullable IndexProbe probe) {
+            this.probe = probe;
+        }
+
         @Override
         public List<@Nullable Object> computeValues(@Nullable Object[] frame, StatementContext context) {
             IndexProbe.Bound bound = probe == null ? null : probe.evaluate(frame, context);

@@ -38,6 +38,7 @@ class BlockScope implements Scope {
     private Namespace namespace = Namespace.EMPTY;
     private Clause clause = Clause.VALUES;
     private long dependencies;
+    private @Nullable TableColumn testedColumn;
 
     /** The result of a binding step and the {@link Dependencies} that it recorded. */
     record Tracked<T>(T value, long dependencies) {}
@@ -81,6 +82,11 @@ class BlockScope implements Scope {
 
     final void setClause(Clause clause) {
         this.clause = clause;
+    }
+
+    /** While {@code column} is set, its uses are not recorded as reads. The caller records one test instead. */
+    final void setTestedColumn(@Nullable TableColumn column) {
+        testedColumn = column;
     }
 
     final void addDependencies(long added) {
@@ -165,7 +171,9 @@ class BlockScope implements Scope {
     }
 
     Expression bindColumn(TableColumn column) {
-        column.table().getRelation().markColumnRead(column.position());
+        if (!column.equals(testedColumn)) {
+            column.table().getRelation().markColumnRead(column.position());
+        }
         queries.markDependencies(this, column.table().getMask());
         RowValue value = column.toValue();
         // Unlike a plain column, a derived expression is rounded where it is grouped or returned.

@@ -212,7 +212,12 @@ final class GroupBinder {
             index = calls.size();
             calls.add(call);
             boolean isRowCount = call.name().equalsIgnoreCase("COUNT") && arguments.isEmpty();
-            results.add(new Grouping.Result(aggregate, scope.getState().allocateSlot(), extremeOrder, isRowCount));
+            results.add(new Grouping.Result(
+                    aggregate,
+                    scope.getState().allocateSlot(),
+                    extremeOrder,
+                    isRowCount,
+                    call.distinct() && !call.name().equalsIgnoreCase("GROUP_CONCAT") ? arguments : List.of()));
         }
         Grouping.Result result = results.get(index);
         return scope.markComputed(new RowValue(

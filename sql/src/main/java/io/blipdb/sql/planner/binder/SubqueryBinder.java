@@ -2,7 +2,6 @@ package io.blipdb.sql.planner.binder;
 
 import static java.util.Objects.requireNonNull;
 
-import io.blipdb.sql.executor.scan.KeyCondition;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.operator.Comparisons;
 import io.blipdb.sql.expression.operator.Logic;
@@ -15,10 +14,8 @@ import io.blipdb.sql.planner.optimizer.Dependencies;
 import io.blipdb.sql.planner.optimizer.Explanation;
 import io.blipdb.sql.planner.optimizer.Relation;
 import io.blipdb.sql.planner.optimizer.SubqueryPlanner;
-import io.blipdb.sql.type.SqlType;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Optional;
 
 /** Binds the subqueries in the expressions of one query block. */
 final class SubqueryBinder {
@@ -54,8 +51,10 @@ final class SubqueryBinder {
         return switch (node) {
             case ExpressionNode.ScalarSubquery(Query query) ->
                 bindQuery(query).planValues(1).getFirst();
-            case ExpressionNode.Exists(Query query) ->
-                bindQuery(removeSelectList(query)).planExists();
+            case ExpressionNode.Exists(Query query) -> {
+                planners.put(query, bindQuery(removeSelectList(query)));
+                yield getPlanner(query).planExists();
+            }
             case ExpressionNode.InSubquery in -> Logic.negateIf(in.negated(), bindMembership(in.operand(), in.query()));
             case ExpressionNode.QuantifiedComparison comparison -> bindQuantifiedComparison(comparison);
             case ExpressionNode.Comparison(ComparisonOperator operator, ExpressionNode left, ExpressionNode right) ->
@@ -64,9 +63,9 @@ final class SubqueryBinder {
         };
     }
 
-    /** Returns the condition by which an index on the operand of the already bound {@code in} can be searched. */
-    Optional<KeyCondition> createKeyCondition(ExpressionNode.InSubquery in, SqlType columnType) {
-        return requireNonNull(planners.get(in.query())).createKeyCondition(columnType);
+    /** Returns the planner of the already bound {@code query}. */
+    SubqueryPlanner getPlanner(Query query) {
+        return requireNonNull(planners.get(query));
     }
 
     private Expression bindQuantifiedComparison(ExpressionNode.QuantifiedComparison comparison) {

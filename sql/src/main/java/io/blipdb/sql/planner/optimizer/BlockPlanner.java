@@ -13,7 +13,6 @@ import io.blipdb.sql.executor.operator.RowLimit;
 import io.blipdb.sql.executor.operator.Slice;
 import io.blipdb.sql.executor.operator.Sort;
 import io.blipdb.sql.executor.scan.BatchReservation;
-import io.blipdb.sql.executor.scan.RangeSizeChoice;
 import io.blipdb.sql.executor.scan.RowAccess;
 import io.blipdb.sql.executor.scan.RowLocking;
 import io.blipdb.sql.expression.Constant;
@@ -31,6 +30,9 @@ final class BlockPlanner {
     /** The assumed value of a LIMIT that is a parameter. */
     private static final double TYPICAL_LIMIT = 20;
 
+    /** The assumed number of rows after which an enclosing query stops a nested one. */
+    private static final double TYPICAL_NESTED_ROW_COUNT = 1000;
+
     private static final long ROW_OVERHEAD_BYTES = 128;
     private static final long VALUE_OVERHEAD_BYTES = 48;
 
@@ -40,7 +42,8 @@ final class BlockPlanner {
 
     BlockPlanner(QueryBlock block, List<Conjunct> pushedConjuncts) {
         this.block = block;
-        this.joins = new JoinPlanner(block.state(), block.joins().simplifyOuterJoins(pushedConjuncts));
+        this.joins = new JoinPlanner(
+                block.state(), block.joins().simplifyOuterJoins(pushedConjuncts), LooseScanPlanner.create(block));
         Grouping grouping = block.grouping();
         this.groups = grouping == null
                 ? null
@@ -49,18 +52,24 @@ final class BlockPlanner {
     }
 
     Plan planBlock() {
-        boolean mayStopEarly = block.order().isEmpty()
-                && (block.limit() != null || block.id().selectType() != Explanation.SelectType.PRIMARY);
-        Plan rows =
-                groups != null ? groups.planGroups() : mayStopEarly ? joins.planJoin(1) : joins.planExhaustiveJoin();
+        Plan rows = groups != null ? groups.planGroups() : planUngroupedRows();
         if (block.order().isEmpty()) {
             return completePipeline(
                     rows, false, groups == null && block.windows().isEmpty());
         }
         List<ColumnOrder> order = ColumnOrder.fromSortKeys(block.order());
         Plan streamed = order == null ? null : planStreamedBlock(order);
-        Plan sorted = completePipeline(rows, true, false);
+        Plan sorted = completePipeline(rows, true, false).shareSource();
         return streamed == null ? sorted : chooseOrdering(streamed, sorted);
+    }
+
+    private Plan planUngroupedRows() {
+        if (!block.order().isEmpty()
+                || !block.windows().isEmpty()
+                || (block.limit() == null && block.id().selectType() == Explanation.SelectType.PRIMARY)) {
+            return joins.planExhaustiveJoin();
+        }
+        return joins.planPartialJoin(block.limit() == null ? TYPICAL_NESTED_ROW_COUNT : estimateLimit());
     }
 
     /**
@@ -68,22 +77,19 @@ final class BlockPlanner {
      * better if many rows match, but reads the whole table if few do, so the choice is left to each execution.
      */
     private Plan chooseOrdering(Plan streamed, Plan sorted) {
-        IndexPath orderPath = streamed.drivingPath();
         IndexPath filterPath = sorted.drivingPath();
-        if (block.limit() == null
-                || orderPath == null
-                || filterPath == null
-                || !filterPath.hasUnpredictableSize()
-                || streamed.usedConditions().containsAll(sorted.usedConditions())) {
-            return streamed.cost() <= sorted.cost() ? limitRowFetches(streamed, sorted) : sorted;
+        boolean isSortPredictable =
+                filterPath != null && !filterPath.hasUnpredictableSize() && !filterPath.hasLargeSubquery();
+        if (sorted.cost() < streamed.cost()
+                && (block.limit() == null
+                        || isSortPredictable
+                        || sorted.findDriversUnusedBy(streamed).isEmpty())) {
+            return sorted;
         }
-        // With m matches, sorting costs m point reads, and streaming reads rowCount * limit / m rows.
-        long breakEvenCount = Math.round(Math.sqrt(orderPath.getRowCount() * estimateLimit() / Costs.POINT_READ));
-        return sorted.addOperator(source -> new RangeSizeChoice(
-                filterPath.createRanges(),
-                breakEvenCount,
-                source,
-                block.state().getExplanation().buildUnexplained(streamed)));
+        double breakEvenCost =
+                block.limit() == null ? streamed.cost() : StartChoice.estimateBreakEvenCost(streamed, sorted);
+        return joins.addNarrowAlternative(
+                limitRowFetches(streamed, sorted), breakEvenCost, sorted, sorted.cost() < streamed.cost());
     }
 
     /** Fetching most of a table in the order of a secondary index is slower than sorting it, if it fits in memory. */

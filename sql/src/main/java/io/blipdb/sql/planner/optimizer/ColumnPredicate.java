@@ -22,6 +22,10 @@ public record ColumnPredicate(int slot, KeyCondition condition, long dependencie
     }
 
     boolean rejectsNull() {
-        return !(condition instanceof PointCondition.NullSafe);
+        return condition.rejectsNull();
+    }
+
+    boolean hasSubquery() {
+        return condition instanceof PointCondition.InSubquery;
     }
 }

@@ -34,10 +34,16 @@ public record Conjunct(
     }
 
     static RowSource addFilter(RowSource input, List<Conjunct> conjuncts) {
-        return Filter.of(
-                input,
-                conjuncts.stream()
-                        .flatMap(conjunct -> Optional.ofNullable(conjunct.condition).stream())
-                        .toList());
+        return Filter.of(input, getConditions(conjuncts));
+    }
+
+    static List<Expression> getConditions(List<Conjunct> conjuncts) {
+        return conjuncts.stream()
+                .flatMap(conjunct -> Optional.ofNullable(conjunct.condition).stream())
+                .toList();
+    }
+
+    boolean hasKeySubquery() {
+        return restriction.streamPredicates().anyMatch(ColumnPredicate::hasSubquery);
     }
 }

@@ -24,7 +24,6 @@ final class Costs {
     static final double BUFFERED_ROW = 0.2;
     static final double SORTED_ROW = 2;
     static final double GROUPED_ROW = 0.3;
-    static final double INTERVAL_SELECTIVITY = 0.25;
 
     private Costs() {}
 }

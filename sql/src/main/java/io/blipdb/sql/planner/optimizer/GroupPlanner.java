@@ -56,9 +56,11 @@ final class GroupPlanner {
         }
         List<SortKey> keyOrder =
                 grouping.keys().stream().map(key -> new SortKey(key, false)).toList();
-        return Plan.chooseCheaper(
-                planStreamedGroups(ColumnOrder.fromSortKeys(keyOrder)),
-                grouping.rollup() == null ? planHashedGroups(input) : planSortedGroups(input, keyOrder));
+        Plan streamed = planStreamedGroups(ColumnOrder.fromSortKeys(keyOrder));
+        Plan buffered = grouping.rollup() == null ? planHashedGroups(input) : planSortedGroups(input, keyOrder);
+        return streamed == null || streamed.cost() > buffered.cost()
+                ? buffered
+                : joins.addNarrowAlternative(streamed, streamed.cost(), buffered, false);
     }
 
     /** Returns a plan that streams the groups in {@code order}, or null if no index provides it. */
@@ -117,7 +119,7 @@ final class GroupPlanner {
             if (key == null || !(key.expression() instanceof RowValue column)) {
                 return null;
             }
-            Plan ordered = joins.planOrderedJoin(List.of(new ColumnOrder(column.index(), key.descending())));
+            Plan ordered = joins.planValuesInOrder(new ColumnOrder(column.index(), key.descending()));
             if (ordered == null) {
                 return null;
             }

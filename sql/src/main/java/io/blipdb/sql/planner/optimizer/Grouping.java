@@ -24,9 +24,14 @@ public record Grouping(
      *
      * @param extremeOrder for MIN or MAX, the order whose first row that is not NULL has the result; otherwise null
      * @param isRowCount whether the aggregate is COUNT(*)
+     * @param distinctArguments the arguments of COUNT, SUM or AVG with DISTINCT; otherwise empty
      */
     public record Result(
-            Aggregate aggregate, int slot, @Nullable SortKey extremeOrder, boolean isRowCount) {}
+            Aggregate aggregate,
+            int slot,
+            @Nullable SortKey extremeOrder,
+            boolean isRowCount,
+            List<Expression> distinctArguments) {}
 
     /** Adds the slots that grouping writes to {@code slots}. */
     void collectSlots(BitSet slots) {

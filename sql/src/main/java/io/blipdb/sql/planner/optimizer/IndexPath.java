@@ -1,114 +1,86 @@
 package io.blipdb.sql.planner.optimizer;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.catalog.IndexLayout;
 import io.blipdb.sql.catalog.RowDecoder;
 import io.blipdb.sql.catalog.TableLayout;
-import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.scan.IndexScan;
-import io.blipdb.sql.executor.scan.IntervalCondition;
 import io.blipdb.sql.executor.scan.KeyCondition;
+import io.blipdb.sql.executor.scan.KeyFilter;
 import io.blipdb.sql.executor.scan.KeyRanges;
 import io.blipdb.sql.executor.scan.PointCondition;
 import io.blipdb.sql.executor.scan.RowAccess;
 import io.blipdb.sql.type.codec.KeyPart;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The ranges of one index that a {@link Restriction} selects, with their estimated size and their order. */
 final class IndexPath {
-    private static final double PREDICTABLE_ROW_COUNT = 1000;
-
     private final StoredRelation relation;
     private final IndexLayout layout;
     private final Index index;
-    private final TableStatistics statistics;
-    private final List<KeyPart> parts = new ArrayList<>();
-    private final List<Integer> partSlots = new ArrayList<>();
+    private final IndexKey key;
+    private final RangeEstimator estimator;
+    private final KeyRanges ranges;
     private final List<KeyRanges.Pattern> patterns;
+    private final List<Plan> subqueries;
     private final @Nullable RowDecoder coveringDecoder;
     private final double rowCount;
 
-    IndexPath(StoredRelation relation, IndexLayout layout, Restriction restriction) {
+    /** Creates a path. If it {@code omitsFilters} for the conjuncts that it enforces, it does not decode their columns. */
+    IndexPath(StoredRelation relation, IndexLayout layout, Restriction restriction, boolean omitsFilters) {
         this.relation = relation;
         this.layout = layout;
         this.index = layout.getIndex();
-        this.statistics = TableStatistics.of(
-                relation.getTable(), relation.getState().getContext().getTransactionManager());
+        this.key = IndexKey.of(relation, layout);
+        this.estimator = new RangeEstimator(
+                TableStatistics.of(
+                        relation.getTable(), relation.getState().getContext().getTransactionManager()),
+                layout,
+                key.createRanges(restriction));
+        // A key filter pays if it saves row fetches or allows seeks.
+        this.ranges = index.isPrimary() && !isSkipScan() ? estimator.ranges().withoutFilter() : estimator.ranges();
+        this.patterns = ranges.patterns();
+        this.subqueries = patterns.stream()
+                .flatMap(pattern -> pattern.points().stream())
+                .flatMap(point -> Stream.ofNullable(relation.getState().findSubquery(point)))
+                .map(KeySubquery::plan)
+                .distinct()
+                .toList();
+        this.rowCount = estimator.estimateRowCount();
         this.coveringDecoder = index.isPrimary() || relation.getAccess().valueSlot() != RowAccess.NO_SLOT
                 ? null
-                : layout.createCoveringDecoder(relation.getReadColumns());
-        addParts(layout);
-        if (!index.unique()) {
-            // The key of a non-unique entry ends with the primary key, which extends its ranges and its order.
-            addParts(relation.getTable().getLayout().getPrimaryLayout());
-        }
-        this.patterns =
-                restriction.alternatives().stream().map(this::createPattern).toList();
-        this.rowCount = patterns.stream().mapToDouble(this::estimateRowCount).sum();
+                : layout.createCoveringDecoder(
+                        relation.findDecodedColumns(conjunct -> omitsFilters && enforcesConjunct(conjunct)));
     }
 
-    private void addParts(IndexLayout source) {
-        parts.addAll(source.getKeyParts());
-        source.getIndex().parts().forEach(part -> partSlots.add(relation.getFrameOffset() + part.columnPosition()));
+    IndexKey getKey() {
+        return key;
     }
 
-    private KeyRanges.Pattern createPattern(List<ColumnPredicate> predicates) {
-        List<PointCondition> points = new ArrayList<>();
-        for (int slot : partSlots) {
-            List<PointCondition> candidates = new ArrayList<>();
-            List<IntervalCondition> intervals = new ArrayList<>();
-            for (ColumnPredicate predicate : predicates) {
-                if (predicate.slot() == slot) {
-                    switch (predicate.condition()) {
-                        case PointCondition point -> candidates.add(point);
-                        case IntervalCondition interval -> intervals.add(interval);
-                    }
-                }
-            }
-            if (candidates.isEmpty()) {
-                return new KeyRanges.Pattern(points, intervals);
-            }
-            points.add(Collections.min(candidates, Comparator.comparingDouble(PointCondition::estimateValueCount)));
-        }
-        return new KeyRanges.Pattern(points, List.of());
+    RangeEstimator getEstimator() {
+        return estimator;
     }
 
-    private boolean isUniqueLookup(KeyRanges.Pattern pattern) {
-        return index.unique()
-                && pattern.points().size() == parts.size()
-                && pattern.points().stream().noneMatch(PointCondition.NullSafe.class::isInstance);
+    private boolean isSkipScan() {
+        return estimator.findSkippingFilter() != null;
     }
 
     private boolean isFullScan() {
-        return patterns.stream()
-                .anyMatch(pattern ->
-                        pattern.points().isEmpty() && pattern.intervals().isEmpty());
+        return patterns.stream().anyMatch(KeyRanges.Pattern::isEmpty);
     }
 
     private boolean isSingleRange() {
         return patterns.size() == 1 && patterns.getFirst().points().stream().allMatch(PointCondition::isSingleValue);
     }
 
-    private static double estimateRangeCount(KeyRanges.Pattern pattern) {
-        return pattern.points().stream()
-                .mapToDouble(PointCondition::estimateValueCount)
-                .reduce(1, (left, right) -> left * right);
-    }
-
-    private double estimateRowCount(KeyRanges.Pattern pattern) {
-        double rowsPerRange = isUniqueLookup(pattern)
-                ? 1
-                : statistics.estimateRowsPerPrefix(layout, pattern.points().size());
-        double selectivity = Math.pow(
-                Costs.INTERVAL_SELECTIVITY, Math.min(2, pattern.intervals().size()));
-        return estimateRangeCount(pattern) * (1 + (rowsPerRange - 1) * selectivity);
+    boolean hasLargeSubquery() {
+        return subqueries.stream().anyMatch(subquery -> subquery.cost() > Costs.FULL_SCAN_PENALTY);
     }
 
     boolean fetchesRow() {
@@ -116,7 +88,7 @@ final class IndexPath {
     }
 
     boolean usesPointReads() {
-        return fetchesRow() || patterns.stream().anyMatch(this::isUniqueLookup);
+        return fetchesRow() || patterns.stream().anyMatch(estimator::isUniqueLookup);
     }
 
     String getIndexName() {
@@ -127,27 +99,30 @@ final class IndexPath {
         return rowCount;
     }
 
+    /** Returns the cost that arises even if no entry matches. */
+    double getFixedCost() {
+        return (isFullScan() ? Costs.FULL_SCAN_PENALTY : 0)
+                + estimator.estimateSeekCost()
+                + subqueries.stream().mapToDouble(Plan::cost).sum();
+    }
+
     double getCost() {
-        double cost =
-                (isFullScan() ? Costs.FULL_SCAN_PENALTY : 0) + rowCount * (fetchesRow() ? 1 + Costs.ROW_FETCH : 1);
-        for (KeyRanges.Pattern pattern : patterns) {
-            cost += estimateRangeCount(pattern) * (isUniqueLookup(pattern) ? Costs.POINT_READ : Costs.SEEK);
-        }
+        double cost = getFixedCost() + rowCount * (fetchesRow() ? 1 + Costs.ROW_FETCH : 1);
         // Where no column is read, as for COUNT(*), the order is irrelevant and a secondary index is the smaller.
         return coveringDecoder != null && relation.getReadColumns().isEmpty() ? cost * 0.9 : cost;
     }
 
     /** Returns whether a scan in the given direction produces its rows in {@code order}. */
     boolean providesOrder(List<ColumnOrder> order, boolean reverse) {
-        if (isSingleRange() && isUniqueLookup(patterns.getFirst())) {
+        if (isSingleRange() && estimator.isUniqueLookup(patterns.getFirst())) {
             return true;
         }
         int matchedKeyCount = 0;
-        for (int partIndex = 0; partIndex < parts.size() && matchedKeyCount < order.size(); partIndex++) {
-            KeyPart part = parts.get(partIndex);
+        for (int partIndex = 0; partIndex < key.parts().size() && matchedKeyCount < order.size(); partIndex++) {
+            KeyPart part = key.parts().get(partIndex);
             if (part.prefixLength() == 0
                     && order.get(matchedKeyCount)
-                            .equals(new ColumnOrder(partSlots.get(partIndex), part.descending() != reverse))) {
+                            .equals(new ColumnOrder(key.slots().get(partIndex), part.descending() != reverse))) {
                 matchedKeyCount++;
             } else if (!isFixedPart(partIndex)) {
                 return false;
@@ -165,9 +140,9 @@ final class IndexPath {
     }
 
     /** Returns whether the part has one value in all ranges, or repeats an earlier part. */
-    private boolean isFixedPart(int partIndex) {
-        int firstIndex = partSlots.indexOf(partSlots.get(partIndex));
-        if (firstIndex < partIndex && parts.get(firstIndex).prefixLength() == 0) {
+    boolean isFixedPart(int partIndex) {
+        int firstIndex = key.slots().indexOf(key.slots().get(partIndex));
+        if (firstIndex < partIndex && key.parts().get(firstIndex).prefixLength() == 0) {
             return true;
         }
         List<PointCondition> firstPoints = patterns.getFirst().points();
@@ -177,63 +152,67 @@ final class IndexPath {
                         && pattern.points().get(partIndex).equals(firstPoints.get(partIndex)));
     }
 
-    Plan createPlan(boolean reverse) {
-        Set<KeyCondition> usedConditions = Sets.newIdentityHashSet();
-        for (KeyRanges.Pattern pattern : patterns) {
-            usedConditions.addAll(pattern.points());
-            usedConditions.addAll(pattern.intervals());
+    /** Returns the conditions that the estimated row count accounts for. */
+    Set<KeyCondition> getUsedConditions() {
+        KeyFilter filter = estimator.findSkippingFilter();
+        Set<KeyCondition> conditions = Sets.newIdentityHashSet();
+        for (KeyRanges.Pattern pattern : filter == null
+                ? patterns
+                : Iterables.concat(patterns, filter.suffixRanges().patterns())) {
+            conditions.addAll(pattern.points());
+            conditions.addAll(pattern.intervals());
         }
-        return new Plan(rowCount, getCost(), usedConditions, this, () -> {
-            explainAccess(!usedConditions.isEmpty(), reverse);
-            return buildScan(reverse, relation.getAccess());
-        });
+        return conditions;
+    }
+
+    Plan createPlan(boolean reverse) {
+        return new Plan(
+                rowCount, getCost(), getUsedConditions(), this, findDrivers(), () -> buildExplainedScan(reverse));
+    }
+
+    private List<DrivingRanges> findDrivers() {
+        if (subqueries.size() == 1
+                && subqueries.getFirst().drivers().stream().anyMatch(DrivingRanges::hasUnpredictableSize)) {
+            return subqueries.getFirst().drivers();
+        }
+        return !isRestricted() || patterns.stream().allMatch(estimator::isUniqueLookup)
+                ? List.of()
+                : List.of(new DrivingRanges(List.of(this), rowCount));
+    }
+
+    boolean isRestricted() {
+        return !isFullScan() || isSkipScan();
     }
 
     /** Returns whether every row in the ranges satisfies {@code conjunct}, which then needs no filter. */
     boolean enforcesConjunct(Conjunct conjunct) {
-        // KeyRanges omits conditions if several lists of values have too many combinations.
         return conjunct.isRestrictionExact()
                 && !relation.getAccess().isLocking()
-                && patterns.size() == 1
-                && patterns.getFirst().points().stream()
-                                .filter(point -> !point.isSingleValue())
-                                .count()
-                        <= 1
-                && conjunct.restriction().streamPredicates().allMatch(this::enforcesPredicate);
+                && conjunct.restriction()
+                        .streamPredicates()
+                        .allMatch(predicate ->
+                                ranges.enforcesCondition(key.slots().indexOf(predicate.slot()), predicate.condition()));
     }
 
-    private boolean enforcesPredicate(ColumnPredicate predicate) {
-        KeyRanges.Pattern pattern = patterns.getFirst();
-        int partIndex = partSlots.indexOf(predicate.slot());
-        if (partIndex < 0
-                || partIndex > pattern.points().size()
-                || !parts.get(partIndex).hasExactRanges()) {
-            return false;
-        }
-        return partIndex < pattern.points().size()
-                ? pattern.points().get(partIndex).equals(predicate.condition())
-                : pattern.intervals().contains(predicate.condition());
-    }
-
-    /** Returns whether the parameters can make the number of entries very different from its estimate. */
     boolean hasUnpredictableSize() {
-        return !isFullScan()
-                && patterns.stream()
-                        .anyMatch(pattern -> !isUniqueLookup(pattern)
-                                && statistics.estimateRowsPerPrefix(
-                                                layout, pattern.points().size())
-                                        > PREDICTABLE_ROW_COUNT);
+        return isRestricted() && estimator.hasUnpredictableSize();
     }
 
-    KeyRanges createRanges() {
-        return new KeyRanges(index.keyspaceId(), parts, index.unique(), patterns);
+    /** Returns the ranges whose entries {@link #getRowCount} estimates. */
+    KeyRanges createCountedRanges() {
+        return isSkipScan() ? ranges : ranges.withoutFilter();
     }
 
-    RowSource buildScan(boolean reverse, RowAccess access) {
+    IndexScan buildExplainedScan(boolean reverse) {
+        explainAccess(!getUsedConditions().isEmpty(), reverse);
+        return buildScan(reverse, relation.getAccess());
+    }
+
+    IndexScan buildScan(boolean reverse, RowAccess access) {
         TableLayout tableLayout = relation.getTable().getLayout();
         return new IndexScan(
                 layout,
-                createRanges(),
+                ranges,
                 reverse,
                 fetchesRow(),
                 coveringDecoder != null ? coveringDecoder : tableLayout.createDecoder(relation.getReadColumns()),
@@ -249,6 +228,9 @@ final class IndexPath {
         } else {
             explanation.addAccess(relation, isRestricted ? getRestrictedAccessType() : "index", index.name(), rowCount);
         }
+        if (ranges.filter() != null) {
+            explanation.addNote(relation, isSkipScan() ? "Using index for skip scan" : "Using index condition");
+        }
         if (reverse) {
             explanation.addNote(relation, "Backward index scan");
         }
@@ -258,9 +240,9 @@ final class IndexPath {
     }
 
     private String getRestrictedAccessType() {
-        if (!isSingleRange() || !patterns.getFirst().intervals().isEmpty()) {
+        if (isSkipScan() || !isSingleRange() || !patterns.getFirst().intervals().isEmpty()) {
             return "range";
         }
-        return isUniqueLookup(patterns.getFirst()) ? Explanation.CONSTANT_LOOKUP : "ref";
+        return estimator.isUniqueLookup(patterns.getFirst()) ? Explanation.CONSTANT_LOOKUP : "ref";
     }
 }

@@ -3,17 +3,22 @@ package io.blipdb.sql.planner.optimizer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.operator.NestedLoopJoin;
 import io.blipdb.sql.executor.operator.SingleRow;
+import io.blipdb.sql.executor.scan.IntervalCondition;
 import io.blipdb.sql.executor.scan.RangeSizeChoice;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Orders the inputs of one {@link JoinGroup}: it tries several as the first, and adds the others greedily. */
 final class JoinPlanner {
     private static final int MAXIMUM_FIRST_INPUT_COUNT = 8;
-    private static final int MINIMUM_WIDE_RANGE_SIZE = 256;
+    private static final int MAXIMUM_START_COUNT = 24;
+
+    /** A plan below this cost runs without counting index entries first. */
+    private static final double MINIMUM_ADAPTIVE_COST = 100;
 
     private record Step(JoinInput input, Plan plan) {
         /** Each row that a step produces costs about one lookup in the next step. */
@@ -22,12 +27,23 @@ final class JoinPlanner {
         }
     }
 
+    private final PlanningState state;
+    private final JoinGroup group;
+    private final @Nullable LooseScanPlanner looseScans;
     private final List<JoinInput> inputs = new ArrayList<>();
     private final List<Conjunct> conjuncts;
     private final long tableMask;
     private final long externalDependencies;
 
     JoinPlanner(PlanningState state, JoinGroup group) {
+        this(state, group, null);
+    }
+
+    /** Creates a planner whose plans may omit the rows that {@code looseScans} does not need. */
+    JoinPlanner(PlanningState state, JoinGroup group, @Nullable LooseScanPlanner looseScans) {
+        this.state = state;
+        this.group = group;
+        this.looseScans = looseScans;
         this.conjuncts = group.conjuncts();
         this.tableMask = group.getTableMask();
         this.externalDependencies = group.getDependencies() & ~tableMask & ~Dependencies.VOLATILE;
@@ -47,29 +63,91 @@ final class JoinPlanner {
                 .orElseThrow();
     }
 
-    /**
-     * Returns a plan for a join that is read to its end. A range that proves to be wide is replaced by a table scan.
-     */
+    /** Returns a plan for a join that is read to its end. Each execution chooses its first table and index. */
     Plan planExhaustiveJoin() {
-        Plan indexed = planJoin(1);
-        IndexPath path = indexed.drivingPath();
-        if (path == null
-                || !path.fetchesRow()
-                || !path.hasUnpredictableSize()
-                || inputs.size() > 1
-                || !(inputs.getFirst() instanceof TableInput table)
-                || table.isLocking()) {
-            return indexed;
+        boolean isLocking = inputs.stream().anyMatch(input -> input instanceof TableInput table && table.isLocking());
+        return planAdaptiveJoin(choice -> choice.planExhaustiveRead(isLocking));
+    }
+
+    /** Like {@link #planExhaustiveJoin}, for a join that is probably stopped after {@code neededRowCount} rows. */
+    Plan planPartialJoin(double neededRowCount) {
+        return planAdaptiveJoin(choice -> choice.planPartialRead(neededRowCount));
+    }
+
+    private Plan planAdaptiveJoin(Function<StartChoice, Plan> planning) {
+        Plan cheapest = planJoin(1);
+        Plan loose = planLooseScan(List.of());
+        if (loose != null && loose.cost() < cheapest.cost()) {
+            return loose;
         }
-        Plan scan = completeJoin(new Step(table, table.planTableScan(externalDependencies)), 1);
-        long maximumEntryCount = Math.round(Math.max(MINIMUM_WIDE_RANGE_SIZE, scan.cost() / Costs.SEEK));
-        return indexed.addOperator(
-                source -> new RangeSizeChoice(path.createRanges(), maximumEntryCount, source, scan.buildSource()));
+        // A correlated join may run too often to count each time.
+        if (externalDependencies != Dependencies.NONE || cheapest.cost() < MINIMUM_ADAPTIVE_COST) {
+            return cheapest;
+        }
+        List<Plan> plans = inputs.stream()
+                .flatMap(input -> input instanceof TableInput table && table.getPrecedingTables() == Dependencies.NONE
+                        ? table.planStarts().stream().map(start -> new Step(table, start))
+                        : Stream.empty())
+                .sorted(Comparator.comparingDouble(Step::getScore))
+                .limit(MAXIMUM_START_COUNT)
+                .map(first -> completeJoin(first, 1))
+                .toList();
+        return planning.apply(new StartChoice(state.getExplanation(), plans));
+    }
+
+    /**
+     * Returns a plan that runs {@code buffered} if a range that {@code streamed} does not use is so narrow that it costs less than {@code maximumCost},
+     * and otherwise {@code streamed}. The estimates and EXPLAIN describe {@code buffered} only if {@code explainsBuffered}.
+     */
+    Plan addNarrowAlternative(Plan streamed, double maximumCost, Plan buffered, boolean explainsBuffered) {
+        List<DrivingRanges> drivers = buffered.findDriversUnusedBy(streamed);
+        if (drivers.isEmpty()) {
+            return streamed;
+        }
+        return (explainsBuffered ? buffered : streamed).addOperator(explained -> {
+            RowSource other = state.getExplanation().buildUnexplained(explainsBuffered ? streamed : buffered);
+            List<RangeSizeChoice.Alternative> alternatives = new ArrayList<>();
+            drivers.forEach(driver -> alternatives.add(
+                    driver.createAlternative(explainsBuffered ? explained : other, buffered.cost(), 0)));
+            alternatives.add(
+                    new RangeSizeChoice.Alternative(explainsBuffered ? other : explained, maximumCost, 0, List.of()));
+            return new RangeSizeChoice(alternatives);
+        });
+    }
+
+    private @Nullable Plan planLooseScan(List<ColumnOrder> order) {
+        if (looseScans == null
+                || inputs.size() != 1
+                || !(inputs.getFirst() instanceof TableInput table)
+                || (group.getDependencies() & Dependencies.VOLATILE) != 0) {
+            return null;
+        }
+        Plan scan = table.planLooseScan(externalDependencies, looseScans, order);
+        return scan == null ? null : completeJoin(new Step(table, scan), 1);
+    }
+
+    /** Like {@link #planOrderedJoin}, for a plan that may omit the rows in which the column of {@code key} is NULL. */
+    @Nullable
+    Plan planValuesInOrder(ColumnOrder key) {
+        Restriction notNull =
+                Restriction.of(new ColumnPredicate(key.slot(), IntervalCondition.ofNotNull(), Dependencies.NONE, true));
+        List<Conjunct> added = group.tables().stream()
+                .filter(table -> table.getRelation().getValues().stream()
+                        .anyMatch(value -> value.index() == key.slot() && value.nullable()))
+                .map(table -> new Conjunct(null, table.getMask(), notNull, null, false))
+                .toList();
+        return new JoinPlanner(state, group.simplifyOuterJoins(added)).planOrderedJoin(List.of(key));
     }
 
     /** Returns the cheapest plan that streams its rows in {@code order}, or null if there is none. */
     @Nullable
     Plan planOrderedJoin(List<ColumnOrder> order) {
+        Plan complete = planAllRowsInOrder(order);
+        Plan loose = planLooseScan(order);
+        return loose == null ? complete : Plan.chooseCheaper(complete, loose);
+    }
+
+    private @Nullable Plan planAllRowsInOrder(List<ColumnOrder> order) {
         for (JoinInput input : inputs) {
             if (input instanceof TableInput table
                     && Dependencies.isSubset(table.getPrecedingTables(), externalDependencies)) {
@@ -104,7 +182,13 @@ final class JoinPlanner {
             cost += rowCount * next.plan.cost();
             rowCount *= next.plan.rowCount();
         }
-        return new Plan(rowCount, cost, first.plan.usedConditions(), first.plan.drivingPath(), () -> buildJoin(steps));
+        return new Plan(
+                rowCount,
+                cost,
+                first.plan.usedConditions(),
+                first.plan.drivingPath(),
+                first.plan.drivers(),
+                () -> buildJoin(steps));
     }
 
     private RowSource buildJoin(List<Plan> steps) {

@@ -15,15 +15,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param usedConditions the conditions that {@code rowCount} already accounts for
  * @param drivingPath the index through which the first table is read, if there is exactly one
+ * @param drivers the ranges that tell the true cost: each gives an upper bound
  */
 public record Plan(
         double rowCount,
         double cost,
         Set<KeyCondition> usedConditions,
         @Nullable IndexPath drivingPath,
+        List<DrivingRanges> drivers,
         Supplier<RowSource> builder) {
     Plan(double rowCount, double cost, Supplier<RowSource> builder) {
-        this(rowCount, cost, Set.of(), null, builder);
+        this(rowCount, cost, Set.of(), null, List.of(), builder);
     }
 
     /** Returns the cheaper plan, and {@code first} on a tie. */
@@ -37,12 +39,28 @@ public record Plan(
         restrictions.stream()
                 .flatMap(Restriction::streamPredicates)
                 .forEach(predicate -> conditions.add(predicate.condition()));
-        return new Plan(rowCount, cost, conditions, null, builder);
+        return new Plan(rowCount, cost, conditions, null, drivers, builder);
     }
 
     /** Returns this plan with operators that are built once, however many enclosing plans use them. */
     Plan shareSource() {
-        return new Plan(rowCount, cost, usedConditions, drivingPath, Suppliers.memoize(builder::get));
+        return new Plan(rowCount, cost, usedConditions, drivingPath, drivers, Suppliers.memoize(builder::get));
+    }
+
+    /** Returns the drivers of unpredictable size whose conditions do not narrow {@code other}. */
+    List<DrivingRanges> findDriversUnusedBy(Plan other) {
+        return drivers.stream()
+                .filter(driver -> driver.hasUnpredictableSize() && !driver.isCoveredBy(other))
+                .toList();
+    }
+
+    Plan withDrivers(List<DrivingRanges> newDrivers) {
+        return new Plan(rowCount, cost, usedConditions, drivingPath, newDrivers, builder);
+    }
+
+    /** Returns whether a large subquery has to be read completely before the first row. */
+    boolean startsWithLargeSubquery() {
+        return drivingPath != null && drivingPath.hasLargeSubquery();
     }
 
     public RowSource buildSource() {
@@ -56,6 +74,7 @@ public record Plan(
                 cost + rowCount * costPerRow,
                 usedConditions,
                 drivingPath,
+                drivers,
                 () -> operator.apply(buildSource()));
     }
 
@@ -67,6 +86,12 @@ public record Plan(
     Plan stopAfter(double neededRowCount) {
         return neededRowCount >= rowCount
                 ? this
-                : new Plan(neededRowCount, cost * neededRowCount / rowCount, usedConditions, drivingPath, builder);
+                : new Plan(
+                        neededRowCount,
+                        cost * neededRowCount / rowCount,
+                        usedConditions,
+                        drivingPath,
+                        List.of(),
+                        builder);
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.scan.KeyCondition;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.parser.tree.Query;
@@ -11,7 +12,9 @@ import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.type.SqlType;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What all query blocks of one statement share while it is planned. */
 public final class PlanningState {
@@ -24,6 +27,7 @@ public final class PlanningState {
     private final Explanation explanation = new Explanation();
     private final Set<QueryBody> unroundedBlocks = Sets.newIdentityHashSet();
     private final BitSet unroundedSlots = new BitSet();
+    private final IdentityHashMap<KeyCondition, KeySubquery> subqueries = new IdentityHashMap<>();
     private int frameSize;
     private int tableCount;
     private int blockCount;
@@ -39,6 +43,16 @@ public final class PlanningState {
 
     public Explanation getExplanation() {
         return explanation;
+    }
+
+    void addSubquery(KeyCondition condition, KeySubquery subquery) {
+        subqueries.put(condition, subquery);
+    }
+
+    /** Returns the subquery that supplies the values of {@code condition}, or null. */
+    @Nullable
+    KeySubquery findSubquery(KeyCondition condition) {
+        return subqueries.get(condition);
     }
 
     /** Returns the first of {@code count} new, consecutive frame slots. */

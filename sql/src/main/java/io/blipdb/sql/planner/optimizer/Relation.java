@@ -26,6 +26,11 @@ public interface Relation {
     /** Records that an expression reads the column. */
     default void markColumnRead(int position) {}
 
+    /** Records that {@code conjunct} reads the column. It needs no value if an index range enforces it. */
+    default void markColumnTested(int position, Conjunct conjunct) {
+        markColumnRead(position);
+    }
+
     /** Adds the frame slots that make up a row to {@code slots}. */
     default void collectSlots(BitSet slots) {
         getColumns().forEach(column -> slots.set(column.slot()));

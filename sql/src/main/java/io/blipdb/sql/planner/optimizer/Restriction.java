@@ -1,6 +1,8 @@
 package io.blipdb.sql.planner.optimizer;
 
+import io.blipdb.sql.executor.scan.IntervalCondition;
 import io.blipdb.sql.executor.scan.PointCondition;
+import io.blipdb.sql.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -53,18 +55,35 @@ public record Restriction(List<List<ColumnPredicate>> alternatives) {
                                 Stream.concat(left.stream(), right.stream()).toList())));
     }
 
-    boolean isDisjunction() {
+    public boolean isDisjunction() {
         return alternatives.size() > 1;
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return alternatives.getFirst().isEmpty();
     }
 
     /** Returns the weaker restriction that consists of the predicates that satisfy {@code filter}. */
-    Restriction retainPredicates(Predicate<ColumnPredicate> filter) {
+    public Restriction retainPredicates(Predicate<ColumnPredicate> filter) {
         return ofAlternatives(alternatives.stream()
                 .map(predicates -> predicates.stream().filter(filter).toList()));
+    }
+
+    Restriction removeSubqueries() {
+        return streamPredicates().anyMatch(ColumnPredicate::hasSubquery)
+                ? retainPredicates(predicate -> !predicate.hasSubquery())
+                : this;
+    }
+
+    /** Returns the restriction of {@code guard OR this}, where {@code guard} is constant during an execution. */
+    public Restriction addGuard(Expression guard) {
+        IntervalCondition condition = IntervalCondition.ofGuard(guard);
+        List<ColumnPredicate> guarded = streamPredicates()
+                .map(ColumnPredicate::slot)
+                .distinct()
+                .map(slot -> new ColumnPredicate(slot, condition, Dependencies.NONE))
+                .toList();
+        return ofAlternatives(Stream.concat(alternatives.stream(), Stream.of(guarded)));
     }
 
     Restriction mapPredicates(UnaryOperator<ColumnPredicate> mapping) {
@@ -82,9 +101,10 @@ public record Restriction(List<List<ColumnPredicate>> alternatives) {
         for (List<ColumnPredicate> predicates : alternatives) {
             double selectivity = 1;
             for (ColumnPredicate predicate : predicates) {
-                selectivity *= predicate.condition() instanceof PointCondition point
-                        ? Math.min(0.5, 0.1 * point.estimateValueCount())
-                        : Costs.INTERVAL_SELECTIVITY;
+                selectivity *= switch (predicate.condition()) {
+                    case PointCondition point -> Math.min(0.5, 0.1 * point.estimateValueCount());
+                    case IntervalCondition interval -> interval.estimateSelectivity();
+                };
             }
             total += selectivity;
         }

@@ -11,6 +11,7 @@ import io.blipdb.sql.executor.scan.RowAccess;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,14 @@ public final class StoredRelation implements Relation {
     private final List<IndexLayout> usableIndexes;
     private final List<RelationColumn> columns = new ArrayList<>();
     private final BitSet readColumns = new BitSet();
+    /** The read columns that have a use other than {@link #columnTests}. */
+    private final BitSet valueColumns = new BitSet();
+
+    private final List<ColumnTest> columnTests = new ArrayList<>();
     private final int frameOffset;
     private RowAccess access = RowAccess.PLAIN;
+
+    private record ColumnTest(int position, Conjunct conjunct) {}
 
     /** Creates a relation whose conditions and order may be evaluated with {@code usableIndexes}. */
     public StoredRelation(PlanningState state, Table table, List<IndexLayout> usableIndexes) {
@@ -97,6 +104,24 @@ public final class StoredRelation implements Relation {
     @Override
     public void markColumnRead(int position) {
         readColumns.set(position);
+        valueColumns.set(position);
+    }
+
+    @Override
+    public void markColumnTested(int position, Conjunct conjunct) {
+        readColumns.set(position);
+        columnTests.add(new ColumnTest(position, conjunct));
+    }
+
+    /** Returns the read columns, without those that only conjuncts use for which {@code isEnforced} holds. */
+    BitSet findDecodedColumns(Predicate<Conjunct> isEnforced) {
+        BitSet decoded = (BitSet) valueColumns.clone();
+        for (ColumnTest test : columnTests) {
+            if (!decoded.get(test.position) && !isEnforced.test(test.conjunct)) {
+                decoded.set(test.position);
+            }
+        }
+        return decoded;
     }
 
     @Override
@@ -121,11 +146,15 @@ public final class StoredRelation implements Relation {
 
     @Override
     public Plan planAccess(List<Restriction> restrictions) {
-        return new IndexSelector(this, usableIndexes).chooseAccess(restrictions);
+        return createSelector().chooseAccess(restrictions);
     }
 
     @Override
     public @Nullable Plan planOrderedAccess(List<Restriction> restrictions, List<ColumnOrder> order) {
-        return new IndexSelector(this, usableIndexes).chooseOrderedAccess(restrictions, order);
+        return createSelector().chooseOrderedAccess(restrictions, order);
+    }
+
+    IndexSelector createSelector() {
+        return new IndexSelector(this, usableIndexes);
     }
 }

@@ -40,6 +40,9 @@ public final class SubqueryPlanner {
     private final Supplier<RowSource> source;
     private final Supplier<RowSource> retainedSource;
 
+    /** The cost of evaluating the subquery for one outer row. */
+    private double testCost;
+
     /** Creates a planner; {@code isCorrelated} if the result can change during an execution. */
     public SubqueryPlanner(PlanningState state, Relation query, boolean isCorrelated) {
         this.state = state;
@@ -47,6 +50,7 @@ public final class SubqueryPlanner {
         this.isCorrelated = isCorrelated;
         this.columns = query.getValues();
         this.plan = query.planAccess(List.of());
+        this.testCost = plan.cost();
         this.source = Suppliers.memoize(plan::buildSource);
         this.retainedSource = Suppliers.memoize(() -> retainRows(source.get()));
     }
@@ -61,6 +65,10 @@ public final class SubqueryPlanner {
         return columns.stream()
                 .map(column -> retainValue(new ScalarSubquery(source.get(), column)))
                 .toList();
+    }
+
+    public SemiJoinPlanner createSemiJoinPlanner() {
+        return new SemiJoinPlanner(state, query, testCost);
     }
 
     public Expression planExists() {
@@ -83,6 +91,7 @@ public final class SubqueryPlanner {
         requireColumnCount(operands.size());
         Expression equality = Comparisons.createRowComparison(ComparisonOperator.EQUAL, operands, List.copyOf(columns));
         Plan lookup = isOperandVolatile ? plan : query.planAccess(restrictToOperands(operands));
+        testCost = lookup.cost();
         RowSource matches = Filter.of(lookup.buildSource(), List.of(equality));
         if (!isCorrelated) {
             RowSource hashed = HashLookup.of(
@@ -108,12 +117,16 @@ public final class SubqueryPlanner {
         return new MembershipSubquery(operands, new ExistsSubquery(matches), overNullRows, hasUnknown);
     }
 
-    /** Returns the subquery's values as keys for an index on a column of {@code columnType}, if they can be. */
-    public Optional<KeyCondition> createKeyCondition(SqlType columnType) {
-        IndexProbe probe = isCorrelated ? null : IndexProbe.create(columnType, columns.getFirst(), true);
-        return probe == null
-                ? Optional.empty()
-                : Optional.of(new PointCondition.InSubquery(retainedSource.get(), probe, Math.max(1, plan.rowCount())));
+    /** Returns the values of the subquery's column at {@code position} as keys for an index on a column of {@code columnType}, if they can be. */
+    public Optional<KeyCondition> createKeyCondition(int position, SqlType columnType) {
+        IndexProbe probe = isCorrelated ? null : IndexProbe.create(columnType, columns.get(position), true);
+        if (probe == null) {
+            return Optional.empty();
+        }
+        KeyCondition condition =
+                new PointCondition.InSubquery(retainedSource.get(), probe, Math.max(1, plan.rowCount()));
+        state.addSubquery(condition, new KeySubquery(plan, testCost));
+        return Optional.of(condition);
     }
 
     private List<Restriction> restrictToOperands(List<Expression> operands) {

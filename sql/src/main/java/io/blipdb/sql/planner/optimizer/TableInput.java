@@ -6,9 +6,11 @@ import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.operator.AdaptiveChoice;
 import io.blipdb.sql.executor.operator.HashLookup;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans the reading of one table in a join: directly for each outer row, or through a hash table. */
@@ -95,11 +97,36 @@ final class TableInput implements JoinInput {
         });
     }
 
-    Plan planTableScan(long available) {
-        return addFilter(
-                relation.planAccess(List.of()),
-                available,
-                planDirectAccess(available).rowCount());
+    /** Returns the ways to read the table as the first of an uncorrelated join that can be the best for some parameters. */
+    List<Plan> planStarts() {
+        Plan direct = planDirectAccess(Dependencies.NONE);
+        if (!(relation instanceof StoredRelation stored)) {
+            return List.of(direct);
+        }
+        return stored.createSelector().planAlternatives(findRestrictions(Dependencies.NONE)).stream()
+                .map(access -> addFilter(
+                        access,
+                        Dependencies.NONE,
+                        access.drivers().isEmpty() ? direct.rowCount() : estimateMatchCount(access, Dependencies.NONE)))
+                .toList();
+    }
+
+    /** Plans a loose index scan that produces {@code order}. Returns null if no index allows one. */
+    @Nullable
+    Plan planLooseScan(long available, LooseScanPlanner planner, List<ColumnOrder> order) {
+        if (!(relation instanceof StoredRelation stored) || isLocking()) {
+            return null;
+        }
+        return stored.createSelector().findStreamingPaths(findRestrictions(available)).stream()
+                .flatMap(path -> Stream.ofNullable(
+                        planner.planScan(path, Conjunct.getConditions(findFilters(path, available)), order)))
+                .reduce(Plan::chooseCheaper)
+                .map(scan -> scan.addOperator(source -> {
+                    explainStep(scan, available);
+                    state.getExplanation().addNote(relation, "Using index for group-by");
+                    return source;
+                }))
+                .orElse(null);
     }
 
     /** Plans the table as the first of a join that has to produce {@code order}. Returns null if it cannot. */
@@ -121,34 +148,53 @@ final class TableInput implements JoinInput {
     private Plan planDirectAccess(long available) {
         return directPlans.computeIfAbsent(available & relevantDependencies, relevant -> {
             Plan access = relation.planAccess(findRestrictions(relevant));
-            double rowCount = access.rowCount();
-            for (Conjunct conjunct : findConjuncts(relevant)) {
-                Restriction restriction = retainUsablePredicates(conjunct, relevant);
-                if (restriction
-                        .streamPredicates()
-                        .map(ColumnPredicate::condition)
-                        .noneMatch(access.usedConditions()::contains)) {
-                    rowCount *= restriction.estimateSelectivity();
-                }
-            }
-            return addFilter(access, relevant, Math.max(rowCount, 0.5));
+            return addFilter(access, relevant, estimateMatchCount(access, relevant));
         });
     }
 
+    private double estimateMatchCount(Plan access, long available) {
+        return Math.max(
+                0.5,
+                streamUnusedRestrictions(access, available)
+                        .mapToDouble(Restriction::estimateSelectivity)
+                        .reduce(access.rowCount(), (left, right) -> left * right));
+    }
+
+    /** Returns a restriction for each conjunct that the estimates of {@code access} do not account for. */
+    private Stream<Restriction> streamUnusedRestrictions(Plan access, long available) {
+        return findConjuncts(available).stream()
+                .map(conjunct -> retainUsablePredicates(conjunct, available))
+                .filter(restriction -> restriction
+                        .streamPredicates()
+                        .map(ColumnPredicate::condition)
+                        .noneMatch(access.usedConditions()::contains));
+    }
+
     private Plan addFilter(Plan access, long available, double rowCount) {
-        return access.addOperator(rowCount, 0, source -> {
-            List<Conjunct> filters = findConjuncts(available);
-            state.getExplanation().addStep(table, access.rowCount(), (available & relevantDependencies) != 0);
-            if (!filters.isEmpty()) {
-                state.getExplanation().addNote(relation, "Using where");
-            }
-            IndexPath path = access.drivingPath();
-            return Conjunct.addFilter(
-                    source,
-                    filters.stream()
-                            .filter(filter -> path == null || !path.enforcesConjunct(filter))
-                            .toList());
+        double subqueryCost = streamUnusedRestrictions(access, available)
+                .flatMap(Restriction::streamPredicates)
+                .flatMap(predicate -> Stream.ofNullable(state.findSubquery(predicate.condition())))
+                .mapToDouble(subquery -> subquery.estimateFilterCost(rowCount))
+                .sum();
+        return access.addOperator(rowCount, subqueryCost / Math.max(1, access.rowCount()), source -> {
+            explainStep(access, available);
+            return Conjunct.addFilter(source, findFilters(access.drivingPath(), available));
         });
+    }
+
+    private void explainStep(Plan access, long available) {
+        state.getExplanation().addStep(table, access.rowCount(), (available & relevantDependencies) != 0);
+        if (!findConjuncts(available).isEmpty()) {
+            state.getExplanation().addNote(relation, "Using where");
+        }
+    }
+
+    /** Returns the conjuncts that {@code path} does not enforce, those with subqueries last. */
+    private List<Conjunct> findFilters(@Nullable IndexPath path, long available) {
+        return findConjuncts(available).stream()
+                .filter(conjunct -> path == null || !path.enforcesConjunct(conjunct))
+                .sorted(Comparator.comparing(Conjunct::hasKeySubquery))
+                .toList();
     }
 
     private List<Conjunct> findConjuncts(long available) {

@@ -1,0 +1,50 @@
+package io.blipdb.sql.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each query has a write that a plainer plan would have certified, and a phantom that the chosen plan must certify. */
+class AccessPathTest extends SeatFixture {
+    /** Sale {@code n} is in shop {@code n % 4} at moment {@code n}. Sales 7, 1007 and so on are void. */
+    @BeforeEach
+    void createSales() {
+        first.execute("""
+                CREATE TABLE sales (id INT PRIMARY KEY, shop INT, moment INT, state VARCHAR(8), seat_id INT, amount INT,
+                    KEY (shop, moment), KEY (state), KEY (seat_id));
+                INSERT INTO sales SELECT n, n % 4, n, IF(n % 1000 = 7, 'void', 'paid'), n % 200, 1
+                    FROM (SELECT a.id * 200 + b.id AS n FROM seats a, seats b WHERE a.id < 30) numbers
+                """);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SUM(amount) FROM sales WHERE state <> 'paid'                      | 6    | state = 'new' WHERE id = 5
+            SUM(amount) FROM sales WHERE state NOT IN ('paid', 'new') FOR UPDATE | 6 | state = 'open' WHERE id = 5
+            SUM(amount) FROM sales WHERE NOT (id >= 9)                        | 9    | id = -1 WHERE id = 50
+            SUM(amount) FROM sales WHERE 7 IS NULL OR seat_id = 7             | 30   | seat_id = 7 WHERE id = 5
+            SUM(amount) FROM sales WHERE shop = 3 AND state = 'void'          | 6    | state = 'void' WHERE id = 3
+            SUM(amount) FROM sales WHERE state = 'paid' AND seat_id > 198     | 30   | seat_id = 500 WHERE id = 5
+            SUM(amount) FROM sales WHERE moment BETWEEN 100 AND 109           | 10   | shop = 9, moment = 100 WHERE id = 4000
+            SUM(amount) FROM sales WHERE moment = 100 FOR SHARE               | 1    | moment = 100 WHERE id = 4001
+            COUNT(DISTINCT state) FROM sales                                  | 2    | state = 'refund' WHERE id = 4000
+            SUM(m) FROM (SELECT MIN(moment) m FROM sales GROUP BY shop) x     | 6    | moment = -1 WHERE id = 4001
+            SUM(m) FROM (SELECT MAX(moment) m FROM sales GROUP BY shop) x     | 23990 | moment = 9000 WHERE id = 4001
+            SUM(m) FROM (SELECT MAX(moment) m FROM sales GROUP BY shop) x     | 23990 | moment = 3000 WHERE id = 5998
+            COUNT(*) FROM sales WHERE EXISTS (SELECT * FROM seats s WHERE s.id = seat_id AND code = 1007) | 30 | seat_id = 7 WHERE id = 5
+            COUNT(*) FROM seats s WHERE EXISTS (SELECT * FROM sales WHERE seat_id = s.id AND state = 'void') | 1 | state = 'void' WHERE id = 5
+            """)
+    void queryCertifiesPhantomsButNotTheRowsThatItSkips(String query, String expectedValue, String phantom) {
+        first.execute("BEGIN; INSERT INTO audit VALUES (1)");
+        assertThat(first.queryRow("SELECT " + query)).isEqualTo(expectedValue);
+        second.execute("DELETE FROM sales WHERE id = 3003");
+        assertThat(first.getErrorNumber("COMMIT")).isZero();
+
+        first.execute("BEGIN; INSERT INTO audit VALUES (2); SELECT " + query);
+        second.execute("UPDATE sales SET " + phantom);
+        assertThat(first.getErrorNumber("COMMIT")).isEqualTo(1213);
+        assertThat(first.queryRow("SELECT " + query)).isNotEqualTo(expectedValue);
+    }
+}
