@@ -42,6 +42,16 @@ final class Lexer {
         return position;
     }
 
+    /** Returns whether the current token is one of {@code keywords}. */
+    boolean isKeyword(String... keywords) {
+        for (String keyword : keywords) {
+            if (Keywords.matchesKeyword(sql, start, position, keyword)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Moves to the next token and returns its type. */
     TokenType scanToken() {
         int previousEnd = position;

@@ -12,14 +12,19 @@ import org.jspecify.annotations.Nullable;
 final class LiteralLifting {
     private enum Role {
         /** Starts a clause whose literals stay. */
-        FIXED_CLAUSE("SELECT GROUP HAVING WINDOW ORDER"),
+        FIXED_CLAUSE("GROUP HAVING WINDOW ORDER"),
+        /** The same, unless nothing depends on the text of the list. */
+        SELECT_LIST("SELECT"),
         /** Ends such a clause. */
         LIFTED_CLAUSE("FROM WHERE LIMIT UPDATE"),
         /** A literal or parenthesis that follows is an ordinary operand. */
         OPERATOR("AND OR XOR NOT BETWEEN LIKE IN CASE WHEN THEN ELSE DIV MOD INTERVAL OFFSET ON VALUES VALUE"),
         /** The literals in the parentheses that follow are ordinary operands. */
         TRANSPARENT(
-                "AS JOIN UNION ALL ANY SOME EXISTS ROW IF IFNULL NULLIF COALESCE GREATEST LEAST ABS CONCAT CONCAT_WS LOWER UPPER HEX UNHEX MD5 UUID_TO_BIN FIND_IN_SET DATE_ADD DATE_SUB TIMESTAMPADD JSON_OBJECT JSON_ARRAY JSON_SET LAST_INSERT_ID"),
+                "AS JOIN UNION ALL ANY SOME EXISTS ROW IF IFNULL NULLIF COALESCE GREATEST LEAST ABS CONCAT CONCAT_WS LOWER UPPER HEX UNHEX MD5 UUID_TO_BIN FIND_IN_SET DATE_ADD DATE_SUB TIMESTAMPADD JSON_OBJECT JSON_ARRAY JSON_SET JSON_INSERT JSON_REPLACE JSON_ARRAY_APPEND JSON_MERGE_PATCH JSON_CONTAINS LAST_INSERT_ID"),
+        /** A literal that starts the first argument is an ordinary operand. */
+        CONVERSION(
+                "CAST CONVERT FROM_UNIXTIME STR_TO_DATE DATE REPLACE TRIM SHA1 SHA2 CRC32 INET_ATON INET6_ATON FROM_BASE64 AES_ENCRYPT"),
         /** Drivers put it before a byte array. */
         BINARY_INTRODUCER("_BINARY"),
         OTHER("");
@@ -39,14 +44,31 @@ final class LiteralLifting {
     /** A hash table that is probed with a range of the statement text, which avoids a string for each word. */
     private static final @Nullable Entry[] BUCKETS = createBuckets();
 
+    private final @Nullable SelectListLookahead lookahead;
+    private final boolean isInsert;
+
+    /** Decides within a subquery of the top-level select list. */
+    private @Nullable LiteralLifting subquery;
+
+    private boolean isInTopSelectList;
+    private boolean isAtFirstArgument;
     private int depth;
     private int fixedDepth = NOT_FIXED;
     private boolean fixedByClause;
     private Role previousRole = Role.OTHER;
 
+    /** {@code lookahead} is null for a subquery. */
+    LiteralLifting(@Nullable SelectListLookahead lookahead, boolean isInsert) {
+        this.lookahead = lookahead;
+        this.isInsert = isInsert;
+    }
+
     /** Returns whether a literal that follows the tokens seen so far can be lifted. */
     boolean canLiftNext() {
-        return previousRole != Role.OTHER && previousRole != Role.TRANSPARENT && fixedDepth == NOT_FIXED;
+        if (subquery != null) {
+            return subquery.canLiftNext();
+        }
+        return isAtFirstArgument || (fixedDepth == NOT_FIXED && !isAfterName() && previousRole != Role.TRANSPARENT);
     }
 
     boolean isAfterBinaryIntroducer() {
@@ -54,9 +76,10 @@ final class LiteralLifting {
     }
 
     void observeToken(TokenType type, String sql, int start, int end) {
+        isAtFirstArgument = false;
         if (type == TokenType.WORD) {
             previousRole = findRole(sql, start, end);
-            observeWord(previousRole);
+            observeWord(previousRole, end);
         } else if (type == TokenType.SYMBOL) {
             char symbol = sql.charAt(start);
             observeSymbol(symbol);
@@ -65,21 +88,56 @@ final class LiteralLifting {
         } else {
             previousRole = Role.OTHER;
         }
+        if (subquery != null) {
+            subquery.observeToken(type, sql, start, end);
+            subquery = subquery.depth < 0 ? null : subquery;
+        }
     }
 
-    private void observeWord(Role role) {
-        if (role == Role.FIXED_CLAUSE && fixedDepth == NOT_FIXED) {
-            fixedDepth = depth;
-            fixedByClause = true;
+    private boolean isAfterName() {
+        return previousRole == Role.OTHER || previousRole == Role.CONVERSION;
+    }
+
+    private void observeWord(Role role, int end) {
+        if (role == Role.SELECT_LIST) {
+            observeSelect(end);
+        } else if (role == Role.FIXED_CLAUSE) {
+            isInTopSelectList &= depth > 0;
+            startFixedClause();
         } else if (role == Role.LIFTED_CLAUSE && fixedByClause && fixedDepth == depth) {
             fixedDepth = NOT_FIXED;
+            isInTopSelectList = false;
+        }
+    }
+
+    private void observeSelect(int end) {
+        if (depth == 0 && fixedDepth == NOT_FIXED) {
+            if (isInsert && isTextIrrelevant(end)) {
+                return;
+            }
+            isInTopSelectList = true;
+        } else if (depth > 0 && isInTopSelectList && subquery == null && isTextIrrelevant(end)) {
+            subquery = new LiteralLifting(null, false);
+        }
+        startFixedClause();
+    }
+
+    private boolean isTextIrrelevant(int offset) {
+        return lookahead != null && lookahead.isTextIrrelevant(offset, depth);
+    }
+
+    private void startFixedClause() {
+        if (fixedDepth == NOT_FIXED) {
+            fixedDepth = depth;
+            fixedByClause = true;
         }
     }
 
     private void observeSymbol(char symbol) {
         if (symbol == '(') {
             depth++;
-            if (previousRole == Role.OTHER && fixedDepth == NOT_FIXED) {
+            if (isAfterName() && fixedDepth == NOT_FIXED) {
+                isAtFirstArgument = previousRole == Role.CONVERSION;
                 fixedDepth = depth;
                 fixedByClause = false;
             }

@@ -52,7 +52,7 @@ public final class ShapeCache {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         ShapeTemplate template =
                 random.nextInt(missesPerAdmission) == 0 ? ShapeTemplate.of(hash, shape, sql, options) : null;
-        if (template != null && template.key().length() <= MAX_KEY_LENGTH) {
+        if (template != null && template.getTextLength() <= MAX_KEY_LENGTH) {
             templates.set(firstIndex + random.nextInt(BUCKET_SIZE), template);
         }
         return shape;

@@ -38,6 +38,11 @@ record ShapeTemplate(int hash, ParserOptions options, String key, List<Slot> slo
         return new ShapeTemplate(hash, options, key, List.copyOf(slots), sql.substring(offset));
     }
 
+    /** Returns the length of the key or of the retained text, which includes comments, whichever is greater. */
+    int getTextLength() {
+        return Math.max(key.length(), suffix.length() + slots.stream().mapToInt(slot -> slot.prefix.length()).sum());
+    }
+
     /** Returns the shape of {@code sql}, or null if it is not this one. */
     @Nullable
     StatementShape matchText(String sql) {

@@ -103,14 +103,15 @@ public final class StatementShape {
                         + (options.pipesAsConcat() ? 4 : 0)
                         + (options.realAsFloat() ? 8 : 0),
                 16));
-        LiteralLifting lifting = new LiteralLifting();
         TokenType type = lexer.scanToken();
-        boolean liftable = isLiftedStatement(lexer);
+        LiteralLifting lifting = new LiteralLifting(new SelectListLookahead(sql, options), lexer.isKeyword("INSERT", "REPLACE"));
+        boolean liftable = lexer.isKeyword(LIFTED_STATEMENTS);
         boolean previousLifted = false;
-        int copiedOffset = offset;
+        int copiedOffset = liftable && isOmissible(offset, lexer.getStart()) ? lexer.getStart() : offset;
+        int end = copiedOffset;
         for (; !isTerminator(type, lexer); type = lexer.scanToken()) {
             int start = lexer.getStart();
-            int end = lexer.getEnd();
+            end = lexer.getEnd();
             // A placeholder could imitate a marker in the key, and adjacent strings form a single literal.
             if (sql.charAt(start) == '?' || (previousLifted && type == TokenType.STRING)) {
                 return null;
@@ -132,16 +133,13 @@ public final class StatementShape {
             }
             lifting.observeToken(type, sql, start, end);
         }
-        return builder.append(sql, copiedOffset, lexer.getStart()).toString();
+        int keyEnd = liftable && isOmissible(end, lexer.getStart()) ? end : lexer.getStart();
+        return builder.append(sql, copiedOffset, keyEnd).toString();
     }
 
-    private boolean isLiftedStatement(Lexer lexer) {
-        for (String keyword : LIFTED_STATEMENTS) {
-            if (Keywords.matchesKeyword(sql, lexer.getStart(), lexer.getEnd(), keyword)) {
-                return true;
-            }
-        }
-        return false;
+    /** Returns whether the key may omit these comments, in which tracing libraries put an id for each request. */
+    private boolean isOmissible(int start, int end) {
+        return start == end || sql.indexOf("/*!", offset, end) < 0;
     }
 
     private boolean isTerminator(TokenType type, Lexer lexer) {

@@ -59,10 +59,31 @@ class StatementShapeTest {
                 "SELECT a FROM t GROUP BY 1 HAVING a + 1 > 2 ORDER BY 1",
                 "SELECT a FROM t WHERE ROUND(a, 2) = CAST(b AS DECIMAL(5, 2)) AND c < NOW(3)",
                 "SELECT a FROM t WHERE d = DATE '2020-01-01' AND j->'$.a' = _latin1'x'",
+                "SELECT DISTINCT (SELECT a FROM t WHERE b = 2) AS c FROM t ORDER BY (SELECT a FROM t WHERE b = 2)",
+                "INSERT INTO t SELECT a + 1 FROM t GROUP BY a + 1",
                 "CREATE VIEW v AS SELECT a FROM t WHERE a = 1"
             })
     void literalsThatAffectPlanningStay(String sql) {
         assertThat(scan(sql).getLiterals()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "/* trace=% */ SELECT a FROM t WHERE b = % /* span=% */",
+                "INSERT INTO t VALUES (CAST('[%]' AS JSON), FROM_UNIXTIME(%), UNHEX(REPLACE('%-0', '-', '')))",
+                "INSERT INTO t SELECT %, '%' FROM DUAL WHERE NOT EXISTS (SELECT 1 FROM t WHERE a = % ORDER BY a)",
+                "SELECT EXISTS(SELECT 1 FROM t WHERE a = %) AS found, 7 FROM u WHERE b = %"
+            })
+    void requestsOfAnApplicationShareKey(String pattern) {
+        assertThat(scan(pattern.replace('%', '1')).getKey())
+                .isNotNull()
+                .isEqualTo(scan(pattern.replace('%', '2')).getKey());
+    }
+
+    @Test
+    void versionCommentsArePartOfKey() {
+        assertThat(scan("/*! SELECT */ 1").getKey()).isNotEqualTo(scan("SELECT */ 1").getKey());
     }
 
     @Test

@@ -1,0 +1,33 @@
+package io.blipdb.sql.parser;
+
+/** Reads ahead from within a statement's top-level select list, to learn whether anything depends on the list's text. */
+record SelectListLookahead(String sql, ParserOptions options) {
+    /** Bounds the work, which is repeated for each subquery of the list. */
+    private static final int MAX_TOKEN_COUNT = 512;
+
+    private static final String[] DEPENDENT_KEYWORDS = {"GROUP", "HAVING", "WINDOW", "ORDER", "UNION", "EXCEPT", "INTERSECT"};
+
+    /**
+     * Returns whether the list continues at {@code offset} without a later clause that may repeat one of its items.
+     *
+     * @param startDepth the number of open parentheses; if there are any, an alias must follow the outermost
+     */
+    boolean isTextIrrelevant(int offset, int startDepth) {
+        Lexer lexer = new Lexer(sql, offset, options);
+        boolean needsAlias = startDepth > 0;
+        int depth = startDepth;
+        for (int count = 0; count < MAX_TOKEN_COUNT; count++) {
+            TokenType type = lexer.scanToken();
+            if (type == TokenType.END || sql.charAt(lexer.getStart()) == ';') {
+                return !needsAlias;
+            }
+            if (depth == 0 && (needsAlias ? !lexer.isKeyword("AS") : lexer.isKeyword(DEPENDENT_KEYWORDS))) {
+                return false;
+            }
+            needsAlias &= depth > 0;
+            char initial = sql.charAt(lexer.getStart());
+            depth += initial == '(' ? 1 : initial == ')' ? -1 : 0;
+        }
+        return false;
+    }
+}
