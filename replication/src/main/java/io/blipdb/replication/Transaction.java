@@ -22,6 +22,21 @@ public interface Transaction extends AutoCloseable {
     CompletableFuture<@Nullable Void> beginStatement();
 
     /**
+     * Starts the transaction's only statement on the local snapshot, without a read barrier. All its reads and the
+     * whole catalog are certified at every isolation level, so a commit with writes proves that they were current. Any
+     * other outcome is valid only after {@link #confirmReads}. NOWAIT and SKIP_LOCKED fail with CONFLICT.
+     *
+     * @return false if the snapshot may be far behind; the caller then uses {@link #beginStatement}
+     */
+    boolean tryBeginSpeculativeStatement();
+
+    /**
+     * Ends a speculative statement that has no writes, and releases its locks. The future completes after a read
+     * barrier, and fails with CONFLICT if anything that the statement read has changed since its snapshot.
+     */
+    CompletableFuture<@Nullable Void> confirmReads();
+
+    /**
      * Prepares to execute the current statement again after a {@link RestartStatementException}. It may move the
      * snapshot forward, so {@link #getCatalogVersion()} may change. It does not wait or throw.
      */

@@ -23,12 +23,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and broadcasts this node's write transactions, and turns verdicts into outcomes. Thread-safe. */
 public final class Committer {
     /** Bounds the log space that one transaction wastes. A small one is in effect resubmitted until it succeeds. */
     private static final long MAX_REJECTED_BYTES = 512 << 20;
+
+    /** Longer than a commit under load, and short enough that an isolated or lagging node soon exceeds it. */
+    private static final long RECENT_COMMIT_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final Group group;
     private final Validator validator;
@@ -42,12 +46,20 @@ public final class Committer {
     /** Commits that found the group's send queue full, and try again at the next tick. */
     private final Queue<PendingCommit> deferredCommits = new ConcurrentLinkedQueue<>();
 
+    private volatile long lastCommitStartNanos;
+
     public Committer(Group group, Validator validator, Executor workerExecutor, Counters counters, Ticker ticker) {
         this.group = group;
         this.validator = validator;
         this.workerExecutor = workerExecutor;
         this.counters = counters;
         this.ticker = ticker;
+        lastCommitStartNanos = ticker.read() - RECENT_COMMIT_AGE_NANOS;
+    }
+
+    /** Returns whether a commit has both started and succeeded recently. It is a hint that the snapshot is current. */
+    public boolean hasRecentCommit() {
+        return ticker.read() - lastCommitStartNanos < RECENT_COMMIT_AGE_NANOS;
     }
 
     /** Starts a commit, and takes over the caller's reference to {@code snapshot}. */
@@ -71,6 +83,7 @@ public final class Committer {
         switch (verdict.outcome()) {
             case COMMITTED -> {
                 counters.recordCommit(ticker.read() - commit.getStartNanos());
+                lastCommitStartNanos = commit.getStartNanos();
                 commit.finish(seqno, null, completions);
             }
             case CONFLICT -> {

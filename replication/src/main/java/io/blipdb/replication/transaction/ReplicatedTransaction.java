@@ -13,6 +13,7 @@ import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.RowReservation;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
+import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.commit.CommitRequest;
@@ -34,6 +35,8 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     private static final MergingCursor.Range CATALOG_RANGE = new MergingCursor.Range(
             Keys.getKeyspaceStart(Keys.CATALOG_KEYSPACE_ID), Keys.getKeyspaceEnd(Keys.CATALOG_KEYSPACE_ID), false);
 
+    private static final Access CATALOG_READ =
+            new Access(AccessKind.READ, CATALOG_RANGE.from(), CATALOG_RANGE.to(), ColumnMask.ALL);
     private static final CompletableFuture<@Nullable Void> COMPLETED =
             CompletableFuture.<@Nullable Void>completedFuture(null);
 
@@ -48,6 +51,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     private Duration lockWaitTimeout = DEFAULT_LOCK_WAIT_TIMEOUT;
     private boolean localRead;
     private boolean singleQuery;
+    private boolean speculative;
     private boolean updateLocksAllowed;
     private boolean certifiesReads;
     private boolean ended;
@@ -90,6 +94,29 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         return snapshot.isPresent()
                 ? snapshot.advanceAfter(barrier, getData().getAccessLog().getAccessSet())
                 : snapshot.takeLatestAfter(barrier);
+    }
+
+    @Override
+    public boolean tryBeginSpeculativeStatement() {
+        checkState(!ended && !snapshot.isPresent(), "A speculative statement must be the first of its transaction");
+        speculative =
+                services.appliedState().isPrimary() && services.committer().hasRecentCommit();
+        if (speculative) {
+            snapshot.takeLatest();
+        }
+        return speculative;
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> confirmReads() {
+        checkState(speculative && !hasWrites(), "Only a speculative statement without writes is confirmed");
+        endLastStatement();
+        try (var completions = new CompletionBatch()) {
+            getData().getLocks().releaseAll(0, completions);
+        }
+        return snapshot.advanceAfter(
+                services.barrier().awaitBarrier(executor),
+                getData().getAccessLog().getAccessSet());
     }
 
     @Override
@@ -150,6 +177,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public byte @Nullable [] get(byte[] key, long columnMask, LockMode mode, LockWaitPolicy waitPolicy) {
+        checkCertifiable(waitPolicy);
         if (updateLocksAllowed && mode == LockMode.PLAIN) {
             getData().getUpdateLocks().prepareKeyRead(key, columnMask);
         }
@@ -170,6 +198,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     @Override
     public Cursor scan(
             byte[] from, byte[] to, boolean reverse, long columnMask, LockMode mode, LockWaitPolicy waitPolicy) {
+        checkCertifiable(waitPolicy);
         AccessKind kind = waitPolicy == LockWaitPolicy.SKIP_LOCKED ? null : getAccessKind(mode);
         return getData()
                 .openCursor(
@@ -271,8 +300,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         }
         checkState(!localRead && !singleQuery, "A read-only transaction has writes");
         ended = true;
-        cancelStatement();
-        getData().endStatement();
+        endLastStatement();
         return services.committer().submitCommit(this, requireNonNull(snapshot.detach()), executor);
     }
 
@@ -319,6 +347,23 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         return data;
     }
 
+    private void endLastStatement() {
+        cancelStatement();
+        if (speculative) {
+            // Privileges and table locks are checked in a cached catalog, so their reads are not recorded by key.
+            getData().getAccessLog().addAccess(CATALOG_READ);
+        }
+        getData().endStatement();
+    }
+
+    /** Certification does not cover a row that is skipped, or that is reported as locked. */
+    private void checkCertifiable(LockWaitPolicy waitPolicy) {
+        if (speculative && waitPolicy != LockWaitPolicy.WAIT) {
+            throw new TransactionException(
+                    TransactionException.Reason.CONFLICT, "A speculative statement cannot use " + waitPolicy);
+        }
+    }
+
     private int getWriteCount() {
         return data == null ? 0 : data.getWrites().getWriteCount();
     }
@@ -335,7 +380,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
             case SHARED, EXCLUSIVE -> getLockingKind(mode);
             case REFERENCED -> AccessKind.REFERENCE;
             case PLAIN ->
-                certifiesReads
+                (certifiesReads || speculative)
                         ? AccessKind.READ
                         : switch (singleQuery ? IsolationLevel.READ_COMMITTED : isolationLevel) {
                             case SERIALIZABLE -> AccessKind.READ;

@@ -44,6 +44,9 @@ public interface StatementContext extends EvaluationContext {
 
     AutoIncrementSequence getAutoIncrementSequence(Table table);
 
+    /** Runs {@code action} before the statement's next execution, if there is one. */
+    void setRepetitionAction(Runnable action);
+
     /** Returns {@code auto_increment_increment}. */
     long getAutoIncrementStep();
 

@@ -5,7 +5,9 @@ record SelectListLookahead(String sql, ParserOptions options) {
     /** Bounds the work, which is repeated for each subquery of the list. */
     private static final int MAX_TOKEN_COUNT = 512;
 
-    private static final String[] DEPENDENT_KEYWORDS = {"GROUP", "HAVING", "WINDOW", "ORDER", "UNION", "EXCEPT", "INTERSECT"};
+    private static final String[] DEPENDENT_KEYWORDS = {
+        "GROUP", "HAVING", "WINDOW", "ORDER", "UNION", "EXCEPT", "INTERSECT"
+    };
 
     /**
      * Returns whether the list continues at {@code offset} without a later clause that may repeat one of its items.

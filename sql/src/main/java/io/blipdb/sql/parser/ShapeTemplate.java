@@ -40,7 +40,10 @@ record ShapeTemplate(int hash, ParserOptions options, String key, List<Slot> slo
 
     /** Returns the length of the key or of the retained text, which includes comments, whichever is greater. */
     int getTextLength() {
-        return Math.max(key.length(), suffix.length() + slots.stream().mapToInt(slot -> slot.prefix.length()).sum());
+        return Math.max(
+                key.length(),
+                suffix.length()
+                        + slots.stream().mapToInt(slot -> slot.prefix.length()).sum());
     }
 
     /** Returns the shape of {@code sql}, or null if it is not this one. */

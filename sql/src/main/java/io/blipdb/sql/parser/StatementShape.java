@@ -104,7 +104,8 @@ public final class StatementShape {
                         + (options.realAsFloat() ? 8 : 0),
                 16));
         TokenType type = lexer.scanToken();
-        LiteralLifting lifting = new LiteralLifting(new SelectListLookahead(sql, options), lexer.isKeyword("INSERT", "REPLACE"));
+        LiteralLifting lifting =
+                new LiteralLifting(new SelectListLookahead(sql, options), lexer.isKeyword("INSERT", "REPLACE"));
         boolean liftable = lexer.isKeyword(LIFTED_STATEMENTS);
         boolean previousLifted = false;
         int copiedOffset = liftable && isOmissible(offset, lexer.getStart()) ? lexer.getStart() : offset;
@@ -138,8 +139,8 @@ public final class StatementShape {
     }
 
     /** Returns whether the key may omit these comments, in which tracing libraries put an id for each request. */
-    private boolean isOmissible(int start, int end) {
-        return start == end || sql.indexOf("/*!", offset, end) < 0;
+    private boolean isOmissible(int fromOffset, int toOffset) {
+        return fromOffset == toOffset || sql.indexOf("/*!", offset, toOffset) < 0;
     }
 
     private boolean isTerminator(TokenType type, Lexer lexer) {

@@ -62,6 +62,7 @@ final class ExecutionContext implements CommandContext {
     private @Nullable IdentityHashMap<Object, Object> executionCache;
     private @Nullable Stopwatch tableLockWait;
     private @Nullable List<SpillFile> spillFiles;
+    private @Nullable Runnable repetitionAction;
     private long assignedInsertId;
     private long generatedId;
     private boolean isStrict;
@@ -77,6 +78,10 @@ final class ExecutionContext implements CommandContext {
     /** Checks that the session may execute {@code plan}, and executes it. */
     void executePlan(
             Plan plan, @Nullable Object[] planParameters, @Nullable Transaction planTransaction, ResultSink sink) {
+        if (repetitionAction != null) {
+            repetitionAction.run();
+            repetitionAction = null;
+        }
         // Privileges come from the latest catalog, so a REVOKE also reaches transactions with an older snapshot.
         account = session.getAccount(session.getEngine().getLocalCatalog().getLatest(control.canBlock()));
         PlanPreconditions.checkExecutable(plan, state, account, planTransaction);
@@ -222,6 +227,11 @@ final class ExecutionContext implements CommandContext {
         return table.isTemporary()
                 ? state.getTemporaryTables().getSequence(table)
                 : session.getEngine().getAutoIncrementAllocator().getSequence(table);
+    }
+
+    @Override
+    public void setRepetitionAction(Runnable action) {
+        repetitionAction = action;
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.ShowStatement;
+import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.state.SessionTransaction;
 import io.blipdb.sql.session.variable.SystemVariable;
@@ -35,7 +36,7 @@ final class StatementExecution {
         BEGIN("waiting for commit"),
         EXECUTE("waiting for read barrier"),
         RESTART("waiting for row lock"),
-        AUTOCOMMIT(""),
+        AUTOCOMMIT("waiting for read barrier"),
         REPLY("waiting for commit");
         private final String waitDescription;
 
@@ -64,6 +65,11 @@ final class StatementExecution {
     /** Whether the transaction consists of this statement alone, so that executing it again loses nothing. */
     private boolean ownsTransaction;
 
+    /** Whether the statement runs without a read barrier, so that only a commit with writes proves its result. */
+    private boolean isSpeculative;
+
+    private boolean canSpeculate = true;
+    private boolean executesOnWorker;
     private boolean takesFirstSnapshot;
     private int retryCount;
 
@@ -175,7 +181,7 @@ final class StatementExecution {
                 case BEGIN -> begin();
                 case EXECUTE -> execute();
                 case RESTART -> restart();
-                case AUTOCOMMIT -> commit(Phase.REPLY);
+                case AUTOCOMMIT -> failure == null ? commit(Phase.REPLY) : Phase.REPLY;
                 case REPLY -> throw new IllegalStateException("The statement is complete");
             };
             return null;
@@ -208,16 +214,25 @@ final class StatementExecution {
         if (plan.usesTransaction()) {
             ownsTransaction = transaction.isAutocommitted();
             takesFirstSnapshot = !transaction.hasSnapshot();
-            awaitedFuture = transaction.beginStatement(plan.syntax() instanceof Query);
+            isSpeculative = shouldSpeculate(plan) && transaction.tryBeginSpeculativeStatement();
+            canSpeculate = false;
+            awaitedFuture = isSpeculative ? null : transaction.beginStatement(plan.syntax() instanceof Query);
         } else if (plan.isDefinition() && !isCatalogCurrent) {
             refreshCatalog();
         }
-        needsWorker = plan.isDefinition() || request.isLarge();
+        needsWorker = plan.isDefinition() || request.isLarge() || executesOnWorker;
         return Phase.EXECUTE;
+    }
+
+    private boolean shouldSpeculate(Plan plan) {
+        return canSpeculate && plan.syntax() instanceof WriteStatement && !request.isLarge() && canRetry();
     }
 
     private Phase execute() {
         attempt.execute();
+        if (isSpeculative && !transaction.getTransaction().hasWrites()) {
+            awaitedFuture = transaction.getTransaction().confirmReads();
+        }
         if (takesFirstSnapshot && !ownsTransaction && request.getPlan().syntax() instanceof ShowStatement) {
             // As in MySQL, the snapshot of a transaction dates from its first statement that reads rows.
             transaction.discardSnapshot();
@@ -245,6 +260,10 @@ final class StatementExecution {
 
     /** Chooses how to continue after the current phase, or the wait before it, failed with {@code cause}. */
     private void recover(Throwable cause) {
+        failure = null;
+        if (isSpeculative && recoverSpeculation(cause)) {
+            return;
+        }
         if (cause instanceof WouldBlockException && !control.canBlock() && !isCommitting) {
             needsWorker = true;
         } else if (cause instanceof RestartStatementException restart && attempt.isRepeatable()) {
@@ -257,13 +276,37 @@ final class StatementExecution {
         } else if (Failures.isConflict(cause) && canRetry()) {
             engine.getCounter(StatusCounter.AUTOCOMMIT_RETRIES).increment();
             retryCount++;
-            transaction.rollback();
-            attempt.discardEffects();
-            phase = Phase.BEGIN;
+            retryTransaction();
         } else {
             failure = cause;
             phase = Phase.REPLY;
         }
+    }
+
+    /**
+     * Handles the failures that a stale snapshot may have caused. Speculation also ends when the statement leaves the
+     * event loop, because it may then be long, or have effects that cannot be undone.
+     */
+    private boolean recoverSpeculation(Throwable cause) {
+        if (Failures.isConflict(cause) || (cause instanceof WouldBlockException && !isCommitting)) {
+            executesOnWorker = cause instanceof WouldBlockException;
+            retryTransaction();
+            return true;
+        }
+        if (cause instanceof SqlException && phase == Phase.EXECUTE && !control.isInterrupted()) {
+            failure = cause;
+            awaitedFuture = transaction.getTransaction().confirmReads();
+            phase = Phase.AUTOCOMMIT;
+            return true;
+        }
+        return false;
+    }
+
+    private void retryTransaction() {
+        isSpeculative = false;
+        transaction.rollbackForRetry();
+        attempt.discardEffects();
+        phase = Phase.BEGIN;
     }
 
     private boolean mayStemFromStaleCatalog(Throwable cause) {

@@ -83,7 +83,8 @@ class StatementShapeTest {
 
     @Test
     void versionCommentsArePartOfKey() {
-        assertThat(scan("/*! SELECT */ 1").getKey()).isNotEqualTo(scan("SELECT */ 1").getKey());
+        assertThat(scan("/*! SELECT */ 1").getKey())
+                .isNotEqualTo(scan("SELECT */ 1").getKey());
     }
 
     @Test

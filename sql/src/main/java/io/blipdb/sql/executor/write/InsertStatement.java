@@ -1,7 +1,5 @@
 package io.blipdb.sql.executor.write;
 
-import io.blipdb.replication.RestartStatementException;
-import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
@@ -27,13 +25,9 @@ record InsertStatement(
     @Override
     public void execute(StatementContext context, ResultSink sink) {
         IdGenerator ids = autoIncrement == null ? null : new IdGenerator(autoIncrement, context);
-        try {
-            new InsertExecution(this, ids, context).insertRows(sink);
-        } catch (RestartStatementException | WouldBlockException repetition) {
-            if (ids != null) {
-                ids.releaseValues();
-            }
-            throw repetition;
+        if (ids != null) {
+            context.setRepetitionAction(ids::releaseValues);
         }
+        new InsertExecution(this, ids, context).insertRows(sink);
     }
 }

@@ -120,6 +120,15 @@ public final class SessionTransaction {
 
     /** Starts a statement that touches data. Once the future completes, the caller calls {@link #confirmSnapshot}. */
     public CompletableFuture<?> beginStatement(boolean isQuery) {
+        return prepareTransaction(isQuery).beginStatement();
+    }
+
+    /** See {@link Transaction#tryBeginSpeculativeStatement}. */
+    public boolean tryBeginSpeculativeStatement() {
+        return prepareTransaction(false).tryBeginSpeculativeStatement();
+    }
+
+    private Transaction prepareTransaction(boolean isQuery) {
         if (transaction == null) {
             characteristics = getCharacteristics();
             transaction = transactionManager.begin(characteristics.isolationLevel(), eventLoop);
@@ -131,7 +140,7 @@ public final class SessionTransaction {
         }
         transaction.setLockWaitTimeout(
                 Duration.ofSeconds(variables.getInteger(SystemVariable.INNODB_LOCK_WAIT_TIMEOUT)));
-        return transaction.beginStatement();
+        return transaction;
     }
 
     public void confirmSnapshot() {
@@ -158,6 +167,14 @@ public final class SessionTransaction {
     public void rollback() {
         discardSnapshot();
         clearState();
+    }
+
+    /** Rolls back an autocommit statement, whose next execution keeps the characteristics of SET TRANSACTION. */
+    public void rollbackForRetry() {
+        if (isOpen()) {
+            rollback();
+        }
+        nextCharacteristics = endedCharacteristics;
     }
 
     /** Drops the replicated transaction but stays in the SQL transaction, whose next statement starts another. */

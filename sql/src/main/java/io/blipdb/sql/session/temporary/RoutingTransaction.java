@@ -29,6 +29,16 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public boolean tryBeginSpeculativeStatement() {
+        return replicated.tryBeginSpeculativeStatement();
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> confirmReads() {
+        return replicated.confirmReads();
+    }
+
+    @Override
     public void restartStatement() {
         replicated.restartStatement();
     }
