@@ -175,6 +175,7 @@ public final class LockManager {
             synchronized (this) {
                 ClusterLease lease = client.findAwaitingLease(grant);
                 if (lease != null) {
+                    counters.increment(Counter.CONDITIONAL_GRANTS);
                     client.releasePredecessor(transactionId, seqno);
                     applyReply(lease, grant.withMinSeqno(seqno), completions);
                 }

@@ -34,6 +34,15 @@ import org.jspecify.annotations.Nullable;
  * then dropped, so disk use is bounded.
  */
 final class HistoryCheck {
+    /** These show whether a round has used the mechanisms for contended rows. */
+    private static final List<String> MECHANISM_COUNTERS = List.of(
+            "guarded_deltas",
+            "cluster_lock_requests",
+            "conditional_grants",
+            "update_lock_waits",
+            "snapshot_advances",
+            "autocommit_retries");
+
     private final CheckedCluster cluster;
     private final List<WorkloadType> workloads;
     private final int busyClientCount;
@@ -75,6 +84,7 @@ final class HistoryCheck {
                 violations.add(Kind.VIEW_CHANGE_IN_BLIP, "view " + viewId + " ended during " + scenarios);
             }
             compareReplicas(violations);
+            printLine("Counters since the last restarts: " + cluster.sumCounters(MECHANISM_COUNTERS));
             round.countOutcomes(outcomeCounts);
             printLine("Round %d: %d operations, violations %s"
                     .formatted(roundNumber, history.size(), violations.getKinds()));

@@ -67,11 +67,21 @@ public final class RandomSimulation {
         faults.start();
         scheduler.runFor(FAULT_PHASE);
         faults.stop();
+        recordCounters(simulation.getCluster());
         scheduler.runFor(RESTART_PHASE);
         checkProgressOfBareQuorum(simulation, faults.getBudget());
         simulation.startAllNodes();
         simulation.awaitCommits();
         simulation.verifyHistory();
+    }
+
+    /** Counts the running nodes whose replication counters are positive, which shows the mechanisms that were used. */
+    private static void recordCounters(SimulatedCluster cluster) {
+        cluster.getNodes().stream()
+                .filter(SimulatedNode::isRunning)
+                .flatMap(node -> node.getProcess().getTransactionManager().getStatus().counters().entrySet().stream())
+                .filter(counter -> counter.getValue() > 0)
+                .forEach(counter -> cluster.getContext().trace().getCounts().add("node with " + counter.getKey()));
     }
 
     private static void checkProgressOfBareQuorum(Simulation simulation, FailureBudget budget) {

@@ -30,6 +30,12 @@ class RandomSimulationTest {
                         "joint membership appended",
                         "reconfiguration committed",
                         "transaction UNKNOWN",
+                        "node with guarded_deltas",
+                        "node with row_lock_waits",
+                        "node with cluster_lock_requests",
+                        "node with conditional_grants",
+                        "node with update_lock_waits",
+                        "node with snapshot_advances",
                         "cluster of 3 nodes",
                         "cluster of 9 nodes");
     }

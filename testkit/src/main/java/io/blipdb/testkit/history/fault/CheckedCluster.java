@@ -23,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** The nodes of a history check, each on a host and a volume of its own. */
@@ -67,6 +68,17 @@ public final class CheckedCluster {
 
     public ClusterStatus queryStatus() throws SQLException {
         return ClusterStatus.query(target);
+    }
+
+    /** Sums status variables over all nodes. {@code names} lack the prefix {@code blipdb_}. */
+    public Map<String, Long> sumCounters(List<String> names) throws SQLException {
+        Map<String, Long> sums = new TreeMap<>();
+        for (int nodeIndex = 0; nodeIndex < getNodeCount(); nodeIndex++) {
+            Map<String, String> status = ClusterStatus.queryVariables(target, nodeIndex);
+            names.forEach(
+                    name -> sums.merge(name, Long.parseLong(status.getOrDefault("blipdb_" + name, "0")), Long::sum));
+        }
+        return sums;
     }
 
     /** Runs {@code blipdb verify}, which also covers index entries and the catalog. */

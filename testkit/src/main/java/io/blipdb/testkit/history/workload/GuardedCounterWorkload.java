@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * General admission: all buyers decrement one event's stock under a guard and insert a ticket that references it, until
- * it is sold out. Some also read the counter after their decrement, and no two of those may see the same value.
+ * it is sold out. Some also read the counter before or after their decrement, and no two of those may see the same value.
  */
 final class GuardedCounterWorkload implements Workload {
     private static final int EVENT_COUNT = 1000;
@@ -50,10 +50,15 @@ final class GuardedCounterWorkload implements Workload {
     public void runOperation(Session session, RandomGenerator random) throws SQLException {
         int event = currentEvent.get();
         int quantity = random.nextInt(1, 4);
-        session.beginTransaction(Isolation.chooseLevel(random));
+        Isolation isolation = Isolation.chooseLevel(random);
+        session.beginTransaction(isolation);
         if (random.nextInt(4) == 0) {
             session.executeSql("SELECT stock FROM events WHERE id = ?", event);
         }
+        // Only READ COMMITTED lets the counter change between this read and the decrement.
+        boolean readsFirst = random.nextInt(4) == 0 && isolation != Isolation.READ_COMMITTED;
+        long initialRemaining =
+                readsFirst ? session.executeSql(READ_REMAINING, event).getNumber() : 0;
         if (random.nextInt(8) == 0) {
             session.executeSql("SAVEPOINT attempt");
             session.executeSql(DECREMENT, 1, event, 1);
@@ -62,7 +67,7 @@ final class GuardedCounterWorkload implements Workload {
         if (session.executeSql(DECREMENT, quantity, event, quantity).rowCount() == 1) {
             long observed = random.nextInt(4) == 0
                     ? session.executeSql(READ_REMAINING, event).getNumber()
-                    : -1;
+                    : initialRemaining - quantity;
             session.executeSql(
                     "INSERT INTO tickets VALUES (?, ?, ?, ?)", session.getOperationId(), event, quantity, observed);
             session.expectRow(session.getOperationId());

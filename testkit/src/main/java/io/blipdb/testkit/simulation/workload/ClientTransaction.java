@@ -10,6 +10,8 @@ import io.blipdb.testkit.simulation.cluster.NodeProcess;
 import io.blipdb.testkit.simulation.cluster.SimulationContext;
 import io.blipdb.testkit.simulation.invariant.FreshReads;
 import io.blipdb.testkit.simulation.invariant.TransactionRecord;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -20,6 +22,7 @@ final class ClientTransaction {
     private final Transaction transaction;
     private final Operation operation;
     private final TransactionRecord record;
+    private Map<Integer, Long> reads = Map.of();
 
     ClientTransaction(SimulationContext context, NodeProcess process, Operation operation, TransactionRecord record) {
         this.context = context;
@@ -35,21 +38,40 @@ final class ClientTransaction {
         long deliveredSeqno = context.invariants().oneOrder().getHighestSeqno();
         continueAfter(transaction.beginStatement(), () -> {
             FreshReads.checkSnapshot(record.getNodeId(), transaction.getSnapshotSeqno(), deliveredSeqno);
-            executeStatement(transaction.createSavepoint());
+            executeOperation();
         });
     }
 
-    private void executeStatement(Savepoint savepoint) {
+    /** Every second writer reads in a statement of its own, which a later snapshot advance has to validate. */
+    private void executeOperation() {
+        Runnable read = () -> reads = operation.readRegisters(transaction);
+        Runnable write = () -> record.recordEffects(operation.writeRegisters(transaction, record.getId(), reads));
+        if (record.getId() % 2 == 0 && operation.writesReadRegister()) {
+            executeStatement(
+                    read,
+                    () -> continueAfter(
+                            transaction.beginStatement(), () -> executeStatement(write, this::scheduleCommit)));
+        } else {
+            executeStatement(() -> List.of(read, write).forEach(Runnable::run), this::scheduleCommit);
+        }
+    }
+
+    private void executeStatement(Runnable statement, Runnable nextStep) {
+        Savepoint savepoint = transaction.createSavepoint();
         try {
-            record.recordEffects(operation.executeIn(transaction, record.getId()));
+            statement.run();
         } catch (RestartStatementException restart) {
             transaction.rollbackTo(savepoint);
             continueAfter(restart.getReadyFuture(), () -> {
                 transaction.restartStatement();
-                executeStatement(savepoint);
+                executeStatement(statement, nextStep);
             });
             return;
         }
+        nextStep.run();
+    }
+
+    private void scheduleCommit() {
         context.scheduler().scheduleAfter(operation.commitDelayNanos(), () -> clientThread.execute(this::commit));
     }
 

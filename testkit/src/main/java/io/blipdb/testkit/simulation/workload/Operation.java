@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * The single statement of a transaction.
+ * The reads and writes of a transaction.
  *
  * @param paddingBytes the size of the marker row; a large one makes the group fragment the writeset
  * @param commitDelayNanos the pause before the commit, which lets a commit start after a fault that the barrier preceded
@@ -22,7 +22,7 @@ public record Operation(Kind kind, int registerIndex, int paddingBytes, long com
     private static final int SCANNED_REGISTER_COUNT = 3;
     private static final int INCREMENT = 2;
 
-    /** What the statement does besides inserting the marker row. */
+    /** What the transaction does besides inserting the marker row. */
     public enum Kind {
         /** Reads a range and writes nothing, not even a marker. */
         READ,
@@ -36,12 +36,16 @@ public record Operation(Kind kind, int registerIndex, int paddingBytes, long com
         DECREMENT
     }
 
-    TransactionRecord.Effects executeIn(Transaction transaction, int transactionId) {
-        Map<Integer, Long> reads = readRegisters(transaction);
+    boolean writesReadRegister() {
+        return kind == Kind.SCAN_AND_WRITE || kind == Kind.LOCK_AND_WRITE;
+    }
+
+    /** {@code reads} is the result of {@link #readRegisters}. */
+    TransactionRecord.Effects writeRegisters(Transaction transaction, int transactionId, Map<Integer, Long> reads) {
         Map<Integer, Long> writes = new TreeMap<>();
         Map<Integer, Long> deltas = new TreeMap<>();
         byte[] key = RegisterSchema.encodeRegisterKey(registerIndex);
-        if (kind == Kind.SCAN_AND_WRITE || kind == Kind.LOCK_AND_WRITE) {
+        if (writesReadRegister()) {
             long value = requireNonNull(reads.get(registerIndex)) + INCREMENT;
             transaction.put(key, Longs.toByteArray(value), ColumnMask.ALL);
             writes.put(registerIndex, value);
@@ -57,7 +61,7 @@ public record Operation(Kind kind, int registerIndex, int paddingBytes, long com
         return new TransactionRecord.Effects(transaction.getSnapshotSeqno(), reads, writes, deltas);
     }
 
-    private Map<Integer, Long> readRegisters(Transaction transaction) {
+    Map<Integer, Long> readRegisters(Transaction transaction) {
         return switch (kind) {
             case INSERT, DECREMENT -> Map.of();
             case READ, SCAN_AND_WRITE -> {
