@@ -1,9 +1,8 @@
 package io.blipdb.replication.certification;
 
-import java.util.Arrays;
+import com.google.common.collect.ObjectArrays;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Hash chains of accesses, latest first, in primitive arrays. Nodes are immutable, so readers need no lock. Each node
@@ -26,11 +25,16 @@ final class ChainTable {
     private static final int OFFSET_WORD = 3;
     private static final int WORDS_PER_NODE = 4;
 
+    /** One array would exceed 256 KiB, the limit of ZGC's small pages. */
+    private static final int CHUNK_SHIFT = 12;
+
+    private static final int WORDS_PER_CHUNK = 1 << CHUNK_SHIFT;
+
     private final AtomicIntegerArray heads;
     private final IntFunction<Access> accessDecoder;
 
     /** Read after a head, so that it holds that head's chain. */
-    private volatile long[] nodes;
+    private volatile long[][] nodeChunks = new long[1][WORDS_PER_CHUNK];
 
     private int wordCount = WORDS_PER_NODE;
 
@@ -40,10 +44,9 @@ final class ChainTable {
     private int prefetchCount;
 
     /** {@code chainCount} is a power of two. {@code accessDecoder} resolves the offsets of added accesses. */
-    ChainTable(int chainCount, @Nullable ChainTable predecessor, IntFunction<Access> accessDecoder) {
+    ChainTable(int chainCount, IntFunction<Access> accessDecoder) {
         this.heads = new AtomicIntegerArray(chainCount);
         this.accessDecoder = accessDecoder;
-        this.nodes = new long[WORDS_PER_NODE + (predecessor == null ? 0 : predecessor.wordCount / 8 * 9)];
     }
 
     static long createInterval(long lowerBound, long upperBound) {
@@ -66,12 +69,12 @@ final class ChainTable {
      */
     long findConflict(int hash, long interval, Access probe, long sinceSeqno) {
         int node = heads.getAcquire(getChainIndex(hash));
-        long[] words = nodes;
-        for (; node != NO_NODE && words[node + SEQNO_WORD] > sinceSeqno; node = getNext(words, node)) {
-            if (getHash(words, node) == hash
-                    && isOverlap(interval, words[node + INTERVAL_WORD])
-                    && probe.conflictsAfter(decodeAccess(words, node))) {
-                return words[node + SEQNO_WORD];
+        long[][] chunks = nodeChunks;
+        for (; node != NO_NODE && readWord(chunks, node + SEQNO_WORD) > sinceSeqno; node = getNext(chunks, node)) {
+            if (getHash(chunks, node) == hash
+                    && isOverlap(interval, readWord(chunks, node + INTERVAL_WORD))
+                    && probe.conflictsAfter(decodeAccess(chunks, node))) {
+                return readWord(chunks, node + SEQNO_WORD);
             }
         }
         return ConflictWindow.NO_CONFLICT;
@@ -93,13 +96,13 @@ final class ChainTable {
         for (int index = 0; index < prefetchCount; index++) {
             queue[index] = heads.getPlain(queue[index]);
         }
-        long[] words = nodes;
+        long[][] chunks = nodeChunks;
         for (int depth = 0; depth < MAX_PREFETCH_DEPTH; depth++) {
             int remainingCount = 0;
             for (int index = 0; index < prefetchCount; index++) {
                 int node = queue[index];
-                queue[remainingCount] = getNext(words, node);
-                remainingCount += (int) ((sinceSeqno - words[node + SEQNO_WORD]) >>> (Long.SIZE - 1));
+                queue[remainingCount] = getNext(chunks, node);
+                remainingCount += (int) ((sinceSeqno - readWord(chunks, node + SEQNO_WORD)) >>> (Long.SIZE - 1));
             }
             prefetchCount = remainingCount;
         }
@@ -108,49 +111,59 @@ final class ChainTable {
 
     /** Returns the chain without the node, copying the nodes before it. */
     private int removeEqualNode(int node, int hash, long interval, Access access, int remainingDepth) {
-        long[] words = nodes;
-        if (node == NO_NODE || getHash(words, node) != hash || remainingDepth == 0) {
+        long[][] chunks = nodeChunks;
+        if (node == NO_NODE || getHash(chunks, node) != hash || remainingDepth == 0) {
             return node;
         }
-        if (words[node + INTERVAL_WORD] == interval && decodeAccess(words, node).equals(access)) {
-            return getNext(words, node);
+        if (readWord(chunks, node + INTERVAL_WORD) == interval
+                && decodeAccess(chunks, node).equals(access)) {
+            return getNext(chunks, node);
         }
-        int next = removeEqualNode(getNext(words, node), hash, interval, access, remainingDepth - 1);
-        if (next == getNext(words, node)) {
+        int next = removeEqualNode(getNext(chunks, node), hash, interval, access, remainingDepth - 1);
+        if (next == getNext(chunks, node)) {
             return node;
         }
-        return createNode(hash, words[node + SEQNO_WORD], words[node + INTERVAL_WORD], words[node + OFFSET_WORD], next);
+        return createNode(
+                hash,
+                readWord(chunks, node + SEQNO_WORD),
+                readWord(chunks, node + INTERVAL_WORD),
+                readWord(chunks, node + OFFSET_WORD),
+                next);
     }
 
     private int createNode(int hash, long seqno, long interval, long accessOffset, int next) {
         int node = wordCount;
         wordCount += WORDS_PER_NODE;
-        long[] words = nodes;
-        if (wordCount > words.length) {
-            words = Arrays.copyOf(words, 2 * wordCount);
-            nodes = words;
+        int offset = node & (WORDS_PER_CHUNK - 1);
+        if (offset == 0) {
+            nodeChunks = ObjectArrays.concat(nodeChunks, new long[WORDS_PER_CHUNK]);
         }
-        words[node + SEQNO_WORD] = seqno;
-        words[node + LINK_WORD] = ((long) hash << Integer.SIZE) | next;
-        words[node + INTERVAL_WORD] = interval;
-        words[node + OFFSET_WORD] = accessOffset;
+        long[] chunk = nodeChunks[node >>> CHUNK_SHIFT];
+        chunk[offset + SEQNO_WORD] = seqno;
+        chunk[offset + LINK_WORD] = ((long) hash << Integer.SIZE) | next;
+        chunk[offset + INTERVAL_WORD] = interval;
+        chunk[offset + OFFSET_WORD] = accessOffset;
         return node;
     }
 
-    private Access decodeAccess(long[] words, int node) {
-        return accessDecoder.apply((int) words[node + OFFSET_WORD]);
+    private Access decodeAccess(long[][] chunks, int node) {
+        return accessDecoder.apply((int) readWord(chunks, node + OFFSET_WORD));
     }
 
     private int getChainIndex(int hash) {
         return hash & (heads.length() - 1);
     }
 
-    private static int getHash(long[] words, int node) {
-        return (int) (words[node + LINK_WORD] >>> Integer.SIZE);
+    private static long readWord(long[][] chunks, int wordIndex) {
+        return chunks[wordIndex >>> CHUNK_SHIFT][wordIndex & (WORDS_PER_CHUNK - 1)];
     }
 
-    private static int getNext(long[] words, int node) {
-        return (int) words[node + LINK_WORD];
+    private static int getHash(long[][] chunks, int node) {
+        return (int) (readWord(chunks, node + LINK_WORD) >>> Integer.SIZE);
+    }
+
+    private static int getNext(long[][] chunks, int node) {
+        return (int) readWord(chunks, node + LINK_WORD);
     }
 
     private static boolean isOverlap(long first, long second) {

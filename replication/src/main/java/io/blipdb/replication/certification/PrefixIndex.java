@@ -48,7 +48,7 @@ final class PrefixIndex {
 
     /** Indexes the lengths that were searched in {@code predecessor}. {@code chainCount} is a power of two. */
     PrefixIndex(int chainCount, @Nullable PrefixIndex predecessor, IntFunction<Access> accessDecoder) {
-        chains = new ChainTable(chainCount, predecessor == null ? null : predecessor.chains, accessDecoder);
+        chains = new ChainTable(chainCount, accessDecoder);
         Arrays.fill(lastKeyspaceIds, Long.MIN_VALUE);
         for (int slot = 0; slot < KEYSPACE_SLOT_COUNT; slot++) {
             long lengths = predecessor == null ? 0 : predecessor.searchedLengths.get(slot);

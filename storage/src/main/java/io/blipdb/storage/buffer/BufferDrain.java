@@ -3,7 +3,6 @@ package io.blipdb.storage.buffer;
 import static io.blipdb.storage.buffer.EntryArena.NO_ADDRESS;
 
 import com.google.common.collect.Sets;
-import com.google.common.primitives.ImmutableLongArray;
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.RecoveryPoint;
 import io.blipdb.storage.Store;
@@ -55,11 +54,10 @@ final class BufferDrain {
      */
     NavigableMap<Long, CachedSnapshot> writeStages(CachedSnapshot previousBase, RecoveryPoint recoveryPoint) {
         NavigableMap<Long, CachedSnapshot> baseByVersion = new TreeMap<>();
-        List<ImmutableLongArray.Builder> stages = partitionEntries();
+        List<AddressList> stages = partitionEntries();
         try {
             for (int index = 0; index < stageEnds.length; index++) {
-                var batches =
-                        new EntryBatches(buffer.getArena(), stages.get(index).build(), pacer);
+                var batches = new EntryBatches(buffer.getArena(), stages.get(index), pacer);
                 if (stageEnds.length == 1) {
                     backingStore.flushSortedBatches(batches, recoveryPoint);
                 } else {
@@ -84,20 +82,19 @@ final class BufferDrain {
         return baseByVersion;
     }
 
-    private List<ImmutableLongArray.Builder> partitionEntries() {
-        List<ImmutableLongArray.Builder> stages = Stream.generate(ImmutableLongArray::builder)
-                .limit(stageEnds.length)
-                .toList();
+    private List<AddressList> partitionEntries() {
+        List<AddressList> stages =
+                Stream.generate(AddressList::new).limit(stageEnds.length).toList();
         buffer.forEachLatestAddress(address -> addVersions(address, stages));
         return stages;
     }
 
-    private void addVersions(long latestAddress, List<ImmutableLongArray.Builder> stages) {
+    private void addVersions(long latestAddress, List<AddressList> stages) {
         long address = latestAddress;
         while (address != NO_ADDRESS) {
             int searchResult = Arrays.binarySearch(stageEnds, address);
             int stageIndex = searchResult < 0 ? ~searchResult : searchResult + 1;
-            stages.get(stageIndex).add(address);
+            stages.get(stageIndex).addAddress(address);
             address = stageIndex == 0 ? NO_ADDRESS : buffer.findVisibleAddress(address, stageEnds[stageIndex - 1]);
         }
     }

@@ -12,10 +12,13 @@ final class EntryArena implements KeyResolver {
     /** Precedes every address. */
     static final long NO_ADDRESS = KeyTree.NO_REFERENCE;
 
-    private static final int OFFSET_BITS = 19;
+    private static final int OFFSET_BITS = 18;
 
-    /** ZGC keeps objects above 256 KiB apart from short-lived ones, and so has no reason to copy them. */
-    private static final int CHUNK_BYTES = 500 << 10;
+    /**
+     * ZGC puts objects above 256 KiB in pages of 32 MiB, one for each age. Those stay mostly empty, so every collection
+     * would copy them again (journal/tail-latency.md).
+     */
+    private static final int CHUNK_BYTES = 255 << 10;
 
     private volatile byte[][] chunks = new byte[16][];
     private int chunkCount;

@@ -1,6 +1,5 @@
 package io.blipdb.storage.buffer;
 
-import com.google.common.primitives.ImmutableLongArray;
 import io.blipdb.storage.Mutation;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -11,11 +10,11 @@ final class EntryBatches implements Iterator<List<Mutation>> {
     private static final int BATCH_BYTES = 64 << 10;
 
     private final EntryArena arena;
-    private final ImmutableLongArray addresses;
+    private final AddressList addresses;
     private final DrainPacer pacer;
     private int nextIndex;
 
-    EntryBatches(EntryArena arena, ImmutableLongArray addresses, DrainPacer pacer) {
+    EntryBatches(EntryArena arena, AddressList addresses, DrainPacer pacer) {
         this.arena = arena;
         this.addresses = addresses;
         this.pacer = pacer;
@@ -23,7 +22,7 @@ final class EntryBatches implements Iterator<List<Mutation>> {
 
     @Override
     public boolean hasNext() {
-        return nextIndex < addresses.length();
+        return nextIndex < addresses.getAddressCount();
     }
 
     @Override
@@ -32,11 +31,11 @@ final class EntryBatches implements Iterator<List<Mutation>> {
         long sizeBytes = 0;
         // Entries are scattered. This short loop loads many of them into the CPU cache at once.
         for (; hasNext() && sizeBytes < BATCH_BYTES; nextIndex++) {
-            sizeBytes += arena.getEntry(addresses.get(nextIndex)).getSizeBytes();
+            sizeBytes += arena.getEntry(addresses.getAddress(nextIndex)).getSizeBytes();
         }
         List<Mutation> batch = new ArrayList<>(nextIndex - startIndex);
         for (int index = startIndex; index < nextIndex; index++) {
-            batch.add(arena.getEntry(addresses.get(index)).toMutation());
+            batch.add(arena.getEntry(addresses.getAddress(index)).toMutation());
         }
         pacer.addDrainedBytes(sizeBytes);
         return batch;

@@ -12,24 +12,38 @@ final class KeyFilter {
 
     private static final int BIT_INDEX_BITS = 6;
 
-    private final long[] words;
+    /** Keeps a chunk below 256 KiB, the limit of ZGC's small pages. */
+    private static final int MAX_WORDS_PER_CHUNK = 31 << 10;
+
+    private static final int CHUNK_SELECTOR_BITS = 14;
+
+    private final long[][] chunks;
+    private final int wordsPerChunk;
 
     KeyFilter(long bufferCapacityBytes) {
-        words = new long[(int) (1 + bufferCapacityBytes / BUFFER_BYTES_PER_WORD)];
+        int wordCount = (int) (1 + bufferCapacityBytes / BUFFER_BYTES_PER_WORD);
+        int chunkCount = Math.ceilDiv(wordCount, MAX_WORDS_PER_CHUNK);
+        wordsPerChunk = wordCount / chunkCount;
+        chunks = new long[chunkCount][wordsPerChunk];
     }
 
     void addKey(byte[] key) {
         long hash = SearchKey.hashPrefix(key, key.length);
-        words[getWordIndex(hash)] |= createMask(hash);
+        getChunk(hash)[getWordIndex(hash)] |= createMask(hash);
     }
 
     boolean mayContainKey(byte[] key) {
         long hash = SearchKey.hashPrefix(key, key.length);
-        return (~words[getWordIndex(hash)] & createMask(hash)) == 0;
+        return (~getChunk(hash)[getWordIndex(hash)] & createMask(hash)) == 0;
+    }
+
+    /** Uses the bits between those of the mask and those of the word index. */
+    private long[] getChunk(long hash) {
+        return chunks[(((int) hash >>> (Integer.SIZE - CHUNK_SELECTOR_BITS)) * chunks.length) >>> CHUNK_SELECTOR_BITS];
     }
 
     private int getWordIndex(long hash) {
-        return (int) (((hash >>> Integer.SIZE) * words.length) >>> Integer.SIZE);
+        return (int) (((hash >>> Integer.SIZE) * wordsPerChunk) >>> Integer.SIZE);
     }
 
     private static long createMask(long hash) {

@@ -12,7 +12,9 @@ import java.util.Arrays;
 final class NodePool {
     static final int WORDS_PER_NODE = 48;
 
-    private static final int CHUNK_SHIFT = 10;
+    /** Keeps a chunk below 256 KiB, the limit of ZGC's small pages. */
+    private static final int CHUNK_SHIFT = 9;
+
     private static final int NODES_PER_CHUNK = 1 << CHUNK_SHIFT;
 
     /**
