@@ -7,9 +7,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Paces an origin's large fragments, which alone can fill a link. A fragment stays in the window until every working
- * member has it, not just a quorum, or the queue on the slowest link would grow without a bound. A member can extend
- * that stay by half a handover timeout at most.
+ * Paces an origin's large fragments, which alone can fill a link or an applier. A fragment stays in the window until every working
+ * member has it and none lags in applying. At the pace of a quorum, the other members would fall ever further behind, and their
+ * clients would starve. A member extends the stay by half a handover timeout at most.
  */
 final class LargeFragmentWindow {
     private static final int MIN_BYTES = 2 * Payloads.MAX_FRAGMENT_DATA_BYTES;
@@ -18,16 +18,18 @@ final class LargeFragmentWindow {
     private record DeliveredFragment(long seqno, int sizeBytes, long createdNanos, long deliveredNanos) {}
 
     private final NodeContext context;
-    private final DelayWindow limit;
+    private final DelayWindow limit; private final ApplyLagMonitor applyLag;
     private final Deque<DeliveredFragment> deliveredFragments = new ArrayDeque<>();
     private long sizeBytes;
 
     LargeFragmentWindow(NodeContext context) {
-        this.context = context;
+        this.context = context; this.applyLag = new ApplyLagMonitor(context);
         this.limit = new DelayWindow(context.clock(), MIN_BYTES, MAX_BYTES);
     }
 
-    boolean hasRoom() {
+    void onTick() { applyLag.onTick(); }
+
+boolean hasRoom() {
         return sizeBytes < limit.computeLimitBytes();
     }
 
@@ -58,10 +60,9 @@ final class LargeFragmentWindow {
                         .hasElapsed(
                                 fragment.deliveredNanos(), context.timeouts().handoverNanos() / 2)
                 && context.peers().getRemotes().stream()
-                        .anyMatch(peer -> peer.getAcknowledged().seqno() < fragment.seqno() && isWorking(peer));
+                        .anyMatch(peer -> isBehind(peer, fragment.seqno()));
     }
 
-    private boolean isWorking(Peer peer) {
-        return peer.isHeard() && Fitness.isKeepingUp(peer.getStatus().fitness());
-    }
+    private boolean isBehind(Peer peer, long seqno) {
+ return peer.isHeard() && Fitness.isKeepingUp(peer.getStatus().fitness()) && (peer.getAcknowledged().seqno() < seqno || applyLag.isLagging(peer)); }
 }

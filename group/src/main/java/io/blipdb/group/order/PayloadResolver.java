@@ -23,7 +23,10 @@ import java.util.Map;
 public final class PayloadResolver {
     private static final long MAX_QUEUED_BYTES = 16 << 20;
 
-    private record Chunk(Peer sender, Message.Entries entries, int sizeBytes, long receivedNanos) {}
+    /** Further behind, as after a pause, parallel fetches are much faster than one round trip for each gap. */
+private static final long MAX_LAG_ENTRY_COUNT = 8192;
+
+private record Chunk(Peer sender, Message.Entries entries, int sizeBytes, long receivedNanos) {}
 
     private final NodeContext context;
     private final ProtocolClock clock;
@@ -92,7 +95,7 @@ public final class PayloadResolver {
         LogEntry last = chunk.entries().entries().getLast();
         return last.epoch() < context.replica().getPromisedEpoch()
                 || context.replica().containsPosition(new LogPosition(last.epoch(), last.seqno()))
-                || queuedBytes > MAX_QUEUED_BYTES
+                || context.peers().findHighestCommittedSeqno() - last.seqno() > MAX_LAG_ENTRY_COUNT || queuedBytes > MAX_QUEUED_BYTES
                 || clock.hasElapsed(chunk.receivedNanos(), context.timeouts().contactNanos())
                 || clock.hasElapsed(
                         Math.max(chunk.receivedNanos(), progressNanos),
