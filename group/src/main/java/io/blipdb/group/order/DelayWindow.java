@@ -2,44 +2,38 @@ package io.blipdb.group.order;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.blipdb.group.state.ProtocolClock;
-
 /**
- * A limit on bytes in flight that keeps a bottleneck busy and its queue short, whatever its speed: a minimum, plus what
- * completes during the lowest latency and a target delay. Senders that share a bottleneck see the same latency, so their
- * limits converge to the same value. See journal/overload.md.
+ * A limit on bytes in flight that keeps a bottleneck busy and its queue short, whatever its speed. As in FAST TCP, each
+ * round trip scales the limit by the ratio of the target latency to the actual one, and adds a constant. Senders that share a bottleneck see
+ * the same latency, so their limits converge to the same value. See journal/overload.md.
  */
 final class DelayWindow {
-    /** Well below the silence after which a link is routed around. */
+    /** The target above the lowest latency. It is well below the silence after which a link is routed around. */
     private static final long TARGET_DELAY_NANOS = MILLISECONDS.toNanos(10);
 
-    private final ProtocolClock clock;
+    private static final double MAX_GROWTH_FACTOR = 2;
+
     private final int minBytes;
     private final int maxBytes;
-    private long lowestLatencyNanos = MILLISECONDS.toNanos(500);
-    private double recentBytes;
-    private long decayNanos;
+    private long lowestLatencyNanos = Long.MAX_VALUE;
+    private double limitBytes;
 
-    DelayWindow(ProtocolClock clock, int minBytes, int maxBytes) {
-        this.clock = clock;
+    DelayWindow(int minBytes, int maxBytes) {
         this.minBytes = minBytes;
         this.maxBytes = maxBytes;
+        this.limitBytes = minBytes;
     }
 
-    void recordCompletion(int sizeBytes, long sentNanos) {
-        lowestLatencyNanos = Math.min(lowestLatencyNanos, clock.getNowNanos() - sentNanos);
-        decayRecentBytes();
-        recentBytes += sizeBytes;
+    int getLimitBytes() {
+        return (int) limitBytes;
     }
 
-    int computeLimitBytes() {
-        decayRecentBytes();
-        return (int) Math.min(maxBytes, minBytes + recentBytes);
-    }
-
-    private void decayRecentBytes() {
-        double elapsedNanos = (double) (clock.getNowNanos() - decayNanos);
-        recentBytes *= StrictMath.exp(-elapsedNanos / (lowestLatencyNanos + TARGET_DELAY_NANOS));
-        decayNanos = clock.getNowNanos();
+    /** {@code extraDelayNanos} is a wait after {@code latencyNanos} that is known to be queueing. */
+    void recordCompletion(int sizeBytes, long latencyNanos, long extraDelayNanos) {
+        lowestLatencyNanos = Math.min(lowestLatencyNanos, latencyNanos);
+        double ratio = (double) (lowestLatencyNanos + TARGET_DELAY_NANOS) / Math.max(1, latencyNanos + extraDelayNanos);
+        double nextLimitBytes = minBytes + limitBytes * Math.min(ratio, MAX_GROWTH_FACTOR);
+        double roundTripFraction = Math.min(1, sizeBytes / limitBytes);
+        limitBytes = Math.min(maxBytes, limitBytes + roundTripFraction * (nextLimitBytes - limitBytes));
     }
 }

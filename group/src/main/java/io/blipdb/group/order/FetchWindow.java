@@ -31,7 +31,7 @@ final class FetchWindow {
 
     FetchWindow(NodeContext context) {
         this.context = context;
-        this.delayWindow = new DelayWindow(context.clock(), MIN_WINDOW_BYTES, MAX_REQUEST_COUNT * REPLY_BYTES);
+        this.delayWindow = new DelayWindow(MIN_WINDOW_BYTES, MAX_REQUEST_COUNT * REPLY_BYTES);
         Arrays.fill(timedOutNanos, ProtocolClock.NEVER);
     }
 
@@ -40,7 +40,7 @@ final class FetchWindow {
     }
 
     boolean isFull() {
-        return requests.size() >= Math.min(limit, delayWindow.computeLimitBytes() / REPLY_BYTES);
+        return requests.size() >= Math.min(limit, delayWindow.getLimitBytes() / REPLY_BYTES);
     }
 
     /** Requests a prefix of the range that should fit one reply, and returns the seqno after that prefix. */
@@ -60,7 +60,7 @@ final class FetchWindow {
         for (Request request : requests) {
             if (request.sourceId() == source.getId() && request.fromSeqno() == reply.getFirstSeqno()) {
                 requests.remove(request);
-                delayWindow.recordCompletion(sizeBytes, request.sentNanos());
+                delayWindow.recordCompletion(sizeBytes, context.clock().getNowNanos() - request.sentNanos(), 0);
                 limit = Math.min(MAX_REQUEST_COUNT, limit + 1);
                 timeoutShift = limit == MAX_REQUEST_COUNT ? 0 : timeoutShift;
                 return;

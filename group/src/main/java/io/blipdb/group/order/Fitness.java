@@ -42,9 +42,11 @@ public final class Fitness {
         return isHealthy(fitness) && (fitness & CAUGHT_UP) != 0;
     }
 
-    static boolean isPrimary(int fitness) { return (fitness & PRIMARY) != 0; }
+    static boolean isPrimary(int fitness) {
+        return (fitness & PRIMARY) != 0;
+    }
 
-static boolean isHealthy(int fitness) {
+    static boolean isHealthy(int fitness) {
         return (fitness & HEALTHY) != 0;
     }
 

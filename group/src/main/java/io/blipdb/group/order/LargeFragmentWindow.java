@@ -13,24 +13,30 @@ import java.util.Deque;
  */
 final class LargeFragmentWindow {
     private static final int MIN_BYTES = 2 * Payloads.MAX_FRAGMENT_DATA_BYTES;
-    private static final int MAX_BYTES = 1 << 20;
+
+    /** Other origins' entries wait for this much on every link. */
+    private static final int MAX_BYTES = 768 << 10;
 
     private record DeliveredFragment(long seqno, int sizeBytes, long createdNanos, long deliveredNanos) {}
 
     private final NodeContext context;
-    private final DelayWindow limit; private final ApplyLagMonitor applyLag;
+    private final DelayWindow limit;
+    private final ApplyLagMonitor applyLag;
     private final Deque<DeliveredFragment> deliveredFragments = new ArrayDeque<>();
     private long sizeBytes;
 
     LargeFragmentWindow(NodeContext context) {
-        this.context = context; this.applyLag = new ApplyLagMonitor(context);
-        this.limit = new DelayWindow(context.clock(), MIN_BYTES, MAX_BYTES);
+        this.context = context;
+        this.applyLag = new ApplyLagMonitor(context);
+        this.limit = new DelayWindow(MIN_BYTES, MAX_BYTES);
     }
 
-    void onTick() { applyLag.onTick(); }
+    void onTick() {
+        applyLag.onTick();
+    }
 
-boolean hasRoom() {
-        return sizeBytes < limit.computeLimitBytes();
+    boolean hasRoom() {
+        return sizeBytes < limit.getLimitBytes();
     }
 
     void onCreated(byte[] fragment) {
@@ -51,7 +57,10 @@ boolean hasRoom() {
         while (!deliveredFragments.isEmpty() && !isAwaited(deliveredFragments.getFirst())) {
             DeliveredFragment fragment = deliveredFragments.removeFirst();
             sizeBytes -= fragment.sizeBytes();
-            limit.recordCompletion(fragment.sizeBytes(), fragment.createdNanos());
+            limit.recordCompletion(
+                    fragment.sizeBytes(),
+                    fragment.deliveredNanos() - fragment.createdNanos(),
+                    context.clock().getNowNanos() - fragment.deliveredNanos());
         }
     }
 
@@ -59,10 +68,12 @@ boolean hasRoom() {
         return !context.clock()
                         .hasElapsed(
                                 fragment.deliveredNanos(), context.timeouts().handoverNanos() / 2)
-                && context.peers().getRemotes().stream()
-                        .anyMatch(peer -> isBehind(peer, fragment.seqno()));
+                && context.peers().getRemotes().stream().anyMatch(peer -> isBehind(peer, fragment.seqno()));
     }
 
     private boolean isBehind(Peer peer, long seqno) {
- return peer.isHeard() && Fitness.isKeepingUp(peer.getStatus().fitness()) && (peer.getAcknowledged().seqno() < seqno || applyLag.isLagging(peer)); }
+        return peer.isHeard()
+                && Fitness.isKeepingUp(peer.getStatus().fitness())
+                && (peer.getAcknowledged().seqno() < seqno || applyLag.isLagging(peer));
+    }
 }

@@ -103,7 +103,8 @@ public final class Outbox {
     }
 
     public void onTick() {
-        largeFragments.onTick(); windowLimitBytes = AdmissionControl.computeWindowBytes(context);
+        largeFragments.onTick();
+        windowLimitBytes = AdmissionControl.computeWindowBytes(context);
         if (probeTimer.hasHeld(window.hasSent(), context.timeouts().handoverNanos() / 2)) {
             probeTimer.reset();
             sendProbe();

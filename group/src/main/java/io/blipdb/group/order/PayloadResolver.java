@@ -24,9 +24,9 @@ public final class PayloadResolver {
     private static final long MAX_QUEUED_BYTES = 16 << 20;
 
     /** Further behind, as after a pause, parallel fetches are much faster than one round trip for each gap. */
-private static final long MAX_LAG_ENTRY_COUNT = 8192;
+    private static final long MAX_LAG_ENTRY_COUNT = 8192;
 
-private record Chunk(Peer sender, Message.Entries entries, int sizeBytes, long receivedNanos) {}
+    private record Chunk(Peer sender, Message.Entries entries, int sizeBytes, long receivedNanos) {}
 
     private final NodeContext context;
     private final ProtocolClock clock;
@@ -95,7 +95,8 @@ private record Chunk(Peer sender, Message.Entries entries, int sizeBytes, long r
         LogEntry last = chunk.entries().entries().getLast();
         return last.epoch() < context.replica().getPromisedEpoch()
                 || context.replica().containsPosition(new LogPosition(last.epoch(), last.seqno()))
-                || context.peers().findHighestCommittedSeqno() - last.seqno() > MAX_LAG_ENTRY_COUNT || queuedBytes > MAX_QUEUED_BYTES
+                || context.peers().findHighestCommittedSeqno() - last.seqno() > MAX_LAG_ENTRY_COUNT
+                || queuedBytes > MAX_QUEUED_BYTES
                 || clock.hasElapsed(chunk.receivedNanos(), context.timeouts().contactNanos())
                 || clock.hasElapsed(
                         Math.max(chunk.receivedNanos(), progressNanos),

@@ -80,6 +80,52 @@ class SimulatedFlowControlTest {
         }
     }
 
+    @Test
+    void originsThatSaturateTheirLinksTogetherFinishTogetherWithoutAHandover() {
+        NetworkProfile slowNetwork = new NetworkProfile(MILLISECONDS.toNanos(1), 8_000_000, 0);
+        try (var test =
+                new ScriptedCluster(ClusterProfile.createDefault(5).withDirectLinks(slowNetwork), Variant.PRODUCTION)) {
+            long epoch = test.getStatus().epoch();
+            List<TransactionRecord> loads = test.cluster.getNodes().stream()
+                    .map(origin -> submitInsert(test, origin, 16_000_000))
+                    .toList();
+
+            test.runForMillis(4000);
+
+            test.verifyRecovery();
+            assertThat(test.getStatus().epoch()).isEqualTo(epoch);
+            assertThat(loads)
+                    .allSatisfy(load ->
+                            assertThat(load.getLatency()).isBetween(Duration.ofSeconds(2), Duration.ofSeconds(3)));
+        }
+    }
+
+    @Test
+    void largeTransactionIsSlowedButNotStoppedWhileAMemberLagsInApplying() {
+        try (var test = new ScriptedCluster(3)) {
+            SimulatedNode origin = test.getSequencer();
+            Runnable endStall =
+                    ProcessFaults.stallDevice(test.getFollowers().getFirst().getStoreDevice());
+
+            test.runForMillis(1000);
+            TransactionRecord duringShortLag = submitInsert(test, origin, 4_000_000);
+            test.runForMillis(6000);
+            TransactionRecord duringLongLag = submitInsert(test, origin, 4_000_000);
+            test.runForMillis(1000);
+
+            endStall.run();
+            test.verifyRecovery();
+            assertThat(duringShortLag.getLatency()).isBetween(Duration.ofMillis(400), Duration.ofSeconds(1));
+            assertThat(duringLongLag.getLatency()).isLessThan(Duration.ofMillis(100));
+        }
+    }
+
+    private static TransactionRecord submitInsert(ScriptedCluster test, SimulatedNode origin, int sizeBytes) {
+        return test.simulation
+                .getWorkload()
+                .submitTransaction(origin, new Operation(Operation.Kind.INSERT, 0, sizeBytes, 0));
+    }
+
     private static void submitBurst(ScriptedCluster test, SimulatedNode origin) {
         for (int index = 0; index < BURST_TRANSACTION_COUNT; index++) {
             test.simulation.getWorkload().submitTransaction(origin, new Operation(Operation.Kind.INSERT, 0, 0, 0));
@@ -88,9 +134,7 @@ class SimulatedFlowControlTest {
     }
 
     private static void commitLargeTransaction(ScriptedCluster test, SimulatedNode origin) {
-        TransactionRecord large = test.simulation
-                .getWorkload()
-                .submitTransaction(origin, new Operation(Operation.Kind.INSERT, 0, 128 << 20, 0));
+        TransactionRecord large = submitInsert(test, origin, 128 << 20);
         test.runForMillis(3000);
         assertThat(large.getOutcome()).isEqualTo(TransactionRecord.Outcome.COMMITTED);
     }
