@@ -16,11 +16,14 @@ import java.util.List;
 
 /**
  * Finds a seqno that covers every commit so far, without a clock and without the sequencer. Any quorum includes a member
- * that holds the latest commit, so it suffices to wait for the highest durable position in the first quorum of replies.
+ * that holds the latest commit, so it suffices to wait for the highest durable position in some quorum of replies.
+ * Further replies may form a quorum with a lower position, and so spare the wait for entries that are still in flight.
  */
 public final class ReadBarrier {
     /** While this many rounds await replies, new requests accumulate for the next one. */
     private static final int MAX_UNANSWERED_ROUND_COUNT = 2;
+
+    private static final LogPosition NO_TARGET = new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE);
 
     private record Round(long id, Membership membership, List<BarrierCallback> callbacks) {}
 
@@ -86,17 +89,22 @@ public final class ReadBarrier {
     private void completeRounds() {
         while (!unansweredRounds.isEmpty() && isAnswered(unansweredRounds.getFirst())) {
             Round round = unansweredRounds.removeFirst();
-            answeredRounds.add(new AnsweredRound(round, findTarget(round)));
+            answeredRounds.add(new AnsweredRound(round, findLowestTarget(round, NO_TARGET)));
         }
         LogPosition committed = replica.getCommitted();
-        while (!answeredRounds.isEmpty() && !answeredRounds.getFirst().target().isAfter(committed)) {
+        while (!answeredRounds.isEmpty()) {
             AnsweredRound answered = answeredRounds.removeFirst();
+            LogPosition target = findLowestTarget(answered.round(), answered.target());
+            if (target.isAfter(committed)) {
+                answeredRounds.addFirst(new AnsweredRound(answered.round(), target));
+                return;
+            }
             List<BarrierCallback> callbacks = answered.round().callbacks();
             if (hasMembershipChanged(answered.round())) {
                 waiting.addAll(callbacks);
             } else {
                 // A target from an earlier epoch may have been truncated; the commit position then covers its prefix.
-                long seqno = Math.min(answered.target().seqno(), committed.seqno());
+                long seqno = Math.min(target.seqno(), committed.seqno());
                 callbacks.forEach(callback -> callback.onBarrier(seqno));
             }
         }
@@ -112,14 +120,21 @@ public final class ReadBarrier {
         return peers.isQuorum(peer -> peer.getBarrierReply().roundId() >= round.id());
     }
 
-    private LogPosition findTarget(Round round) {
-        LogPosition target = peers.getLocal().getBarrierReply().durable();
+    /** Returns the lowest position below {@code knownTarget} that a quorum of replies does not exceed, or that target. */
+    private LogPosition findLowestTarget(Round round, LogPosition knownTarget) {
+        LogPosition target = chooseTarget(round, peers.getLocal(), knownTarget);
         for (Peer peer : peers.getRemotes()) {
-            if (peer.getBarrierReply().roundId() >= round.id()) {
-                target = LogPosition.max(target, peer.getBarrierReply().durable());
-            }
+            target = chooseTarget(round, peer, target);
         }
         return target;
+    }
+
+    private LogPosition chooseTarget(Round round, Peer candidate, LogPosition knownTarget) {
+        LogPosition position = candidate.getBarrierReply().durable();
+        boolean isBetter = knownTarget.isAfter(position)
+                && peers.isQuorum(peer -> peer.getBarrierReply().roundId() >= round.id()
+                        && !peer.getBarrierReply().durable().isAfter(position));
+        return isBetter ? position : knownTarget;
     }
 
     private Message.BarrierReply createReply(long roundId) {
