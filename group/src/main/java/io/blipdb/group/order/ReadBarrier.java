@@ -4,7 +4,6 @@ import io.blipdb.group.BarrierCallback;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
-import io.blipdb.group.state.IntervalTimer;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
 import io.blipdb.group.state.Peers;
@@ -34,7 +33,7 @@ public final class ReadBarrier {
     private final Peers peers;
     private final Deque<Round> unansweredRounds = new ArrayDeque<>();
     private final Deque<AnsweredRound> answeredRounds = new ArrayDeque<>();
-    private final IntervalTimer resendTimer;
+    private final BarrierRequests requests;
     private List<BarrierCallback> waiting = new ArrayList<>();
     /** Starts at a random value, so that a reply to an earlier process matches no round. */
     private long lastRoundId;
@@ -43,7 +42,7 @@ public final class ReadBarrier {
         this.context = context;
         this.replica = context.replica();
         this.peers = context.peers();
-        this.resendTimer = new IntervalTimer(context.clock(), context.timeouts().heartbeatNanos());
+        this.requests = new BarrierRequests(context);
         this.lastRoundId = context.generateId();
     }
 
@@ -66,23 +65,26 @@ public final class ReadBarrier {
     public void onReply(Peer sender, Message.BarrierReply reply) {
         if (reply.roundId() <= lastRoundId) {
             sender.recordBarrierReply(reply);
+            requests.onReply(sender, reply.roundId());
         }
     }
 
     public void onPathChanged() {
-        resendTimer.expire();
+        requests.onPathChanged();
     }
 
     public void advanceState() {
         completeRounds();
+        long previousRoundId = lastRoundId;
         while (!waiting.isEmpty() && unansweredRounds.size() < MAX_UNANSWERED_ROUND_COUNT) {
             unansweredRounds.add(new Round(++lastRoundId, replica.getMembership(), takeWaiting()));
             peers.getLocal().recordBarrierReply(createReply(lastRoundId));
-            resendTimer.expire();
             completeRounds();
         }
-        if (!unansweredRounds.isEmpty() && resendTimer.tryAcquire()) {
-            context.messenger().sendToRemotes(new Message.BarrierRequest(lastRoundId), Peer::isHeard);
+        if (!unansweredRounds.isEmpty() && lastRoundId != previousRoundId) {
+            requests.sendRequest(lastRoundId);
+        } else if (!unansweredRounds.isEmpty()) {
+            requests.repeatRequest(lastRoundId);
         }
     }
 
