@@ -63,11 +63,13 @@ public final class CachedSnapshot {
         return page.hasKeyAt(index, key.bytes()) ? page.copyValue(index) : null;
     }
 
-    /** See {@link StoreSnapshot#scan}. A reverse scan bypasses the cache. */
+    /** See {@link StoreSnapshot#scan}. A reverse scan of a long range bypasses the cache. */
     public StoreCursor openCursor(SearchKey from, SearchKey to, boolean reverse, boolean cacheOnly) {
-        return reverse
-                ? source.scan(from.bytes(), to.bytes(), true, cacheOnly)
-                : new PageCursor(this, source, from, to, cacheOnly);
+        if (!reverse) {
+            return new PageCursor(this, source, from, to, cacheOnly);
+        }
+        StoreCursor cached = ReversePageCursor.open(this, from, to, cacheOnly);
+        return cached != null ? cached : source.scan(from.bytes(), to.bytes(), true, cacheOnly);
     }
 
     @Nullable
