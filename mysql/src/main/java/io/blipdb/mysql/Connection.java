@@ -116,11 +116,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements LoginQueu
 
     /** Encrypts the connection from here on. Input that has already arrived is the start of the TLS handshake. */
     void startTls(SslContext context, Executor handshakeExecutor) {
-        output.disableDirectWrites();
         ByteBuf encryptedInput = input;
         input = Unpooled.EMPTY_BUFFER;
         SslHandler handler = context.newHandler(channel.alloc(), handshakeExecutor);
         handler.setHandshakeTimeoutMillis(0); // connect_timeout applies instead.
+        output.startTls(handler);
         channel.pipeline().addFirst(handler).fireChannelRead(encryptedInput);
     }
 

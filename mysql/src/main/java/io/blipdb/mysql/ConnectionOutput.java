@@ -1,5 +1,6 @@
 package io.blipdb.mysql;
 
+import io.netty.handler.ssl.SslHandler;
 import io.blipdb.mysql.packet.Capabilities;
 import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.mysql.result.ResponseWriter;
@@ -179,9 +180,15 @@ final class ConnectionOutput implements Client {
         }
     }
 
-    /** Sends all further output through the pipeline, as TLS requires. */
-    void disableDirectWrites() {
+    /** Sends output through the pipeline until the handshake of {@code handler} has succeeded. */
+    void startTls(SslHandler handler) {
         directWriter = null;
+        handler.handshakeFuture().addListener(handshake -> {
+            if (handshake.isSuccess()) {
+                // The handler may still hold records that it has created but not yet written.
+                channel.eventLoop().execute(() -> directWriter = DirectSocketWriter.forChannel(channel));
+            }
+        });
     }
 
     void sendPackets() {

@@ -1,40 +1,70 @@
 package io.blipdb.mysql;
 
 import io.blipdb.mysql.packet.PacketWriter;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes short responses to a native socket without a pooled buffer, the pipeline or the channel's output queue. */
-record DirectSocketWriter(Socket socket) {
+/**
+ * Writes short responses to a native socket without a pooled buffer, the pipeline or the channel's output queue.
+ *
+ * @param tls the channel's handler, whose handshake is complete, or null if the channel is not encrypted
+ */
+record DirectSocketWriter(Channel channel, Socket socket, @Nullable SslHandler tls) {
+    /** The content of the largest TLS record. */
     private static final int BUFFER_BYTES = 16 * 1024;
-    private static final FastThreadLocal<ByteBuffer> BUFFERS = new FastThreadLocal<>() {
-        @Override
-        protected ByteBuffer initialValue() {
-            return ByteBuffer.allocateDirect(BUFFER_BYTES);
-        }
-    };
+
+    private static final FastThreadLocal<ByteBuffer> BUFFERS = createBuffers(BUFFER_BYTES);
+    private static final FastThreadLocal<ByteBuffer> RECORD_BUFFERS = createBuffers(2 * BUFFER_BYTES);
 
     /** Returns null if {@code channel} does not expose its socket. */
     static @Nullable DirectSocketWriter forChannel(Channel channel) {
         return channel instanceof UnixChannel nativeChannel && nativeChannel.fd() instanceof Socket socket
-                ? new DirectSocketWriter(socket)
+                ? new DirectSocketWriter(channel, socket, channel.pipeline().get(SslHandler.class))
                 : null;
     }
 
     /**
-     * Removes from {@code packets} what the socket accepts at once. The channel must have no queued output, and the
-     * caller must be its event loop, which is the only thread that closes the descriptor.
+     * Removes from {@code packets} what it can send at once. The channel must have no queued response, and the caller
+     * must be its event loop, which is the only thread that closes the descriptor.
      */
     void writeAvailable(PacketWriter packets) throws IOException {
         if (packets.getSizeBytes() <= BUFFER_BYTES && socket.isOpen()) {
-            ByteBuffer buffer = BUFFERS.get();
+            ByteBuffer buffer = BUFFERS.get().clear().limit(packets.getSizeBytes());
             packets.copyTo(buffer);
-            packets.discardPrefix(socket.send(buffer, 0, packets.getSizeBytes()));
+            packets.discardPrefix(tls == null ? socket.send(buffer, 0, buffer.limit()) : writeRecord(buffer, tls));
         }
+    }
+
+    /** Returns the number of bytes of {@code plaintext} that are sent or queued. */
+    private int writeRecord(ByteBuffer plaintext, SslHandler handler) throws IOException {
+        // The handler also writes records of its own, such as session tickets, which must not be overtaken.
+        ChannelOutboundBuffer queue = channel.unsafe().outboundBuffer();
+        if (queue == null || queue.totalPendingWriteBytes() > 0) {
+            return 0;
+        }
+        ByteBuffer record = RECORD_BUFFERS.get().clear();
+        int consumedBytes = handler.engine().wrap(plaintext, record).bytesConsumed();
+        record.flip().position(socket.send(record, 0, record.limit()));
+        if (record.hasRemaining()) {
+            channel.pipeline().context(handler).writeAndFlush(Unpooled.copiedBuffer(record));
+        }
+        return consumedBytes;
+    }
+
+    private static FastThreadLocal<ByteBuffer> createBuffers(int capacityBytes) {
+        return new FastThreadLocal<>() {
+            @Override
+            protected ByteBuffer initialValue() {
+                return ByteBuffer.allocateDirect(capacityBytes);
+            }
+        };
     }
 }
