@@ -177,7 +177,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public byte @Nullable [] get(byte[] key, long columnMask, LockMode mode, LockWaitPolicy waitPolicy) {
-        checkCertifiable(waitPolicy);
+        checkCertifiable(mode, waitPolicy);
         if (updateLocksAllowed && mode == LockMode.PLAIN) {
             getData().getUpdateLocks().prepareKeyRead(key, columnMask);
         }
@@ -198,7 +198,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     @Override
     public Cursor scan(
             byte[] from, byte[] to, boolean reverse, long columnMask, LockMode mode, LockWaitPolicy waitPolicy) {
-        checkCertifiable(waitPolicy);
+        checkCertifiable(mode, waitPolicy);
         AccessKind kind = waitPolicy == LockWaitPolicy.SKIP_LOCKED ? null : getAccessKind(mode);
         return getData()
                 .openCursor(
@@ -357,8 +357,8 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     }
 
     /** Certification does not cover a row that is skipped, or that is reported as locked. */
-    private void checkCertifiable(LockWaitPolicy waitPolicy) {
-        if (speculative && waitPolicy != LockWaitPolicy.WAIT) {
+    private void checkCertifiable(LockMode mode, LockWaitPolicy waitPolicy) {
+        if (speculative && mode != LockMode.PLAIN && waitPolicy != LockWaitPolicy.WAIT) {
             throw new TransactionException(
                     TransactionException.Reason.CONFLICT, "A speculative statement cannot use " + waitPolicy);
         }
