@@ -1,5 +1,6 @@
 package io.blipdb.mysql;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -102,6 +103,24 @@ class ConnectionLimitsTest extends RawClientFixture {
                 .toArray(byte[][]::new)));
         for (int i = 0; i < 1000; i++) {
             assertThat(client.readErrorNumber()).isEqualTo(i % 2 == 0 ? 0 : 1062);
+        }
+    }
+
+    @Test
+    void encryptedResponsesThatOverflowTheSocketBufferArriveInOrder() throws Exception {
+        client.logInWithTls();
+        client.sendBytes(Bytes.concat(IntStream.range(0, 1000)
+                .mapToObj(i -> RawClient.encodePacket(
+                        RawClient.encodeCommand(COM_QUERY, "SELECT LPAD(" + i + ", 15000, ' ')")))
+                .toArray(byte[][]::new)));
+        root.execute("DO SLEEP(0.5)");
+
+        for (int i = 0; i < 1000; i++) {
+            byte[] payload;
+            do {
+                payload = client.readPayload();
+            } while (payload.length < 15_000);
+            assertThat(new String(payload, ISO_8859_1)).endsWith(" " + i);
         }
     }
 

@@ -1,5 +1,9 @@
 package io.blipdb.mysql;
 
+import java.security.GeneralSecurityException;
+import java.util.Arrays;
+import javax.net.ssl.SSLContext;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,8 +20,10 @@ import java.net.Socket;
 
 /** Sends arbitrary packets, which no driver would. */
 final class RawClient implements AutoCloseable {
-    private final Socket socket;
-    private final DataInputStream input;
+    private static final int TLS_REQUEST_BYTES = 32;
+
+    private Socket socket;
+    private DataInputStream input;
 
     RawClient(int port) throws IOException {
         socket = new Socket(InetAddress.getLoopbackAddress(), port);
@@ -65,6 +71,18 @@ final class RawClient implements AutoCloseable {
     void logIn(int extraCapabilities) throws IOException {
         readPayload();
         sendPayload(encodeLogin(extraCapabilities));
+        assertThat(readErrorNumber()).isZero();
+    }
+
+    void logInWithTls() throws IOException, GeneralSecurityException {
+        readPayload();
+        byte[] login = encodeLogin(Capabilities.SSL);
+        sendPayload(Arrays.copyOf(login, TLS_REQUEST_BYTES));
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+        socket = context.getSocketFactory().createSocket(socket, "localhost", socket.getPort(), true);
+        input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+        sendPayload(login);
         assertThat(readErrorNumber()).isZero();
     }
 
