@@ -1,6 +1,5 @@
 package io.blipdb.mysql;
 
-import io.netty.handler.ssl.SslHandler;
 import io.blipdb.mysql.packet.Capabilities;
 import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.mysql.result.ResponseWriter;
@@ -15,6 +14,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;

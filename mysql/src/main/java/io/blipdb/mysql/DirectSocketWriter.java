@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tls the channel's handler, whose handshake is complete, or null if the channel is not encrypted
  */
-record DirectSocketWriter(Channel channel, Socket socket, @Nullable SslHandler tls) {
+record DirectSocketWriter(
+        Channel channel, Socket socket, @Nullable SslHandler tls) {
     /** The content of the largest TLS record. */
     private static final int BUFFER_BYTES = 16 * 1024;
 

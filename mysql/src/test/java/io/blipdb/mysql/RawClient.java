@@ -1,9 +1,5 @@
 package io.blipdb.mysql;
 
-import java.security.GeneralSecurityException;
-import java.util.Arrays;
-import javax.net.ssl.SSLContext;
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,11 +8,15 @@ import com.google.common.primitives.Bytes;
 import io.blipdb.mysql.packet.Capabilities;
 import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.mysql.packet.PayloadReader;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.security.GeneralSecurityException;
+import java.util.Arrays;
+import javax.net.ssl.SSLContext;
 
 /** Sends arbitrary packets, which no driver would. */
 final class RawClient implements AutoCloseable {

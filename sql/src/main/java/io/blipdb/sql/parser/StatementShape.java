@@ -59,6 +59,24 @@ public final class StatementShape {
         return shape;
     }
 
+    /** Returns a prepared query or write without the comments around it, like {@link #getKey}. */
+    public static String stripOuterComments(String sql, ParserOptions options) {
+        if (!sql.contains("/*") || sql.contains("/*!")) {
+            return sql;
+        }
+        Lexer lexer = new Lexer(sql, 0, options);
+        lexer.scanToken();
+        if (!lexer.isKeyword(LIFTED_STATEMENTS)) {
+            return sql;
+        }
+        int start = lexer.getStart();
+        int end;
+        do {
+            end = lexer.getEnd();
+        } while (lexer.scanToken() != TokenType.END);
+        return sql.substring(start, end);
+    }
+
     /** Returns the cache key, which includes the parser options, or null if the statement must not be cached. */
     public @Nullable String getKey() {
         return key;

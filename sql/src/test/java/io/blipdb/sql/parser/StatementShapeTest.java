@@ -82,6 +82,15 @@ class StatementShapeTest {
     }
 
     @Test
+    void preparedTextLosesOnlyItsOuterComments() {
+        assertThat(StatementShape.stripOuterComments(
+                        "/* a */ SELECT /*+ b */ '/* c */' /* d */", ParserOptions.DEFAULT))
+                .isEqualTo("SELECT /*+ b */ '/* c */'");
+        assertThat(StatementShape.stripOuterComments("SELECT 1 /*! + 1 */", ParserOptions.DEFAULT))
+                .endsWith("*/");
+    }
+
+    @Test
     void versionCommentsArePartOfKey() {
         assertThat(scan("/*! SELECT */ 1").getKey())
                 .isNotEqualTo(scan("SELECT */ 1").getKey());

@@ -4,14 +4,20 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.WouldBlockException;
+import io.blipdb.sql.parser.ParsedStatement;
+import io.blipdb.sql.parser.ParserOptions;
 import io.blipdb.sql.parser.ShapeCache;
+import io.blipdb.sql.parser.SqlParser;
+import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.Statement;
+import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.type.SqlType;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,19 +53,18 @@ public final class PlanCache {
         }
     }
 
+    private record PreparedText(String sql, ParserOptions options) {}
+
     private final StatementPlanner planner;
     private final ShapeCache shapes = new ShapeCache();
 
     /** One monitor for each key that a worker is planning. */
     private final Map<Key, Object> planningLocks = new ConcurrentHashMap<>();
 
-    private final Cache<Key, Versions> plans = Caffeine.newBuilder()
-            .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
-            .<Key, Versions>weigher((key, _) -> ESTIMATED_BASE_BYTES
-                    + ESTIMATED_BYTES_PER_CHARACTER * key.text().length())
-            // Maintenance is due every few reads, and waking another thread for it costs more than doing it.
-            .executor(Runnable::run)
-            .build();
+    private final Cache<Key, Versions> plans = createCache(Key::text);
+
+    /** Many drivers prepare a statement for each execution. */
+    private final Cache<PreparedText, ParsedStatement> parsedStatements = createCache(PreparedText::sql);
 
     public PlanCache(StatementPlanner planner) {
         this.planner = planner;
@@ -67,6 +72,20 @@ public final class PlanCache {
 
     public ShapeCache getShapes() {
         return shapes;
+    }
+
+    ParsedStatement parsePrepared(String sql, ParserOptions options) {
+        var text = new PreparedText(sql, options);
+        ParsedStatement parsed = parsedStatements.getIfPresent(text);
+        if (parsed == null) {
+            parsed = SqlParser.parsePrepared(sql, options);
+            boolean isDataStatement =
+                    parsed.statement() instanceof Query || parsed.statement() instanceof WriteStatement;
+            if (isDataStatement && sql.length() <= MAX_CACHED_TEXT_LENGTH) {
+                parsedStatements.put(text, parsed);
+            }
+        }
+        return parsed;
     }
 
     /** Plans a statement that has no text and no parameters. */
@@ -130,6 +149,17 @@ public final class PlanCache {
         } finally {
             planningLocks.remove(key, lock);
         }
+    }
+
+    private static <K, V> Cache<K, V> createCache(Function<K, String> textFunction) {
+        return Caffeine.newBuilder()
+                .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
+                .<K, V>weigher((key, _) -> ESTIMATED_BASE_BYTES
+                        + ESTIMATED_BYTES_PER_CHARACTER
+                                * textFunction.apply(key).length())
+                // Maintenance is due every few reads, and waking another thread for it costs more than doing it.
+                .executor(Runnable::run)
+                .build();
     }
 
     @CanIgnoreReturnValue

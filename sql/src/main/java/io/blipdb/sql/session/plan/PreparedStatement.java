@@ -3,7 +3,7 @@ package io.blipdb.sql.session.plan;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.parser.ParsedStatement;
-import io.blipdb.sql.parser.SqlParser;
+import io.blipdb.sql.parser.StatementShape;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.type.SqlType;
@@ -24,12 +24,12 @@ public final class PreparedStatement implements AutoCloseable {
     private PlanningSettings settings;
     private Plan latestPlan;
 
-    /** Parses and plans {@code sql}, so that its errors are reported now. */
-    public PreparedStatement(String sql, PlanCache cache, PlanRequest request, Runnable closeListener) {
-        this.sql = sql;
+    /** Parses and plans {@code text}, so that its errors are reported now. */
+    public PreparedStatement(String text, PlanCache cache, PlanRequest request, Runnable closeListener) {
         this.closeListener = closeListener;
         settings = request.state().getPlanningSettings();
-        ParsedStatement parsed = SqlParser.parsePrepared(sql, settings.parserOptions());
+        sql = StatementShape.stripOuterComments(text, settings.parserOptions());
+        ParsedStatement parsed = cache.parsePrepared(sql, settings.parserOptions());
         parameterTypes = Collections.nCopies(parsed.parameterCount(), SqlType.NULL);
         latestPlan = cache.getPlan(new PlanCache.Key(sql, settings, parameterTypes), parsed.statement(), request);
         AccessControl.checkPrivileges(request.account(), latestPlan.requiredPrivileges());
