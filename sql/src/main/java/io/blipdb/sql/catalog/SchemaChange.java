@@ -1,6 +1,7 @@
 package io.blipdb.sql.catalog;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An ALTER TABLE in progress. Queries do not see it; writes maintain {@code target} as well as the table.
@@ -9,6 +10,7 @@ import java.util.List;
  * @param newName the name that the table takes at the same time; {@code target} still has the old one
  * @param timeZoneId the time zone of the session that started the change, so that all nodes convert values alike
  * @param validatedForeignKeys the names of the foreign keys of {@code target} that existing rows must be checked against
+ * @param keepsZeroIds whether that session had NO_AUTO_VALUE_ON_ZERO; null in the records of earlier releases
  */
 public record SchemaChange(
         int id,
@@ -16,4 +18,5 @@ public record SchemaChange(
         QualifiedName newName,
         String timeZoneId,
         long startEpochMillis,
-        List<String> validatedForeignKeys) {}
+        List<String> validatedForeignKeys,
+        @Nullable Boolean keepsZeroIds) {}

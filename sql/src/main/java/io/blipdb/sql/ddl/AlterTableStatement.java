@@ -9,6 +9,7 @@ import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
+import io.blipdb.sql.ddl.online.RowConverter;
 import io.blipdb.sql.ddl.online.SchemaChanges;
 import io.blipdb.sql.ddl.table.TableAlteration;
 import io.blipdb.sql.error.ErrorCode;
@@ -72,7 +73,8 @@ final class AlterTableStatement {
                 newName,
                 session.getTimeZone().getId(),
                 session.getStatementTime().toEpochMilli(),
-                validatedKeys);
+                validatedKeys,
+                session.hasSqlMode(RowConverter.KEEP_ZERO_MODE));
     }
 
     /** Existing rows would hold the zero date in a new NOT NULL column that has no default. */

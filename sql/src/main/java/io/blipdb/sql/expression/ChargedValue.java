@@ -11,7 +11,9 @@ public record ChargedValue(Expression source, Object producer) implements Evalua
     /** Returns {@code source} itself if its values are small or not computed. */
     public static Expression chargeIfLarge(Expression source, Object producer) {
         SqlType type = source.type();
-        if (Coercions.isLeaf(source) || !(type.isString() || type.kind() == TypeKind.JSON)) {
+        if (Coercions.isLeaf(source)
+                || source instanceof TemporalText
+                || !(type.isString() || type.kind() == TypeKind.JSON)) {
             return source;
         }
         return Derivation.of(type)

@@ -32,6 +32,9 @@ public final class Coercions {
             // The text of a number keeps the scale of its branch.
             return selection.convertResults(target);
         }
+        if (operand instanceof TemporalText temporal && target.isNumeric()) {
+            return coerceTo(temporal.removeSeparators(), target);
+        }
         boolean canFail = target.isTemporal() && !source.isTemporal();
         Expression converted = Derivation.of(target)
                 .withNullable(operand.nullable() || canFail)

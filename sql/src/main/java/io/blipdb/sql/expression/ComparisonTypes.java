@@ -70,6 +70,11 @@ final class ComparisonTypes {
         // A quoted 64-bit id must not lose digits against an exact column.
         boolean isExact = (isFirstExact && (isSecondExact || isColumnAndConstant(first, second)))
                 || (isSecondExact && isColumnAndConstant(second, first));
+        int scale = Math.max(firstType.scale(), secondType.scale());
+        if (!(isFirstExact && isSecondExact) && scale < SqlType.FLOATING_SCALE) {
+            // A FLOAT(10,2) equals 19.99, although it holds 19.9899998.
+            return SqlType.of(TypeKind.DOUBLE, SqlType.DOUBLE.length(), scale);
+        }
         return isExact ? SqlType.WIDEST_DECIMAL : SqlType.DOUBLE;
     }
 

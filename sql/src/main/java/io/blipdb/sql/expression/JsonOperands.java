@@ -26,7 +26,7 @@ public final class JsonOperands {
 
     /** Takes any value as it is: a string becomes a JSON string, and a predicate a JSON boolean. */
     public static Operand<JsonValue> asScalar(Expression expression) {
-        if (expression.type().equals(SqlType.PREDICATE)) {
+        if (expression.type().equals(SqlType.PREDICATE) && !(expression instanceof RowValue)) {
             return Operand.asBits(expression)
                     .map((value, _) -> value == 0 ? JsonValue.Literal.FALSE : JsonValue.Literal.TRUE);
         }

@@ -47,7 +47,10 @@ public record Call(String name, List<Expression> arguments, Collation connection
 
     /** Returns the value of a constant integer, or {@code fallback} if the argument is anything else. */
     public long getConstantOr(int index, long fallback) {
-        return ConstantFolding.foldIfConstant(get(index)) instanceof Constant(Long value, SqlType _) ? value : fallback;
+        return ConstantFolding.foldIfConstant(get(index)) instanceof Constant(Long value, SqlType type)
+                        && (value >= 0 || !type.unsigned())
+                ? value
+                : fallback;
     }
 
     /** Returns this call with {@code value} as the argument at {@code index} if the statement omitted it. */

@@ -7,6 +7,7 @@ import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.ParameterValue;
+import io.blipdb.sql.expression.TemporalText;
 import io.blipdb.sql.expression.operator.Comparisons;
 import io.blipdb.sql.expression.operator.Conditionals;
 import io.blipdb.sql.expression.operator.Logic;
@@ -39,7 +40,10 @@ public final class ControlFlowFunctions {
                 "coalesce", 1, FunctionRegistry.UNLIMITED, call -> Conditionals.createCoalesce(call.arguments()));
         registry.define("nullif", 2, ControlFlowFunctions::bindNullIf);
         registry.define("isnull", 1, call -> Logic.createIsNull(call.get(0)));
-        registry.define("any_value", 1, call -> call.get(0));
+        registry.define(
+                "any_value",
+                1,
+                call -> Coercions.coerceTo(call.get(0), call.getType(0).withoutTruthMarker()));
         registry.define("greatest", 2, FunctionRegistry.UNLIMITED, call -> bindExtreme(call, 1));
         registry.define("least", 2, FunctionRegistry.UNLIMITED, call -> bindExtreme(call, -1));
         registry.define("interval", 2, FunctionRegistry.UNLIMITED, ControlFlowFunctions::bindInterval);
@@ -74,8 +78,8 @@ public final class ControlFlowFunctions {
         // If an invalid date wins, the arguments are compared as strings instead.
         Expression validDate =
                 Derivation.of(type).apply(Operand.asValue(extreme), (date, _) -> ZeroDates.isZero(date) ? null : date);
-        return Conditionals.createCoalesce(
-                List.of(Coercions.coerceTo(validDate, resultType), selectExtreme(call, resultType, direction)));
+        return new TemporalText(Conditionals.createCoalesce(
+                List.of(Coercions.coerceTo(validDate, resultType), selectExtreme(call, resultType, direction))));
     }
 
     private static Expression selectExtreme(Call call, SqlType type, int direction) {

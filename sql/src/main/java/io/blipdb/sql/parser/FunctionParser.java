@@ -25,6 +25,8 @@ final class FunctionParser {
     private static final ImmutableSet<String> RESERVED_NAMES = Keywords.splitWords(
             "CHAR CONVERT DATABASE DEFAULT GROUPING IF INSERT LEFT MOD REPEAT REPLACE RIGHT ROW SCHEMA VALUES");
 
+    private static final ImmutableSet<String> WIDE_CHARACTER_SETS = Keywords.splitWords("UCS2 UTF16 UTF32");
+
     private FunctionParser() {}
 
     static boolean isAtFunction(TokenCursor tokens) {
@@ -171,6 +173,10 @@ final class FunctionParser {
 
     private static ExpressionNode parseChar(TokenCursor tokens) {
         ExpressionNode call = new FunctionCall("CHAR", tokens.parseList(ExpressionParser::parseExpression));
+        if (tokens.isAt("USING") && WIDE_CHARACTER_SETS.contains(tokens.peek(1).keyword())) {
+            tokens.advance();
+            return new FunctionCall("CHAR USING " + tokens.advance().keyword(), List.of(call));
+        }
         return tokens.isAt("USING") ? parseUsing(tokens, call) : call;
     }
 

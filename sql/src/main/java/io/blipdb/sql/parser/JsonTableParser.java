@@ -19,7 +19,7 @@ final class JsonTableParser {
     static JsonTable parseJsonTable(TokenCursor tokens) {
         ExpressionNode document = ExpressionParser.parseAfter(tokens, "(");
         tokens.expect(",");
-        String rowPath = LiteralParser.parseString(tokens);
+        String rowPath = parseText(tokens);
         List<JsonColumn> columns = parseColumns(tokens);
         tokens.expect(")");
         tokens.accept("AS");
@@ -37,7 +37,7 @@ final class JsonTableParser {
                     "",
                     JsonColumnKind.VALUE,
                     DataType.of(DataType.Name.JSON, null),
-                    LiteralParser.parseString(tokens),
+                    parseText(tokens),
                     JSON_NULL,
                     JSON_NULL,
                     tokens.parseNested(JsonTableParser::parseColumns));
@@ -57,12 +57,12 @@ final class JsonTableParser {
         String collation = NameParser.parseOptionalCollation(tokens);
         JsonColumnKind kind = tokens.accept("EXISTS") ? JsonColumnKind.EXISTS : JsonColumnKind.VALUE;
         tokens.expect("PATH");
-        String path = LiteralParser.parseString(tokens);
+        String path = parseText(tokens);
         Map<String, @Nullable String> defaultsByEvent = new HashMap<>();
         while (!tokens.isAt(",") && !tokens.isAt(")")) {
             String value = switch (tokens.expectAny("NULL", "DEFAULT", "ERROR")) {
                 case "NULL" -> JSON_NULL;
-                case "DEFAULT" -> LiteralParser.parseString(tokens);
+                case "DEFAULT" -> parseText(tokens);
                 default -> null;
             };
             tokens.expect("ON");
@@ -76,5 +76,10 @@ final class JsonTableParser {
                 defaultsByEvent.getOrDefault("EMPTY", JSON_NULL),
                 defaultsByEvent.getOrDefault("ERROR", JSON_NULL),
                 List.of());
+    }
+
+    private static String parseText(TokenCursor tokens) {
+        tokens.acceptAny("_UTF8MB4", "_UTF8MB3", "_UTF8");
+        return LiteralParser.parseString(tokens);
     }
 }

@@ -11,15 +11,13 @@ public final class CommonTypes {
     public static SqlType unify(SqlType left, SqlType right) {
         if (left.kind() == TypeKind.NULL || right.kind() == TypeKind.NULL || left.equals(right)) {
             SqlType type = left.kind() == TypeKind.NULL ? right : left;
-            return type.hasMembers()
-                    ? SqlType.ofVarchar(type.length(), type.collation())
-                    : type.kind() == TypeKind.YEAR ? SqlType.COMPUTED_YEAR : type.withZerofillWidth(null);
+            return toResultType(type);
         }
         if (left.kind() == TypeKind.YEAR && right.kind() == TypeKind.YEAR) {
             return SqlType.COMPUTED_YEAR;
         }
         if (left.kind() == TypeKind.BIGINT && right.kind() == TypeKind.FLOAT) {
-            return SqlType.DOUBLE; // MySQL's table of merged types is asymmetric here.
+            return keepScale(SqlType.DOUBLE, left, right); // MySQL's table of merged types is asymmetric here.
         }
         if (left.isNumeric() && right.isNumeric()) {
             return left.kind().compareTo(right.kind()) <= 0
@@ -33,6 +31,16 @@ public final class CommonTypes {
                     Math.max(left.scale(), right.scale()));
         }
         return unifyAsStrings(left, right);
+    }
+
+    /** Drops what only a column or a predicate itself has. */
+    private static SqlType toResultType(SqlType type) {
+        if (type.hasMembers()) {
+            return SqlType.ofVarchar(type.length(), type.collation());
+        }
+        return type.kind() == TypeKind.YEAR
+                ? SqlType.COMPUTED_YEAR
+                : type.withoutTruthMarker().withZerofillWidth(null);
     }
 
     /** Returns the collation to which two operands of equal coercibility are converted, or null if there is none. */
@@ -66,12 +74,11 @@ public final class CommonTypes {
 
     private static SqlType unifyNumbers(SqlType narrow, SqlType wide) {
         if (wide.family() == TypeFamily.DOUBLE) {
-            return wide.kind() == TypeKind.FLOAT
-                            && narrow.kind() != TypeKind.INT
-                            && narrow.kind() != TypeKind.DECIMAL
-                            && narrow.kind() != TypeKind.BIT
-                    ? SqlType.FLOAT
-                    : SqlType.DOUBLE;
+            boolean fitsFloat = wide.kind() == TypeKind.FLOAT
+                    && narrow.kind() != TypeKind.INT
+                    && narrow.kind() != TypeKind.DECIMAL
+                    && narrow.kind() != TypeKind.BIT;
+            return keepScale(fitsFloat ? SqlType.FLOAT : SqlType.DOUBLE, narrow, wide);
         }
         if (narrow.kind() == TypeKind.BIT && wide.kind() == TypeKind.BIT) {
             return wide.withLength(Math.max(narrow.length(), wide.length()));
@@ -94,6 +101,17 @@ public final class CommonTypes {
         return SqlType.of(kind, integerDigits, 0).withUnsigned(narrow.unsigned() && wide.unsigned());
     }
 
+    /** Gives {@code floatingType} the larger scale of two types, if both have a fixed one. */
+    private static SqlType keepScale(SqlType floatingType, SqlType first, SqlType second) {
+        int scale = Math.max(first.scale(), second.scale());
+        return scale == SqlType.FLOATING_SCALE
+                ? floatingType
+                : SqlType.of(
+                        floatingType.kind(),
+                        Math.max(countIntegerDigits(first), countIntegerDigits(second)) + scale,
+                        scale);
+    }
+
     private static SqlType unifyAsStrings(SqlType left, SqlType right) {
         Collation collation = findCollation(left);
         Collation rightCollation = findCollation(right);
@@ -106,7 +124,7 @@ public final class CommonTypes {
         if (left.isLargeObject() || right.isLargeObject() || length > SqlType.LOB_BYTES) {
             return SqlType.ofText(length, collation);
         }
-        return left.kind() == right.kind()
+        return left.kind() == right.kind() && !left.hasMembers()
                 ? left.withLength(length).withCollation(collation)
                 : SqlType.ofVarchar(length, collation);
     }

@@ -162,6 +162,11 @@ public record SqlType(
         return new SqlType(kind, length, scale, unsigned, collation, members, width);
     }
 
+    /** Turns {@link #PREDICATE} into a plain integer, which in JSON is a number and not a boolean. */
+    public SqlType withoutTruthMarker() {
+        return equals(PREDICATE) ? withLength(2) : this;
+    }
+
     public SqlType withLength(long newLength) {
         return new SqlType(kind, newLength, scale, unsigned, collation, members, null);
     }
@@ -198,6 +203,11 @@ public record SqlType(
     /** Returns whether this is the type of a hexadecimal or bit literal. */
     public boolean isBinaryLiteral() {
         return unsigned && kind == TypeKind.VARBINARY;
+    }
+
+    /** Returns whether this is FLOAT or DOUBLE with a declared number of fractional digits. */
+    public boolean isScaledFloat() {
+        return family() == TypeFamily.DOUBLE && scale < FLOATING_SCALE;
     }
 
     public boolean isLargeObject() {

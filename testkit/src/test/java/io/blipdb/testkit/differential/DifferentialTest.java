@@ -177,7 +177,7 @@ class DifferentialTest {
         for (String definition : List.of("t1 <first_definition>", "t2 <second_definition>", "t3 <third_definition>")) {
             servers.compareStatement(grammar.expandTemplate("CREATE TABLE " + definition), Detail.TYPES);
         }
-        compareWrites(grammar, Detail.ANY_KEY_VIOLATION);
+        compareWrites(grammar, Detail.ANY_ALTER_ALGORITHM);
     }
 
     @ParameterizedTest

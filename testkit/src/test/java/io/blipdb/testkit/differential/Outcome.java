@@ -29,12 +29,9 @@ record Outcome(int errorCode, long updateCount, List<String> columns, List<Strin
         TYPES,
         TYPES_AND_WARNINGS,
 
-        /** Like {@link #TYPES}, but ignores which key is reported for a row that violates several. */
-        ANY_KEY_VIOLATION
+        /** Like {@link #TYPES}, but ignores which error reports NULL in a column that ALTER TABLE makes NOT NULL. */
+        ANY_ALTER_ALGORITHM
     }
-
-    /** InnoDB checks unique and foreign keys index by index, so its choice among them follows its index order. */
-    private static final List<Integer> KEY_VIOLATION_CODES = List.of(1062, 1451, 1452, 1761);
 
     private static final Pattern SUPPLEMENTARY_CHARACTER = Pattern.compile("[^\\x{0}-\\x{FFFF}]");
     private static final Pattern PARENTHESES = Pattern.compile("\\([^()]*\\)");
@@ -49,11 +46,10 @@ record Outcome(int errorCode, long updateCount, List<String> columns, List<Strin
         }
 
         // MySQL's code for NULL in an altered NOT NULL column tells whether it copied the table.
-        if (code == 1138 && detail == Detail.ANY_KEY_VIOLATION) {
+        if (code == 1138 && detail == Detail.ANY_ALTER_ALGORITHM) {
             code = 1265;
         }
-        boolean hasEquivalents = detail == Detail.ANY_KEY_VIOLATION && KEY_VIOLATION_CODES.contains(code);
-        return new Outcome(hasEquivalents ? KEY_VIOLATION_CODES.getFirst() : code, -1, List.of(), List.of(), Set.of());
+        return new Outcome(code, -1, List.of(), List.of(), Set.of());
     }
 
     static Outcome executeStatement(Connection connection, Protocol protocol, String sql, Detail detail)

@@ -17,18 +17,21 @@ enum Protocol {
      */
     BINARY;
 
-    /** Omits an empty string for a TIME column: as a parameter it is NULL in MySQL, and a literal in BlipDB. */
-    private static final Pattern OPERAND = Pattern.compile(
-            "(?!(?<=tm = )'')" + "(?<=[=<>] |LIKE )('[^'\\\\]*'|-?\\d+(\\.\\d+)?(e\\d+)?|NULL)(?=[ ,)]|$)");
+    private static final Pattern OPERAND =
+            Pattern.compile("(?<=[=<>] |LIKE )('[^'\\\\]*'|-?\\d+(\\.\\d+)?(e\\d+)?|NULL)(?=[ ,)]|$)");
+
+    /** Omits an invalid time: in a write it fails as a parameter, but only if the plan evaluates its condition. */
+    private static final Pattern WRITE_OPERAND = Pattern.compile("(?!(?<=tm = )'')" + OPERAND);
 
     /** Returns the executed statement, which the caller closes. MySQL cannot prepare BEGIN or savepoints. */
     Statement executeStatement(Connection connection, String sql) throws SQLException {
+        Pattern operand = sql.matches("(INSERT|REPLACE|UPDATE|DELETE).*") ? WRITE_OPERAND : OPERAND;
         Statement statement = this == TEXT || sql.matches("BEGIN|.*SAVEPOINT.*")
                 ? connection.createStatement()
-                : connection.prepareStatement(OPERAND.matcher(sql).replaceAll("?"));
+                : connection.prepareStatement(operand.matcher(sql).replaceAll("?"));
         try {
             if (statement instanceof PreparedStatement prepared) {
-                Matcher literal = OPERAND.matcher(sql);
+                Matcher literal = operand.matcher(sql);
                 for (int number = 1; literal.find(); number++) {
                     prepared.setObject(number, parseLiteral(literal.group()));
                 }

@@ -24,7 +24,9 @@ final class ChangePlan implements RowChangeListener {
     ChangePlan(Table source, Catalog catalog) {
         SchemaChange change = requireNonNull(source.getPendingChange());
         EvaluationContext context = new StrictEvaluationContext(
-                ZoneId.of(change.timeZoneId()), Instant.ofEpochMilli(change.startEpochMillis()), _ -> false);
+                ZoneId.of(change.timeZoneId()),
+                Instant.ofEpochMilli(change.startEpochMillis()),
+                mode -> mode.equals(RowConverter.KEEP_ZERO_MODE) && Boolean.TRUE.equals(change.keepsZeroIds()));
         this.source = source;
         this.target = new Table(change.target());
         RowConverter converter = new RowConverter(source, target, context);

@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts a row of a table to a row of its pending definition. Columns correspond by slot. Immutable. */
 public final class RowConverter {
+    public static final String KEEP_ZERO_MODE = "NO_AUTO_VALUE_ON_ZERO";
+
     private final Table source;
     private final Table target;
     private final EvaluationContext context;
@@ -142,7 +144,9 @@ public final class RowConverter {
         long nextValue = stored == null
                 ? AutoIncrementCounter.readNextValue(transaction, target, LockMode.PLAIN)
                 : Longs.fromByteArray(stored);
-        Object assigned = value == null || value == 0 ? assignValue(column, nextValue, SqlType.BIGINT_UNSIGNED) : value;
+        Object assigned = value == null || (value == 0 && !context.hasSqlMode(KEEP_ZERO_MODE))
+                ? assignValue(column, nextValue, SqlType.BIGINT_UNSIGNED)
+                : value;
         long advanced = AutoIncrementCounter.advancePast(nextValue, (Long) requireNonNull(assigned), column.type());
         transaction.put(counterKey, Longs.toByteArray(advanced), ColumnMask.ALL);
         return assigned;

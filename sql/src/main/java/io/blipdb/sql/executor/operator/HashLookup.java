@@ -10,6 +10,7 @@ import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.expression.operator.ComparisonOperands;
 import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,10 +43,14 @@ public record HashLookup(
         List<Expression> probeParts = new ArrayList<>();
         for (int index = 0; index < buildValues.size(); index++) {
             SqlType type = Coercions.getComparisonType(probeValues.get(index), buildValues.get(index));
-            buildParts.add(Coercions.coerceTo(buildValues.get(index), type));
-            probeParts.add(Coercions.coerceTo(probeValues.get(index), type));
+            buildParts.add(toKeyPart(buildValues.get(index), probeValues.get(index), type));
+            probeParts.add(toKeyPart(probeValues.get(index), buildValues.get(index), type));
         }
         return new HashLookup(input, new HashKey(buildParts), new HashKey(probeParts), slots, stateSlot, null);
+    }
+
+    private static Expression toKeyPart(Expression operand, Expression other, SqlType comparisonType) {
+        return Coercions.coerceTo(ComparisonOperands.convertOperand(operand, other, comparisonType), comparisonType);
     }
 
     public HashLookup withFallback(RowSource source) {

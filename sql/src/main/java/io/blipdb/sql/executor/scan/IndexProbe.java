@@ -32,17 +32,19 @@ public final class IndexProbe {
 
     private final SqlType columnType;
     private final Expression operand;
+    private final SqlType comparisonType;
 
-    private IndexProbe(SqlType columnType, Expression operand) {
-        this.columnType = columnType;
-        this.operand = operand;
+    private IndexProbe(RowValue column, Expression operand, SqlType comparisonType) {
+        this.columnType = column.type();
+        this.operand = ComparisonOperands.convertOperand(operand, column, comparisonType);
+        this.comparisonType = comparisonType;
     }
 
     /** Returns null if the comparison does not follow the index order, as for a string column and a number. */
     public static @Nullable IndexProbe create(SqlType columnType, Expression operand, boolean isEquality) {
         RowValue column = new RowValue(0, columnType, true);
         if (columnType.family() == TypeFamily.INTEGER && operand.type().family() == TypeFamily.INTEGER) {
-            return new IndexProbe(columnType, ComparisonOperands.convertOperand(operand, column, SqlType.BIGINT));
+            return new IndexProbe(column, operand, SqlType.BIGINT);
         }
         SqlType comparisonType = Coercions.getComparisonType(column, operand);
         boolean followsIndexOrder = switch (columnType.family()) {
@@ -56,9 +58,7 @@ public final class IndexProbe {
                         && (!columnType.hasMembers() || (isEquality && columnType.kind() == TypeKind.ENUM));
             default -> comparisonType.family() == columnType.family();
         };
-        return followsIndexOrder
-                ? new IndexProbe(columnType, ComparisonOperands.convertOperand(operand, column, comparisonType))
-                : null;
+        return followsIndexOrder ? new IndexProbe(column, operand, comparisonType) : null;
     }
 
     /** Returns null if the operand is NULL. */
@@ -72,6 +72,14 @@ public final class IndexProbe {
         }
         if (columnType.kind() == TypeKind.DATE && value instanceof LocalDateTime dateTime) {
             return new Bound(dateTime.toLocalDate(), dateTime.toLocalTime().compareTo(LocalTime.MIDNIGHT));
+        }
+        if (value instanceof Double number && comparisonType.isScaledFloat()) {
+            double nearest = NumericConversions.roundFraction(number, columnType.scale());
+            double stored = columnType.kind() == TypeKind.FLOAT
+                    ? (float) Math.clamp(nearest, -Float.MAX_VALUE, Float.MAX_VALUE)
+                    : nearest;
+            return new Bound(
+                    stored, Double.compare(number, NumericConversions.roundFraction(stored, comparisonType.scale())));
         }
         if (columnType.kind() == TypeKind.ENUM) {
             String member = Members.fromNumber(columnType, Members.findIndex(columnType, (String) value) + 1L);

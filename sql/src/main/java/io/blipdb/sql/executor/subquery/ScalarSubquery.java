@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record ScalarSubquery(RowSource source, Expression column) implements Expression {
     @Override
     public SqlType type() {
-        return column.type();
+        return column.type().withoutTruthMarker();
     }
 
     @Override

@@ -15,6 +15,7 @@ import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.Conversions;
 import io.blipdb.sql.type.convert.IrregularDate;
+import io.blipdb.sql.type.convert.NumericConversions;
 import io.blipdb.sql.type.convert.TemporalConversions;
 import io.blipdb.sql.type.convert.TemporalParser;
 import java.time.LocalDateTime;
@@ -45,6 +46,13 @@ public final class ComparisonOperands {
         if (comparisonType.kind() == TypeKind.JSON) {
             return Derivation.of(SqlType.JSON).apply(JsonOperands.asScalar(operand), (value, _) -> value);
         }
+        if (comparisonType.isScaledFloat()) {
+            return Derivation.of(SqlType.DOUBLE)
+                    .withInheritedNullability()
+                    .apply(
+                            Operand.asDouble(operand),
+                            (value, _) -> NumericConversions.roundFraction(value, comparisonType.scale()));
+        }
         return Coercions.coerceFamily(operand, comparisonType);
     }
 
@@ -59,10 +67,13 @@ public final class ComparisonOperands {
     }
 
     /**
-     * Prepares an operand of BETWEEN, IN or CASE. Unlike {@code =}, they take an invalid date for the zero date, and
-     * compare a TIME column with the whole of a date.
+     * Prepares an operand of BETWEEN, IN or CASE. Unlike {@code =}, they take an invalid date for the zero date, compare a TIME column with the whole of a date, and do not round to the scale of a FLOAT.
      */
     public static Expression tolerateInvalidDate(Expression operand, Expression other) {
+        if (operand.type().isNumeric()
+                && (operand.type().isScaledFloat() || other.type().isScaledFloat())) {
+            return Coercions.coerceTo(operand, SqlType.DOUBLE);
+        }
         if (other.type().kind() == TypeKind.TIME && operand.type().hasDate()) {
             return keepOwnType(operand, other);
         }

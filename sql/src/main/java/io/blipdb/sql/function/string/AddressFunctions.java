@@ -1,5 +1,6 @@
 package io.blipdb.sql.function.string;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.net.InetAddresses;
 import com.google.common.primitives.Bytes;
@@ -12,9 +13,12 @@ import io.blipdb.sql.expression.operator.Logic;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.type.SqlType;
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Conversions between the text and binary forms of IP addresses. None resolves a name. */
@@ -22,6 +26,9 @@ public final class AddressFunctions {
     private static final int IPV4_BYTES = 4;
     private static final int IPV6_BYTES = 16;
     private static final byte[] IPV4_MAPPED_PREFIX = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, -1, -1};
+
+    private static final Pattern PADDING_OF_DECIMAL_PART = Pattern.compile("\\b(?=\\d{2,3}(\\.|$))0{1,2}(?=\\d)");
+    private static final Pattern ZERO_GROUP = Pattern.compile("(^|:)0(:|$)");
 
     private AddressFunctions() {}
 
@@ -71,7 +78,8 @@ public final class AddressFunctions {
                         Operand.asValue(call.get(0)),
                         (value, _) -> Logic.toValue(value instanceof byte[] address
                                 && address.length == IPV6_BYTES
-                                && Bytes.indexOf(address, prefix) == 0));
+                                && Bytes.indexOf(address, prefix) == 0
+                                && new BigInteger(1, address).bitLength() > 1));
     }
 
     /** Accepts leading zeros, and short forms such as 127.1, whose last part is the last byte. */
@@ -89,7 +97,8 @@ public final class AddressFunctions {
     }
 
     /** Returns no bytes if {@code text} is not an address literal. */
-    private static byte[] parseAddress(String text) {
+    private static byte[] parseAddress(String paddedText) {
+        String text = PADDING_OF_DECIMAL_PART.matcher(paddedText).replaceAll("");
         if (text.contains("%") || !InetAddresses.isInetAddress(text)) {
             return new byte[0];
         }
@@ -100,7 +109,15 @@ public final class AddressFunctions {
     private static @Nullable String formatAddress(byte[] bytes) {
         try {
             InetAddress address = InetAddress.getByAddress(bytes);
-            return (address.getAddress().length < bytes.length ? "::ffff:" : "") + InetAddresses.toAddrString(address);
+            String text = InetAddresses.toAddrString(address);
+            if (address.getAddress().length < bytes.length) {
+                return "::ffff:" + text;
+            }
+            if (text.startsWith("::") && CharMatcher.is(':').countIn(text) == 3) {
+                return "::" + formatAddress(Arrays.copyOfRange(bytes, IPV6_BYTES - IPV4_BYTES, IPV6_BYTES));
+            }
+            // Unlike RFC 5952, MySQL abbreviates even a single zero group.
+            return text.contains("::") ? text : ZERO_GROUP.matcher(text).replaceFirst("::");
         } catch (UnknownHostException _) {
             return null; // The length is neither 4 nor 16.
         }

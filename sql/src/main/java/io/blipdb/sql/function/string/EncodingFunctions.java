@@ -2,6 +2,7 @@ package io.blipdb.sql.function.string;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -22,6 +23,8 @@ import io.blipdb.sql.type.convert.Conversions;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -69,6 +72,11 @@ public final class EncodingFunctions {
                         .apply(
                                 Operand.ofNonNull(call.convertFrom(0, index -> Operand.asBits(call.get(index)))),
                                 (codes, _) -> concatenateCodes(codes)));
+        registry.define(
+                "char using ucs2, char using utf16",
+                1,
+                call -> bindDecoding(call, StandardCharsets.UTF_16BE, Character.BYTES));
+        registry.define("char using utf32", 1, call -> bindDecoding(call, StandardCharsets.UTF_32BE, Integer.BYTES));
         registry.define("quote", 1, EncodingFunctions::bindQuote);
         registry.define("format", 2, 3, EncodingFunctions::bindFormat);
     }
@@ -156,6 +164,15 @@ public final class EncodingFunctions {
             bytes.write(Ints.toByteArray((int) code), leadingZeroBytes, Integer.BYTES - leadingZeroBytes);
         }
         return bytes.toByteArray();
+    }
+
+    /** No value has such a character set, so the result has that of the connection. */
+    private static Expression bindDecoding(Call call, Charset charset, int unitBytes) {
+        return call.deriveText(call.getDisplayLength(0)).apply(call.asBytes(0), (bytes, _) -> {
+            byte[] padded = Bytes.concat(new byte[Math.floorMod(-bytes.length, unitBytes)], bytes);
+            String text = new String(padded, charset);
+            return Arrays.equals(padded, text.getBytes(charset)) ? text : null;
+        });
     }
 
     private static Expression bindQuote(Call call) {

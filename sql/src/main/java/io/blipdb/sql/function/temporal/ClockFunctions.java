@@ -105,7 +105,7 @@ public final class ClockFunctions {
                 });
     }
 
-    /** Binds the operand of {@code CAST(timestamp AT TIME ZONE 'UTC' AS DATETIME)}. MySQL accepts no other zone. */
+    /** Binds the operand of {@code CAST(timestamp AT TIME ZONE 'UTC' AS DATETIME)}. MySQL accepts no other zone, and drops the fraction. */
     private static Expression bindUtcValue(Call call) {
         if (call.get(1) instanceof Constant(String zone, SqlType _) && !zone.equals("+00:00") && !zone.equals("UTC")) {
             throw new SqlException(ErrorCode.UNKNOWN_TIME_ZONE, zone);
@@ -113,10 +113,11 @@ public final class ClockFunctions {
         if (call.getType(0).kind() != TypeKind.TIMESTAMP && call.getType(0).kind() != TypeKind.NULL) {
             throw new SqlException(ErrorCode.INVALID_CAST, "TIMESTAMP WITH TIME ZONE");
         }
-        return Derivation.of(SqlType.ofDateTime(call.getType(0).scale()))
+        return Derivation.of(SqlType.DATETIME)
                 .apply(
                         Operand.asValue(call.get(0)),
-                        (value, _) -> Temporals.toDateTime((Instant) value, ZoneOffset.UTC));
+                        (value, _) -> Temporals.toDateTime((Instant) value, ZoneOffset.UTC)
+                                .withNano(0));
     }
 
     private static Expression bindFromUnixTime(Call call) {

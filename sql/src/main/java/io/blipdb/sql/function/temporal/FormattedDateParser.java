@@ -11,7 +11,9 @@ import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeKind;
+import io.blipdb.sql.type.ZeroDates;
 import io.blipdb.sql.type.convert.Conversions;
+import io.blipdb.sql.type.convert.IrregularDate;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
@@ -75,7 +77,7 @@ public final class FormattedDateParser {
     private @Nullable Object parseText(String format, SqlType type, EvaluationContext context) {
         try {
             readFields(format);
-            LocalDateTime value = (type.hasDate() ? createDate() : LocalDate.EPOCH)
+            LocalDateTime value = (type.hasDate() ? createDate(context) : LocalDate.EPOCH)
                     .atTime(hour, minute, second, micros * Temporals.NANOS_PER_MICRO);
             if (skipWhitespace()) {
                 context.reportInvalidData(ErrorCode.TRUNCATED_WRONG_VALUE, type.getName(), text);
@@ -87,9 +89,18 @@ public final class FormattedDateParser {
         }
     }
 
-    private LocalDate createDate() {
+    private LocalDate createDate(EvaluationContext context) {
         if (week >= 0 && dayOfWeek > 0) {
             return Weeks.getDate(year, week, DayOfWeek.of(dayOfWeek), weekMode);
+        }
+        IrregularDate irregular = dayOfYear > 0 ? null : IrregularDate.ofFields(year, month, day);
+        if (irregular != null
+                && irregular.isAllowed(context)
+                && !(irregular.hasZeroPart() && context.hasSqlMode("NO_ZERO_DATE"))) {
+            if ((year | month | day) != 0) {
+                throw irregular.createError();
+            }
+            return ZeroDates.DATE;
         }
         return dayOfYear > 0 ? LocalDate.ofYearDay(year, dayOfYear) : LocalDate.of(year, month, day);
     }

@@ -6,6 +6,7 @@ import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.TemporalText;
 import io.blipdb.sql.parser.tree.IntervalUnit;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
@@ -38,12 +39,12 @@ public final class IntervalArithmetic {
         boolean isWholeDays = fields.getLast().isDateBased();
         SqlType source = date.type();
         if (!source.isTemporal()) {
-            return Derivation.of(TEXT_RESULT)
+            return new TemporalText(Derivation.of(TEXT_RESULT)
                     .withCoercibility(Coercibility.NUMERIC)
                     .apply(
                             Operand.asValue(date),
                             interval,
-                            (value, step, context) -> addToText(value, source, step, isWholeDays, context));
+                            (value, step, context) -> addToText(value, source, step, isWholeDays, context)));
         }
         int scale = Math.max(
                 source.scale(),

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record IrregularDate(boolean hasZeroPart, LocalDate nextValidDate) {
     /** Returns null for a date of the calendar, and for fields that MySQL accepts under no mode. */
-    static @Nullable IrregularDate ofFields(int year, int month, int day) {
+    public static @Nullable IrregularDate ofFields(int year, int month, int day) {
         if (year > Temporals.MAX_YEAR || month > 12 || day > 31) {
             return null;
         }

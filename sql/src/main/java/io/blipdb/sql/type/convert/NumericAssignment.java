@@ -96,9 +96,7 @@ final class NumericAssignment {
         if (target.scale() < SqlType.FLOATING_SCALE) {
             double factor = Math.pow(10, target.scale());
             maximum = Math.min(maximum, Math.pow(10, (double) (target.length() - target.scale())) - 1 / factor);
-            number = Double.isInfinite(number)
-                    ? number
-                    : Math.floor(number) + Math.rint((number - Math.floor(number)) * factor) / factor;
+            number = NumericConversions.roundFraction(number, target.scale());
         }
         double clamped = Math.clamp(number, target.unsigned() ? 0 : -maximum, maximum);
         if (clamped != number) {

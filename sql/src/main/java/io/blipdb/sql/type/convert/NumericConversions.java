@@ -62,6 +62,14 @@ public final class NumericConversions {
         return Math.clamp(exact.doubleValue(), -Double.MAX_VALUE, Double.MAX_VALUE);
     }
 
+    /** Rounds to {@code scale} fractional digits, as a FLOAT or DOUBLE column with that scale does. */
+    public static double roundFraction(double number, int scale) {
+        double factor = Math.pow(10, scale);
+        return Double.isInfinite(number)
+                ? number
+                : Math.floor(number) + Math.rint((number - Math.floor(number)) * factor) / factor;
+    }
+
     public static BigDecimal toDecimal(long value, boolean isUnsigned) {
         return isUnsigned && value < 0 ? BigDecimal.valueOf(value).add(TWO_TO_THE_64) : BigDecimal.valueOf(value);
     }

@@ -70,7 +70,8 @@ final class StringAssignment {
                 ? -1
                 : Members.findIndex(target, Values.trimTrailingSpaces(assigned.getText()));
         long number = index >= 0 ? index + 1 : readMemberNumber(assigned);
-        if (number < 1 || number > target.members().size()) {
+        if (number < (assigned.source().isString() ? 0 : 1)
+                || number > target.members().size()) {
             assigned.reportCondition(ErrorCode.WARN_DATA_TRUNCATED);
             return "";
         }

@@ -76,7 +76,7 @@ public final class TextFormat {
 
     private static String formatFloatingPoint(SqlType type, double value) {
         if (type.scale() < SqlType.FLOATING_SCALE) {
-            return BigDecimal.valueOf(value)
+            return BigDecimal.valueOf(type.kind() == TypeKind.FLOAT ? (float) value : value)
                     .setScale(type.scale(), RoundingMode.HALF_EVEN)
                     .toPlainString();
         }

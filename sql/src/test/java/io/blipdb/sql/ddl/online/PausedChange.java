@@ -50,7 +50,8 @@ final class PausedChange {
                     table.getQualifiedName(),
                     "Z",
                     0,
-                    Lists.transform(target.getForeignKeys(), ForeignKey::name));
+                    Lists.transform(target.getForeignKeys(), ForeignKey::name),
+                    false);
             assertThat(SchemaChanges.startChange(editor, table, change))
                     .as("the change is pending")
                     .isTrue();

@@ -1,0 +1,31 @@
+# A comparison rounds to the declared scale of a FLOAT or DOUBLE, but BETWEEN, IN and CASE do not.
+CREATE TABLE t (id INT PRIMARY KEY, a INT, f FLOAT(10,2), g DOUBLE(10,2), h FLOAT, d DECIMAL(10,2), e ENUM('y', 'x'), o ENUM('z', 'a', 'x'), KEY (f))
+INSERT INTO t VALUES (1, 1, 19.99, 19.99, 19.99, 19.99, 'x', 'z'), (2, 0, 0.1, 0.1, 0.1, 0.1, NULL, 'a'), (3, 3, -3.33, 3, 3, 3, '0', 'x')
+SELECT id, f = 19.99, f = 19.99e0, f = 19.990001, f = g, f = h, f >= 19.99, f <=> d, f * 2 = 39.98, g * 3 = 0.3, g = a, NULLIF(f, 19.99) FROM t
+SELECT id, f IN (19.99, 1), f IN (19.99), f BETWEEN 19.99 AND 20, 19.99 BETWEEN 0 AND f, CASE f WHEN 19.99 THEN 1 END FROM t
+SELECT IFNULL(f, 0), GREATEST(a, f), COALESCE(g, d), CHAR(a + 199 USING utf16), CHAR(128512 USING utf32) FROM t
+SELECT id FROM t WHERE f = 19.99
+SELECT id FROM t WHERE f = -3.33
+SELECT id FROM t WHERE f <= 0.1
+SELECT id FROM t WHERE f > 0.099
+SELECT t.id FROM t IGNORE INDEX (f) JOIN t u ON t.f = u.g
+SELECT t.id FROM t u STRAIGHT_JOIN t ON t.f = u.d
+
+# Only a predicate itself is a JSON boolean.
+SELECT JSON_ARRAY(a > 0, IF(a, TRUE, FALSE), COALESCE(a > 0, FALSE), ANY_VALUE(a > 0), EXISTS (SELECT 1), (SELECT MAX(a) = 3 FROM t)) FROM t
+SELECT JSON_ARRAY(x, MAX(x > 0)) FROM (SELECT a > 0 AS x FROM t) d GROUP BY x
+
+SELECT e FROM t UNION SELECT o FROM t ORDER BY 1
+SELECT id, COALESCE(e, o) + 0 FROM t ORDER BY COALESCE(e, o)
+SELECT DATE_SUB(20240301, INTERVAL a DAY) + 0, DATE_SUB('2024-03-01', INTERVAL a DAY) = 20240229, LEAST(DATE'2024-01-01', '2024-01-02') + 0, LEAST(DATE'2024-01-01', a) FROM t
+SELECT INTERVAL(a, 1, 2) + 1, INTERVAL((SELECT 2), a, 3), INTERVAL (a + 1) DAY + '2024-01-01' FROM t
+SELECT IS_IPV4('001.02.000.255'), IS_IPV4('0001.2.3.4'), INET6_NTOA(INET6_ATON('::1.2.03.4')), INET6_NTOA(INET6_ATON('1:2:3:4::6:7:100')), IS_IPV4_COMPAT(INET6_ATON('::1'))
+SELECT * FROM JSON_TABLE('[1]', _utf8mb4'$[*]' COLUMNS (v INT PATH _utf8mb4'$')) x
+
+# The order of statements in an export of phpMyAdmin.
+SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'
+CREATE TABLE users (id INT NOT NULL)
+INSERT INTO users VALUES (0), (2)
+ALTER TABLE users ADD PRIMARY KEY (id)
+ALTER TABLE users MODIFY id INT NOT NULL AUTO_INCREMENT, AUTO_INCREMENT = 3
+SELECT * FROM users
