@@ -22,6 +22,8 @@ class ReadSetTest extends SeatFixture {
             COUNT(*) FROM seats WHERE event_id = 1               | DELETE FROM seats WHERE id = 40                | 0
             COUNT(*) FROM seats WHERE event_id = 1               | UPDATE seats SET event_id = 1 WHERE id = 40    | 1213
             id FROM seats WHERE event_id = 1 AND price = 1       | UPDATE seats SET price = 1 WHERE id = 25       | 1213
+            code FROM (SELECT * FROM seats) s WHERE id = 5       | UPDATE seats SET price = 1 WHERE id = 5        | 0
+            code FROM (SELECT * FROM seats) s WHERE price = 1    | UPDATE seats SET price = 1 WHERE id = 5        | 1213
             EXISTS (SELECT * FROM seats WHERE id = 5)            | UPDATE seats SET price = 1 WHERE id = 5        | 0
             name FROM seats JOIN events e ON e.id = event_id WHERE code < 1009 | DELETE FROM events WHERE id = 9 | 0
             """)

@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.operator;
 
+import com.google.common.math.LongMath;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
@@ -8,16 +9,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses between two equivalent sources when the planner cannot know how often they will run. The first {@code
  * switchCount} runs use {@code initial}, which has no set-up cost, and later runs use {@code amortized}.
+ *
+ * @param setUpCost allows an earlier switch where the set-up is cheaper than estimated
  */
-public record AdaptiveChoice(RowSource initial, RowSource amortized, long switchCount, int counterSlot)
+public record AdaptiveChoice(RowSource initial, RowSource amortized, long switchCount, SetUpCost setUpCost, int counterSlot)
         implements RowSource {
+private static final int FIRST_TESTED_RUN_COUNT = 32;
+
+/** The true set-up cost of {@code amortized} in one execution. */
+public interface SetUpCost {
+ /** Returns whether it is known to be less than the cost of {@code runCount} runs of {@code initial}. */
+ boolean isLessThan(long runCount, @Nullable Object[] frame, StatementContext context);
+}
+
+
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         long runCount = frame[counterSlot] instanceof Long count ? count : 0;
         if (runCount >= switchCount) {
             return amortized.produceRows(frame, context, consumer);
         }
-        frame[counterSlot] = runCount + 1;
+        boolean switchesEarly = runCount >= FIRST_TESTED_RUN_COUNT && LongMath.isPowerOfTwo(runCount) && setUpCost.isLessThan(runCount, frame, context);
+frame[counterSlot] = switchesEarly ? switchCount : runCount + 1;
         return initial.produceRows(frame, context, consumer);
     }
 }

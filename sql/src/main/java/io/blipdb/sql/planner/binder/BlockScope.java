@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.binder;
 
+import java.util.BitSet;
 import com.google.common.base.Joiner;
 import io.blipdb.sql.binder.ExpressionBinder;
 import io.blipdb.sql.binder.Scope;
@@ -24,7 +25,7 @@ import io.blipdb.sql.type.TypeKind;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.List;
+import java.util.List; import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,8 @@ class BlockScope implements Scope {
     private Namespace namespace = Namespace.EMPTY;
     private Clause clause = Clause.VALUES;
     private long dependencies;
-    private @Nullable TableColumn testedColumn;
+    private @Nullable TableColumn deferredColumn;
+private BitSet boundSlots = new BitSet();
 
     /** The result of a binding step and the {@link Dependencies} that it recorded. */
     record Tracked<T>(T value, long dependencies) {}
@@ -84,10 +86,12 @@ class BlockScope implements Scope {
         this.clause = clause;
     }
 
-    /** While {@code column} is set, its uses are not recorded as reads. The caller records one test instead. */
-    final void setTestedColumn(@Nullable TableColumn column) {
-        testedColumn = column;
-    }
+    /** While {@code column} is set, its uses are not recorded as reads. The caller is responsible for that. */
+final void setDeferredColumn(@Nullable TableColumn column) { deferredColumn = column; }
+
+/** Returns the slots of the columns that were bound since the previous call. */
+@CanIgnoreReturnValue
+final BitSet takeBoundSlots() { BitSet slots = boundSlots; boundSlots = new BitSet(); return slots; }
 
     final void addDependencies(long added) {
         dependencies |= added;
@@ -171,11 +175,9 @@ class BlockScope implements Scope {
     }
 
     Expression bindColumn(TableColumn column) {
-        if (!column.equals(testedColumn)) {
-            column.table().getRelation().markColumnRead(column.position());
-        }
+        if (!column.equals(deferredColumn)) { column.markRead(); }
         queries.markDependencies(this, column.table().getMask());
-        RowValue value = column.toValue();
+        RowValue value = column.toValue(); boundSlots.set(value.index());
         // Unlike a plain column, a derived expression is rounded where it is grouped or returned.
         return getState().getUnroundedSlots().get(value.index())
                 ? Derivation.of(value.type()).withInheritedNullability().build(List.of(value), value::evaluate)

@@ -62,7 +62,7 @@ final class CommonTableBinder {
 
     Relation bindUse() {
         if (!mayRecurse) {
-            queries.getState().disableRoundingIfMerged(definition.query());
+            queries.getState().addDerivedTable(definition.query());
             return queries.bindBody(definition.query(), environment, Explanation.SelectType.DERIVED);
         }
         if (activeRecursion != null) {

@@ -1,5 +1,9 @@
 package io.blipdb.sql.planner.binder;
 
+import io.blipdb.sql.parser.tree.ExpressionNodes;
+import java.util.BitSet;
+import io.blipdb.sql.planner.optimizer.JoinGroup;
+import java.util.IdentityHashMap;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.LogicalOperator;
@@ -13,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Splits a WHERE or ON condition into conjuncts, and derives from each what an index or a hash join can use. */
 final class ConditionBinder {
     private final BlockScope scope;
+private final IdentityHashMap<Conjunct, BitSet> slotsByConjunct = new IdentityHashMap<>();
 
     ConditionBinder(BlockScope scope) {
         this.scope = scope;
@@ -24,16 +29,20 @@ final class ConditionBinder {
             return;
         }
         TableColumn tested = findTestedColumn(node);
-        scope.setTestedColumn(tested);
+        scope.setDeferredColumn(tested); scope.takeBoundSlots();
         Conjunct conjunct = bindConjunct(node);
-        scope.setTestedColumn(null);
+        scope.setDeferredColumn(null);
+if (!ExpressionNodes.containsMatch(node, SubqueryBinder::isSubquery)) { slotsByConjunct.put(conjunct, scope.takeBoundSlots()); }
         if (tested != null) {
             tested.table().getRelation().markColumnTested(tested.position(), conjunct);
         }
         conjuncts.add(conjunct);
     }
 
-    private Conjunct bindConjunct(ExpressionNode node) {
+    /** Offers the conjuncts of the complete {@code joins} to its views and derived tables. */
+void offerConditions(JoinGroup joins) { joins.offerConditions(slotsByConjunct); }
+
+private Conjunct bindConjunct(ExpressionNode node) {
         Conjunct.Operand condition = scope.bindOperand(node);
         Conjunct.Equality equality = null;
         if (node

@@ -73,7 +73,7 @@ final class FromBinder {
         if (where != null) {
             scope.setClause(Clause.WHERE);
             conditions.addConjuncts(where, joins.conjuncts());
-        }
+        } conditions.offerConditions(joins);
     }
 
     /** Makes the inner joins follow the order in which their tables are written. */

@@ -55,7 +55,7 @@ final class SelectBinder {
             from.getTables().forEach(SourceTable::markOuterJoined);
         }
         scope.getWindows().addNamedWindows(select.windows());
-        scope.bindItems(scope.getState().roundsResultsOf(select));
+        scope.bindItems(scope.getState().roundsResultsOf(select), scope.getState().isDerivedTable(select));
         scope.setClause(Clause.HAVING);
         groups.setExpressionNumber(1);
         List<Expression> having = select.having() == null ? List.of() : List.of(scope.bindExpression(select.having()));
@@ -67,7 +67,7 @@ final class SelectBinder {
         FromBinder from = new FromBinder(scope, block, List.of());
         from.addImplicitTable(new TableName(null, ""), body, true);
         items.addItem(new SelectItem.AllColumns(null));
-        scope.bindItems(true);
+        scope.bindItems(true, false);
         return finishBlock(from.getJoins(), List.of(), false, query);
     }
 
@@ -81,7 +81,8 @@ final class SelectBinder {
         if (distinct) {
             items.getOutputs().forEach(output -> output.requireValue(OutputColumn.Stage.BEFORE_SORT));
         }
-        List<SortKey> order = bindOrder(query.orderBy(), distinct);
+        List<SortKey> order = new ArrayList<>(bindOrder(query.orderBy(), distinct));
+if (groups.isGrouped()) { joins.getAllTables().forEach(table -> table.getRelation().discardOrder()); }
         List<Integer> keyOutputs = groups.getKeyNodes().stream()
                 .map(key -> equivalence.findIndex(items.getNodes(), key))
                 .toList();

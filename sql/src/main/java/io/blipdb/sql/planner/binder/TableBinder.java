@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.binder;
 
+import java.util.stream.IntStream;
 import com.google.common.collect.Lists;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
@@ -193,7 +194,7 @@ final class TableBinder {
     }
 
     private Relation bindQuery(Query query, Environment inner) {
-        state.disableRoundingIfMerged(query);
+        state.addDerivedTable(query);
         return materializeIfVolatile(
                 () -> scope.getQueryBinder().bindBody(query, inner, Explanation.SelectType.DERIVED),
                 state.allocateSlot());
@@ -208,7 +209,8 @@ final class TableBinder {
         if ((bound.dependencies() & Dependencies.VOLATILE) == 0) {
             return query;
         }
-        Plan plan = query.planAccess(List.of());
+        IntStream.range(0, query.getColumns().size()).forEach(query::markColumnRead);
+Plan plan = query.planAccess(List.of());
         return new ComputedRelation(
                 query.getColumns(),
                 plan.rowCount(),

@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.optimizer;
 
+import io.blipdb.sql.expression.Expression;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +33,15 @@ public final class DerivedRelation implements Relation {
     }
 
     @Override
+public void markColumnRead(int position) { query.markColumnRead(position); }
+
+@Override
+public void offerCondition(Expression condition, BitSet slots) { query.offerCondition(condition, slots); }
+
+@Override
+public void discardOrder() { query.discardOrder(); }
+
+@Override
     public Plan planAccess(List<Restriction> restrictions) {
         boolean pushesDown = plans.size() < MAXIMUM_PLAN_COUNT || plans.containsKey(restrictions);
         return plans.computeIfAbsent(

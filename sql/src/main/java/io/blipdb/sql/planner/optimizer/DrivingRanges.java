@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.optimizer;
 
+import io.blipdb.sql.executor.operator.AdaptiveChoice;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.scan.RangeSizeChoice;
 import java.util.List;
@@ -15,7 +16,17 @@ record DrivingRanges(List<IndexPath> paths, double expectedEntryCount) {
         return paths.stream().mapToDouble(IndexPath::getFixedCost).sum();
     }
 
-    boolean fetchesRows() {
+    /** Returns the cost of hashing the rows of {@code plan}, in lookups of {@code lookupCost}. */
+static AdaptiveChoice.SetUpCost createSetUpCost(Plan plan, RowSource source, double lookupCost) {
+ List<RangeSizeChoice.Alternative> bounds = plan.drivers().stream()
+   .map(driver -> driver.createAlternative(source, plan.cost() + plan.rowCount() * Costs.HASH_INSERTION, driver.getAddedFetchCost())).toList();
+ return (runCount, frame, context) -> bounds.stream().anyMatch(bound -> bound.isCheaperThan(runCount * lookupCost, frame, context));
+}
+
+/** Returns what {@link Costs#ROW_FETCH} omits of the time that each entry takes. */
+double getAddedFetchCost() { return fetchesRows() ? Costs.POINT_READ * Costs.LOOKUP_DISCOUNT : 0; }
+
+boolean fetchesRows() {
         return paths.stream().anyMatch(IndexPath::fetchesRow);
     }
 

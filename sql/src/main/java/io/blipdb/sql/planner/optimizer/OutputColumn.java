@@ -44,11 +44,14 @@ public final class OutputColumn {
 
     /** Returns the item's value, which is then computed no later than {@code latestStage}. */
     public RowValue requireValue(Stage latestStage) {
-        stage = Comparators.min(stage, latestStage);
+        stage = Comparators.min(stage, latestStage); markRead();
         return column.toValue();
     }
 
-    private boolean isComputed() {
+    /** Records the read of a plain column, which the query of a derived table defers until the item is used. */
+void markRead() { getEqualColumns().forEach(TableColumn::markRead); }
+
+public boolean isComputed() {
         return !(expression instanceof RowValue value && value.index() == column.slot());
     }
 

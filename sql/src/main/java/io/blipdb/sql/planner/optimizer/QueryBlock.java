@@ -36,6 +36,20 @@ public record QueryBlock(
     }
 
     @Override
+public void markColumnRead(int position) { outputs.get(position).markRead(); }
+
+/** The condition is evaluated twice, which pays if it saves the lookups of a join. */
+@Override
+public void offerCondition(Expression condition, BitSet slots) {
+ if (returnsJoinedRows()) { joins.addEarlyCondition(condition, slots); }
+}
+
+@Override
+public void discardOrder() { if (returnsJoinedRows() && !order.isEmpty()) { order.clear(); } }
+
+private boolean returnsJoinedRows() { return grouping == null && having.isEmpty() && windows.isEmpty() && !distinct && limit == null; }
+
+@Override
     public Plan planAccess(List<Restriction> restrictions) {
         List<Conjunct> pushed = pushDownRestrictions(restrictions);
         return new BlockPlanner(this, pushed)

@@ -18,7 +18,7 @@ record RangeEstimator(TableStatistics statistics, IndexLayout layout, KeyRanges 
     boolean isUniqueLookup(KeyRanges.Pattern pattern) {
         return ranges.unique()
                 && pattern.points().size() == ranges.parts().size()
-                && pattern.points().stream().allMatch(PointCondition::rejectsNull);
+                && !matchesNull(pattern);
     }
 
     /** Returns the filter if the groups that it applies to are large enough to seek in them, and otherwise null. */
@@ -65,8 +65,13 @@ record RangeEstimator(TableStatistics statistics, IndexLayout layout, KeyRanges 
     boolean hasUnpredictableSize() {
         return ranges.patterns().stream()
                 .anyMatch(pattern -> !isUniqueLookup(pattern)
-                        && estimateGroupSize(pattern.points().size()) > PREDICTABLE_ROW_COUNT);
-    }
+                        && statistics.estimateRowsPerFrequentPrefix(layout, pattern.points().size(), matchesNull(pattern)) > PREDICTABLE_ROW_COUNT); }
+
+private static boolean matchesNull(KeyRanges.Pattern pattern) { return !pattern.points().stream().allMatch(PointCondition::rejectsNull); }
+
+private double estimateRowsPerRange(KeyRanges.Pattern pattern, int partCount) {
+ return matchesNull(pattern) ? statistics.estimateRowsPerFrequentPrefix(layout, partCount, true) : estimateGroupSize(partCount);
+}
 
     /** Returns the number of entries that {@code selection} admits for each value of the first {@code partCount} parts. */
     private double estimateRowCount(KeyRanges selection, int partCount) {
@@ -74,7 +79,7 @@ record RangeEstimator(TableStatistics statistics, IndexLayout layout, KeyRanges 
         for (KeyRanges.Pattern pattern : selection.patterns()) {
             double rowsPerRange = isUniqueLookup(pattern)
                     ? 1
-                    : estimateGroupSize(partCount + pattern.points().size());
+                    : estimateRowsPerRange(pattern, partCount + pattern.points().size());
             double selectivity = pattern.intervals().stream()
                     .mapToDouble(IntervalCondition::estimateSelectivity)
                     .reduce(1, (left, right) -> left * right);

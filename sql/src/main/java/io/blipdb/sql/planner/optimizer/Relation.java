@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.optimizer;
 
+import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
 import java.util.BitSet;
 import java.util.List;
@@ -31,7 +32,13 @@ public interface Relation {
         markColumnRead(position);
     }
 
-    /** Adds the frame slots that make up a row to {@code slots}. */
+    /** Offers a condition on the columns in {@code slots}, which the caller enforces. Plans may omit the rows that fail it. */
+default void offerCondition(Expression condition, BitSet slots) {}
+
+/** Declares that the order of the rows does not matter. */
+default void discardOrder() {}
+
+/** Adds the frame slots that make up a row to {@code slots}. */
     default void collectSlots(BitSet slots) {
         getColumns().forEach(column -> slots.set(column.slot()));
     }

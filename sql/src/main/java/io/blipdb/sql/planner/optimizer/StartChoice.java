@@ -12,8 +12,7 @@ final class StartChoice {
     /** A range of up to 256 entries is preferred to a scan of a small table, which would certify all its rows. */
     private static final double MINIMUM_SCAN_COST = 256 * Costs.SEEK;
 
-    /** What {@link Costs#ROW_FETCH} omits of the time that a row fetch takes. */
-    private static final double ADDED_FETCH_COST = Costs.POINT_READ * Costs.LOOKUP_DISCOUNT;
+    
 
     private static final int MAXIMUM_COUNTED_PLAN_COUNT = 8;
 
@@ -97,7 +96,7 @@ final class StartChoice {
         for (Plan plan : countedPlans) {
             for (DrivingRanges driver : plan.drivers()) {
                 alternatives.add(driver.createAlternative(
-                        explanation.buildUnexplained(plan), plan.cost(), driver.fetchesRows() ? ADDED_FETCH_COST : 0));
+                        explanation.buildUnexplained(plan), plan.cost(), driver.getAddedFetchCost()));
             }
         }
         alternatives.add(

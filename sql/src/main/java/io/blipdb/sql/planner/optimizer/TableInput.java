@@ -93,7 +93,7 @@ final class TableInput implements JoinInput {
                     findConjuncts(available).stream()
                             .filter(conjunct -> conjunct.dependencies() != table.getMask())
                             .toList());
-            return new AdaptiveChoice(unbuffered, buffered, directRunCount, state.allocateSlot());
+            return new AdaptiveChoice(unbuffered, buffered, directRunCount, DrivingRanges.createSetUpCost(build, buffered, lookupCost * discount), state.allocateSlot());
         });
     }
 
