@@ -63,13 +63,9 @@ public final class CachedSnapshot {
         return page.hasKeyAt(index, key.bytes()) ? page.copyValue(index) : null;
     }
 
-    /** See {@link StoreSnapshot#scan}. A reverse scan of a long range bypasses the cache. */
+    /** See {@link StoreSnapshot#scan}.  */
     public StoreCursor openCursor(SearchKey from, SearchKey to, boolean reverse, boolean cacheOnly) {
-        if (!reverse) {
-            return new PageCursor(this, source, from, to, cacheOnly);
-        }
-        StoreCursor cached = ReversePageCursor.open(this, from, to, cacheOnly);
-        return cached != null ? cached : source.scan(from.bytes(), to.bytes(), true, cacheOnly);
+        return new PageCursor(this, source, from, to, reverse, cacheOnly);
     }
 
     @Nullable
@@ -78,7 +74,39 @@ public final class CachedSnapshot {
         return pages == null ? null : pages.findPage(key);
     }
 
-    /** Returns a new page that contains {@code key}, if the cache admits one. */
+    @Nullable Page findPageBefore(SearchKey key) {
+ PageCache pages = cache;
+ return pages == null ? null : pages.findPageBefore(key);
+}
+
+/** Returns a new page that contains the end of the range from {@code from} to {@code to}, if the cache admits one. */
+@Nullable Page loadPageBefore(SearchKey from, SearchKey to, boolean cacheOnly) {
+ PageCache pages = cache;
+ if (pages == null || pages.admitPages(from, 1) == 0) { return null; }
+ Page preceding = pages.findLowerPage(to);
+ SearchKey gapStart = preceding != null && from.isBefore(preceding.getEnd()) ? preceding.getEnd() : from;
+ SearchKey start = findStartOfLastRows(gapStart, to, cacheOnly);
+ if (start.isBefore(to)) { new PageLoader(pages, start).loadPages(source, 1, cacheOnly); }
+ return pages.findPageBefore(to);
+}
+
+/** Returns a key at or after {@code from} such that the rows from it to {@code to} fit in one page. */
+private SearchKey findStartOfLastRows(SearchKey from, SearchKey to, boolean cacheOnly) {
+ byte[] start = to.bytes();
+ int sizeBytes = 0;
+ try (StoreCursor cursor = source.scan(from.bytes(), to.bytes(), true, cacheOnly)) {
+  for (int rowCount = 0; rowCount < PageCache.PAGE_ROW_COUNT / 2; rowCount++) {
+   if (!cursor.next()) { return from; }
+   byte[] key = cursor.getKey();
+   sizeBytes += key.length + cursor.getValue().length;
+   if (sizeBytes > PageCache.PAGE_BYTES) { break; }
+   start = key;
+  }
+ }
+ return SearchKey.of(start);
+}
+
+/** Returns a new page that contains {@code key}, if the cache admits one. */
     @Nullable
     Page loadPageForScan(SearchKey key, boolean cacheOnly) {
         PageCache pages = cache;

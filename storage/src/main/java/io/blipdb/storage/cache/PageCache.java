@@ -51,9 +51,16 @@ final class PageCache {
     @Nullable
     Page findPage(SearchKey key) {
         Page page = pages.findFloor(key);
-        if (page == null || !page.endsAfter(key)) {
-            return null;
-        }
+        return page == null || !page.endsAfter(key) ? null : recordUse(page, key);
+}
+
+/** Returns a page whose range contains the keys immediately before {@code key}. */
+@Nullable Page findPageBefore(SearchKey key) {
+ Page page = pages.findLower(key);
+ return page == null || page.getEnd().isBefore(key) ? null : recordUse(page, page.getStart());
+}
+
+private Page recordUse(Page page, SearchKey key) {
         if (page.getLastUsedEpoch() != epoch) {
             page.setLastUsedEpoch(epoch);
             admissionPolicy.recordReuse(key);
@@ -72,7 +79,10 @@ final class PageCache {
         return pages.findFloor(key);
     }
 
-    /** Returns the number of pages, at most {@code maxPageCount}, to load after a miss of {@code key}. */
+    /** Returns the last page that starts before {@code key}. */
+@Nullable Page findLowerPage(SearchKey key) { return pages.findLower(key); }
+
+/** Returns the number of pages, at most {@code maxPageCount}, to load after a miss of {@code key}. */
     int admitPages(SearchKey key, int maxPageCount) {
         return acceptingPages ? admissionPolicy.admitPages(key, maxPageCount) : 0;
     }

@@ -7,30 +7,34 @@ import io.blipdb.storage.StoreSnapshot;
 import io.blipdb.storage.index.SearchKey;
 import org.jspecify.annotations.Nullable;
 
-/** Scans forward through cached pages and, from the first gap that it does not fill, through the source. */
+/** Scans through cached pages and, from the first gap that it does not fill, through the source. */
 final class PageCursor implements StoreCursor {
     /** Further loads use only spare capacity, so that a long scan does not replace the contents of the cache. */
     private static final int MAX_LOAD_COUNT = 2;
 
     private final CachedSnapshot snapshot;
     private final StoreSnapshot source;
-    private final SearchKey to;
+    private final boolean reverse;
     private final boolean cacheOnly;
 
-    /** The start of the part of the range that lies beyond the current page. */
-    private SearchKey from;
+    // The part of the range that lies beyond the current page.
+private SearchKey from;
+private SearchKey to;
 
     private @Nullable Page page;
     private @Nullable StoreCursor sourceCursor;
     private int rowIndex;
-    private int endIndex;
+    
+/** The index after the last row to return from the current page, in the direction of the scan. */
+private int endIndex;
+
     private int loadCount;
 
-    PageCursor(CachedSnapshot snapshot, StoreSnapshot source, SearchKey from, SearchKey to, boolean cacheOnly) {
+    PageCursor(CachedSnapshot snapshot, StoreSnapshot source, SearchKey from, SearchKey to, boolean reverse, boolean cacheOnly) {
         this.snapshot = snapshot;
         this.source = source;
         this.from = from;
-        this.to = to;
+        this.to = to; this.reverse = reverse;
         this.cacheOnly = cacheOnly;
     }
 
@@ -39,12 +43,13 @@ final class PageCursor implements StoreCursor {
         if (sourceCursor != null) {
             return sourceCursor.next();
         }
-        return ++rowIndex < endIndex || moveBeyondPage();
+        if (reverse) { return --rowIndex > endIndex || moveBeforePage(); }
+return ++rowIndex < endIndex || moveBeyondPage();
     }
 
     @Override
     public int skipEntries(byte @Nullable [] bound, int maxCount) {
-        if (sourceCursor != null || page == null) {
+        if (sourceCursor != null || page == null || reverse) {
             return 0;
         }
         int boundIndex = bound == null || !page.endsAfter(SearchKey.of(bound))
@@ -99,4 +104,22 @@ final class PageCursor implements StoreCursor {
         }
         return false;
     }
+
+private boolean moveBeforePage() {
+ while (from.isBefore(to)) {
+  Page previous = snapshot.findPageBefore(to);
+  if (previous == null && loadCount++ < MAX_LOAD_COUNT) { previous = snapshot.loadPageBefore(from, to, cacheOnly); }
+  if (previous == null) {
+   sourceCursor = source.scan(from.bytes(), to.bytes(), true, cacheOnly);
+   return sourceCursor.next();
+  }
+  page = previous;
+  rowIndex = (previous.endsAfter(to) ? previous.findCeilingIndex(to.bytes()) : previous.getRowCount()) - 1;
+  boolean lastPage = !from.isBefore(previous.getStart());
+  endIndex = (lastPage ? previous.findCeilingIndex(from.bytes()) : 0) - 1;
+  to = lastPage ? from : previous.getStart();
+  if (rowIndex > endIndex) { return true; }
+ }
+ return false;
+}
 }
