@@ -58,7 +58,7 @@ final class BlockPlanner {
                     rows, false, groups == null && block.windows().isEmpty());
         }
         List<ColumnOrder> order = ColumnOrder.fromSortKeys(block.order());
-        Plan streamed = order == null ? null : planStreamedBlock(order);
+        Plan streamed = order == null ? null : planStreamedBlock(order, rows.rowCount());
         Plan sorted = completePipeline(rows, true, false).shareSource();
         return streamed == null ? sorted : chooseOrdering(streamed, sorted);
     }
@@ -118,14 +118,13 @@ final class BlockPlanner {
                         block.state().getExplanation().buildUnexplained(sorted)));
     }
 
-    /** Returns a plan that takes {@code order} from an index instead of sorting, or null if there is none. */
-    @Nullable
-    Plan planStreamedBlock(List<ColumnOrder> order) {
+    /** Returns a plan that takes {@code order} from an index instead of sorting, or null if there is none. {@code maximumRowCount} is the estimate of another plan, which may know the conditions better. */
+@Nullable Plan planStreamedBlock(List<ColumnOrder> order, double maximumRowCount) {
         if (!block.windows().isEmpty()) {
             return null;
         }
         Plan rows = groups == null ? joins.planOrderedJoin(order) : groups.planOrderedGroups(order);
-        return rows == null ? null : completePipeline(rows, false, true);
+        return rows == null ? null : completePipeline(rows.addOperator(Math.min(rows.rowCount(), maximumRowCount), 0, source -> source), false, true);
     }
 
     private Plan completePipeline(Plan rows, boolean sorts, boolean stopsEarly) {

@@ -39,8 +39,7 @@ final class IndexPath {
         this.index = layout.getIndex();
         this.key = IndexKey.of(relation, layout);
         this.estimator = new RangeEstimator(
-                TableStatistics.of(
-                        relation.getTable(), relation.getState().getContext().getTransactionManager()),
+                relation.getStatistics(),
                 layout,
                 key.createRanges(restriction));
         // A key filter pays if it saves row fetches or allows seeks.

@@ -47,7 +47,7 @@ final class JoinPlanner {
         this.conjuncts = group.conjuncts();
         this.tableMask = group.getTableMask();
         this.externalDependencies = group.getDependencies() & ~tableMask & ~Dependencies.VOLATILE;
-        group.tables().forEach(table -> inputs.add(new TableInput(state, table, conjuncts)));
+        group.tables().forEach(table -> inputs.add(new TableInput(state, table, group)));
         group.outerJoins().forEach(nested -> inputs.add(new OuterJoinInput(state, nested, conjuncts)));
     }
 

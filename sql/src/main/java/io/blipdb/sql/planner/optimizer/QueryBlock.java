@@ -61,7 +61,7 @@ private boolean returnsJoinedRows() { return grouping == null && having.isEmpty(
     public @Nullable Plan planOrderedAccess(List<Restriction> restrictions, List<ColumnOrder> requiredOrder) {
         return limit != null
                 ? null
-                : new BlockPlanner(this, pushDownRestrictions(restrictions)).planStreamedBlock(requiredOrder);
+                : new BlockPlanner(this, pushDownRestrictions(restrictions)).planStreamedBlock(requiredOrder, Double.MAX_VALUE);
     }
 
     /** Translates the restrictions of an enclosing block, as far as they can be applied before grouping and LIMIT. */

@@ -154,7 +154,12 @@ public final class StoredRelation implements Relation {
         return createSelector().chooseOrderedAccess(restrictions, order);
     }
 
-    IndexSelector createSelector() {
+    TableStatistics getStatistics() { return TableStatistics.of(table, state.getContext().getTransactionManager()); }
+
+/** Returns whether the column in {@code slot} alone is the primary key. */
+boolean isPrimaryKey(int slot) { return table.getPrimaryIndex().getColumnPositions().equals(List.of(slot - frameOffset)); }
+
+IndexSelector createSelector() {
         return new IndexSelector(this, usableIndexes);
     }
 }

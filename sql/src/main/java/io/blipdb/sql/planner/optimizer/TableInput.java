@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.optimizer;
 
+import io.blipdb.sql.expression.RowValue;
 import com.google.common.collect.Lists;
 import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowSource;
@@ -18,19 +19,23 @@ final class TableInput implements JoinInput {
     /** Where an index can serve a join, a larger hash table is not worth its memory. */
     private static final double MAXIMUM_OPTIONAL_HASH_ROW_COUNT = 2_000_000;
 
-    private final PlanningState state;
+    /** Below this number of rows, the seek dominates the cost of a lookup. */
+private static final double MINIMUM_LIMITED_FAN_OUT = 50;
+
+private final PlanningState state;
     private final SourceTable table;
     private final Relation relation;
+private final List<SourceTable> groupTables;
     private final List<Conjunct> conjuncts;
     private final BitSet slots = new BitSet();
     private final long relevantDependencies;
     private final Map<Long, Plan> directPlans = new HashMap<>();
 
-    TableInput(PlanningState state, SourceTable table, List<Conjunct> groupConjuncts) {
+    TableInput(PlanningState state, SourceTable table, JoinGroup group) { this.groupTables = group.tables();
         this.state = state;
         this.table = table;
         this.relation = table.getRelation();
-        this.conjuncts = groupConjuncts.stream()
+        this.conjuncts = group.conjuncts().stream()
                 .filter(conjunct -> (conjunct.dependencies() & table.getMask()) != 0)
                 .toList();
         this.relevantDependencies =
@@ -147,12 +152,28 @@ final class TableInput implements JoinInput {
 
     private Plan planDirectAccess(long available) {
         return directPlans.computeIfAbsent(available & relevantDependencies, relevant -> {
-            Plan access = relation.planAccess(findRestrictions(relevant));
+            Plan access = limitFanOut(relation.planAccess(findRestrictions(relevant)), relevant);
             return addFilter(access, relevant, estimateMatchCount(access, relevant));
         });
     }
 
-    private double estimateMatchCount(Plan access, long available) {
+    /** On average, a lookup by the primary key of another table finds no more rows than the ratio of the tables' sizes. */
+private Plan limitFanOut(Plan access, long available) {
+ IndexPath path = access.drivingPath();
+ if (path == null || !path.isRestricted() || !(relation instanceof StoredRelation child)) { return access; }
+ for (Conjunct.Equality key : findHashKeys(available)) {
+  if (key.left().expression() instanceof RowValue column && column.index() == path.getKey().slots().getFirst() && key.right().expression() instanceof RowValue value) {
+   for (SourceTable other : groupTables) {
+    if (other.getRelation() instanceof StoredRelation parent && parent.isPrimaryKey(value.index())) {
+     return access.stopAfter(Math.max(MINIMUM_LIMITED_FAN_OUT, child.getStatistics().getRowCount() / parent.getStatistics().getRowCount()));
+    }
+   }
+  }
+ }
+ return access;
+}
+
+private double estimateMatchCount(Plan access, long available) {
         return Math.max(
                 0.5,
                 streamUnusedRestrictions(access, available)

@@ -48,14 +48,16 @@ private final TransactionManager manager;
 
     private TableStatistics(int primaryKeyspaceId, TransactionManager manager) {
         this.manager = manager;
-        this.rowCount = MINIMUM_ROW_COUNT + estimateKeyCount(Keys.getKeyspaceStart(primaryKeyspaceId));
+        this.rowCount = Math.max(MINIMUM_ROW_COUNT, estimateKeyCount(Keys.getKeyspaceStart(primaryKeyspaceId)));
     }
 
     static TableStatistics of(Table table, TransactionManager manager) {
         return CACHE.get(table, _ -> new TableStatistics(table.getPrimaryIndex().keyspaceId(), manager));
     }
 
-    /**
+    double getRowCount() { return rowCount; }
+
+/**
      * Estimates how many rows share the values of the first {@code partCount} parts. Each part is assumed to halve the
      * count at least, because a column that has one value now, such as a status, will have several later.
      */
