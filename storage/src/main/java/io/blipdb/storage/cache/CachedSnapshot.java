@@ -82,7 +82,9 @@ public final class CachedSnapshot {
 /** Returns a new page that contains the end of the range from {@code from} to {@code to}, if the cache admits one. */
 @Nullable Page loadPageBefore(SearchKey from, SearchKey to, boolean cacheOnly) {
  PageCache pages = cache;
- if (pages == null || pages.admitPages(from, 1) == 0) { return null; }
+ // For a short range, one forward load suffices.
+Page last = findPage(from) == null && loadPageForScan(from, cacheOnly) != null ? findPageBefore(to) : null;
+if (last != null || pages == null || pages.admitPages(from, 1) == 0) { return last; }
  Page preceding = pages.findLowerPage(to);
  SearchKey gapStart = preceding != null && from.isBefore(preceding.getEnd()) ? preceding.getEnd() : from;
  SearchKey start = findStartOfLastRows(gapStart, to, cacheOnly);
