@@ -46,6 +46,13 @@ final class ExecutionControl {
         return isLongRunning;
     }
 
+    /** Returns whether the current phase has done more work than an event loop allows. */
+    boolean hasExceededEventLoopBudget() {
+        return canBlock
+                && remainingWeight
+                        < (long) (SHORT_STATEMENT_ROW_BUDGET - EVENT_LOOP_ROW_BUDGET) * RowWork.KEYED.getWeight();
+    }
+
     boolean canBlock() {
         return canBlock;
     }

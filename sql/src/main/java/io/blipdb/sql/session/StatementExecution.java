@@ -220,7 +220,10 @@ final class StatementExecution {
         } else if (plan.isDefinition() && !isCatalogCurrent) {
             refreshCatalog();
         }
-        needsWorker = plan.isDefinition() || request.isLarge() || executesOnWorker;
+        needsWorker = plan.isDefinition()
+                || request.isLarge()
+                || executesOnWorker
+                || (!isSpeculative && plan.workHistory().predictsLongExecution());
         return Phase.EXECUTE;
     }
 
@@ -230,6 +233,7 @@ final class StatementExecution {
 
     private Phase execute() {
         attempt.execute();
+        request.getPlan().workHistory().recordExecution(control.hasExceededEventLoopBudget());
         if (isSpeculative && !transaction.getTransaction().hasWrites()) {
             awaitedFuture = transaction.getTransaction().confirmReads();
         }

@@ -74,41 +74,51 @@ public final class CachedSnapshot {
         return pages == null ? null : pages.findPage(key);
     }
 
-    @Nullable Page findPageBefore(SearchKey key) {
- PageCache pages = cache;
- return pages == null ? null : pages.findPageBefore(key);
-}
+    @Nullable
+    Page findPageBefore(SearchKey key) {
+        PageCache pages = cache;
+        return pages == null ? null : pages.findPageBefore(key);
+    }
 
-/** Returns a new page that contains the end of the range from {@code from} to {@code to}, if the cache admits one. */
-@Nullable Page loadPageBefore(SearchKey from, SearchKey to, boolean cacheOnly) {
- PageCache pages = cache;
- // For a short range, one forward load suffices.
-Page last = findPage(from) == null && loadPageForScan(from, cacheOnly) != null ? findPageBefore(to) : null;
-if (last != null || pages == null || pages.admitPages(from, 1) == 0) { return last; }
- Page preceding = pages.findLowerPage(to);
- SearchKey gapStart = preceding != null && from.isBefore(preceding.getEnd()) ? preceding.getEnd() : from;
- SearchKey start = findStartOfLastRows(gapStart, to, cacheOnly);
- if (start.isBefore(to)) { new PageLoader(pages, start).loadPages(source, 1, cacheOnly); }
- return pages.findPageBefore(to);
-}
+    /** Returns a new page that contains the end of the range from {@code from} to {@code to}, if the cache admits one. */
+    @Nullable
+    Page loadPageBefore(SearchKey from, SearchKey to, boolean cacheOnly) {
+        PageCache pages = cache;
+        // For a short range, one forward load suffices.
+        Page last = findPage(from) == null && loadPageForScan(from, cacheOnly) != null ? findPageBefore(to) : null;
+        if (last != null || pages == null || pages.admitPages(from, 1) == 0) {
+            return last;
+        }
+        Page preceding = pages.findLowerPage(to);
+        SearchKey gapStart = preceding != null && from.isBefore(preceding.getEnd()) ? preceding.getEnd() : from;
+        SearchKey start = findStartOfLastRows(gapStart, to, cacheOnly);
+        if (start.isBefore(to)) {
+            new PageLoader(pages, start).loadPages(source, 1, cacheOnly);
+        }
+        return pages.findPageBefore(to);
+    }
 
-/** Returns a key at or after {@code from} such that the rows from it to {@code to} fit in one page. */
-private SearchKey findStartOfLastRows(SearchKey from, SearchKey to, boolean cacheOnly) {
- byte[] start = to.bytes();
- int sizeBytes = 0;
- try (StoreCursor cursor = source.scan(from.bytes(), to.bytes(), true, cacheOnly)) {
-  for (int rowCount = 0; rowCount < PageCache.PAGE_ROW_COUNT / 2; rowCount++) {
-   if (!cursor.next()) { return from; }
-   byte[] key = cursor.getKey();
-   sizeBytes += key.length + cursor.getValue().length;
-   if (sizeBytes > PageCache.PAGE_BYTES) { break; }
-   start = key;
-  }
- }
- return SearchKey.of(start);
-}
+    /** Returns a key at or after {@code from} such that the rows from it to {@code to} fit in one page. */
+    private SearchKey findStartOfLastRows(SearchKey from, SearchKey to, boolean cacheOnly) {
+        byte[] start = to.bytes();
+        int sizeBytes = 0;
+        try (StoreCursor cursor = source.scan(from.bytes(), to.bytes(), true, cacheOnly)) {
+            for (int rowCount = 0; rowCount < PageCache.PAGE_ROW_COUNT / 2; rowCount++) {
+                if (!cursor.next()) {
+                    return from;
+                }
+                byte[] key = cursor.getKey();
+                sizeBytes += key.length + cursor.getValue().length;
+                if (sizeBytes > PageCache.PAGE_BYTES) {
+                    break;
+                }
+                start = key;
+            }
+        }
+        return SearchKey.of(start);
+    }
 
-/** Returns a new page that contains {@code key}, if the cache admits one. */
+    /** Returns a new page that contains {@code key}, if the cache admits one. */
     @Nullable
     Page loadPageForScan(SearchKey key, boolean cacheOnly) {
         PageCache pages = cache;

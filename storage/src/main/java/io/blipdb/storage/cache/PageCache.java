@@ -52,15 +52,16 @@ final class PageCache {
     Page findPage(SearchKey key) {
         Page page = pages.findFloor(key);
         return page == null || !page.endsAfter(key) ? null : recordUse(page, key);
-}
+    }
 
-/** Returns a page whose range contains the keys immediately before {@code key}. */
-@Nullable Page findPageBefore(SearchKey key) {
- Page page = pages.findLower(key);
- return page == null || page.getEnd().isBefore(key) ? null : recordUse(page, page.getStart());
-}
+    /** Returns a page whose range contains the keys immediately before {@code key}. */
+    @Nullable
+    Page findPageBefore(SearchKey key) {
+        Page page = pages.findLower(key);
+        return page == null || page.getEnd().isBefore(key) ? null : recordUse(page, page.getStart());
+    }
 
-private Page recordUse(Page page, SearchKey key) {
+    private Page recordUse(Page page, SearchKey key) {
         if (page.getLastUsedEpoch() != epoch) {
             page.setLastUsedEpoch(epoch);
             admissionPolicy.recordReuse(key);
@@ -80,9 +81,12 @@ private Page recordUse(Page page, SearchKey key) {
     }
 
     /** Returns the last page that starts before {@code key}. */
-@Nullable Page findLowerPage(SearchKey key) { return pages.findLower(key); }
+    @Nullable
+    Page findLowerPage(SearchKey key) {
+        return pages.findLower(key);
+    }
 
-/** Returns the number of pages, at most {@code maxPageCount}, to load after a miss of {@code key}. */
+    /** Returns the number of pages, at most {@code maxPageCount}, to load after a miss of {@code key}. */
     int admitPages(SearchKey key, int maxPageCount) {
         return acceptingPages ? admissionPolicy.admitPages(key, maxPageCount) : 0;
     }

@@ -18,23 +18,30 @@ final class PageCursor implements StoreCursor {
     private final boolean cacheOnly;
 
     // The part of the range that lies beyond the current page.
-private SearchKey from;
-private SearchKey to;
+    private SearchKey from;
+    private SearchKey to;
 
     private @Nullable Page page;
     private @Nullable StoreCursor sourceCursor;
     private int rowIndex;
-    
-/** The index after the last row to return from the current page, in the direction of the scan. */
-private int endIndex;
+
+    /** The index after the last row to return from the current page, in the direction of the scan. */
+    private int endIndex;
 
     private int loadCount;
 
-    PageCursor(CachedSnapshot snapshot, StoreSnapshot source, SearchKey from, SearchKey to, boolean reverse, boolean cacheOnly) {
+    PageCursor(
+            CachedSnapshot snapshot,
+            StoreSnapshot source,
+            SearchKey from,
+            SearchKey to,
+            boolean reverse,
+            boolean cacheOnly) {
         this.snapshot = snapshot;
         this.source = source;
         this.from = from;
-        this.to = to; this.reverse = reverse;
+        this.to = to;
+        this.reverse = reverse;
         this.cacheOnly = cacheOnly;
     }
 
@@ -43,8 +50,10 @@ private int endIndex;
         if (sourceCursor != null) {
             return sourceCursor.next();
         }
-        if (reverse) { return --rowIndex > endIndex || moveBeforePage(); }
-return ++rowIndex < endIndex || moveBeyondPage();
+        if (reverse) {
+            return --rowIndex > endIndex || moveBeforePage();
+        }
+        return ++rowIndex < endIndex || moveBeyondPage();
     }
 
     @Override
@@ -105,21 +114,25 @@ return ++rowIndex < endIndex || moveBeyondPage();
         return false;
     }
 
-private boolean moveBeforePage() {
- while (from.isBefore(to)) {
-  Page previous = snapshot.findPageBefore(to);
-  if (previous == null && loadCount++ < MAX_LOAD_COUNT) { previous = snapshot.loadPageBefore(from, to, cacheOnly); }
-  if (previous == null) {
-   sourceCursor = source.scan(from.bytes(), to.bytes(), true, cacheOnly);
-   return sourceCursor.next();
-  }
-  page = previous;
-  rowIndex = (previous.endsAfter(to) ? previous.findCeilingIndex(to.bytes()) : previous.getRowCount()) - 1;
-  boolean lastPage = !from.isBefore(previous.getStart());
-  endIndex = (lastPage ? previous.findCeilingIndex(from.bytes()) : 0) - 1;
-  to = lastPage ? from : previous.getStart();
-  if (rowIndex > endIndex) { return true; }
- }
- return false;
-}
+    private boolean moveBeforePage() {
+        while (from.isBefore(to)) {
+            Page previous = snapshot.findPageBefore(to);
+            if (previous == null && loadCount++ < MAX_LOAD_COUNT) {
+                previous = snapshot.loadPageBefore(from, to, cacheOnly);
+            }
+            if (previous == null) {
+                sourceCursor = source.scan(from.bytes(), to.bytes(), true, cacheOnly);
+                return sourceCursor.next();
+            }
+            page = previous;
+            rowIndex = (previous.endsAfter(to) ? previous.findCeilingIndex(to.bytes()) : previous.getRowCount()) - 1;
+            boolean lastPage = !from.isBefore(previous.getStart());
+            endIndex = (lastPage ? previous.findCeilingIndex(from.bytes()) : 0) - 1;
+            to = lastPage ? from : previous.getStart();
+            if (rowIndex > endIndex) {
+                return true;
+            }
+        }
+        return false;
+    }
 }

@@ -31,12 +31,13 @@ final class PageIndex implements KeyResolver {
     }
 
     /** Returns the page with the greatest start before {@code key}. */
-@Nullable Page findLower(SearchKey key) {
- long reference = new TreeCursor(SearchKey.EMPTY, key, true).findNextReference(tree);
- return reference == NO_REFERENCE ? null : pages[(int) reference];
-}
+    @Nullable
+    Page findLower(SearchKey key) {
+        long reference = new TreeCursor(SearchKey.EMPTY, key, true).findNextReference(tree);
+        return reference == NO_REFERENCE ? null : pages[(int) reference];
+    }
 
-/** Returns the smallest start after {@code key}, or the end of the key space. */
+    /** Returns the smallest start after {@code key}, or the end of the key space. */
     SearchKey findHigherStart(SearchKey key) {
         SearchKey successor = SearchKey.of(Arrays.copyOf(key.bytes(), key.bytes().length + 1));
         long reference = new TreeCursor(successor, FIRST_RESERVED_KEY, false).findNextReference(tree);

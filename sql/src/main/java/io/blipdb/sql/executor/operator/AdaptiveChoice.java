@@ -12,16 +12,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param setUpCost allows an earlier switch where the set-up is cheaper than estimated
  */
-public record AdaptiveChoice(RowSource initial, RowSource amortized, long switchCount, SetUpCost setUpCost, int counterSlot)
+public record AdaptiveChoice(
+        RowSource initial, RowSource amortized, long switchCount, SetUpCost setUpCost, int counterSlot)
         implements RowSource {
-private static final int FIRST_TESTED_RUN_COUNT = 32;
+    private static final int FIRST_TESTED_RUN_COUNT = 32;
 
-/** The true set-up cost of {@code amortized} in one execution. */
-public interface SetUpCost {
- /** Returns whether it is known to be less than the cost of {@code runCount} runs of {@code initial}. */
- boolean isLessThan(long runCount, @Nullable Object[] frame, StatementContext context);
-}
-
+    /** The true set-up cost of {@code amortized} in one execution. */
+    public interface SetUpCost {
+        /** Returns whether it is known to be less than the cost of {@code runCount} runs of {@code initial}. */
+        boolean isLessThan(long runCount, @Nullable Object[] frame, StatementContext context);
+    }
 
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
@@ -29,8 +29,10 @@ public interface SetUpCost {
         if (runCount >= switchCount) {
             return amortized.produceRows(frame, context, consumer);
         }
-        boolean switchesEarly = runCount >= FIRST_TESTED_RUN_COUNT && LongMath.isPowerOfTwo(runCount) && setUpCost.isLessThan(runCount, frame, context);
-frame[counterSlot] = switchesEarly ? switchCount : runCount + 1;
+        boolean switchesEarly = runCount >= FIRST_TESTED_RUN_COUNT
+                && LongMath.isPowerOfTwo(runCount)
+                && setUpCost.isLessThan(runCount, frame, context);
+        frame[counterSlot] = switchesEarly ? switchCount : runCount + 1;
         return initial.produceRows(frame, context, consumer);
     }
 }

@@ -22,15 +22,21 @@ import org.jspecify.annotations.Nullable;
 public record RangeSizeChoice(List<Alternative> alternatives) implements RowSource {
     /** A source that costs {@code fixedCost}, and {@code costPerEntry} for each entry in {@code ranges}. */
     public record Alternative(RowSource source, double fixedCost, double costPerEntry, List<KeyRanges> ranges) {
- /** Counts just enough entries to tell whether the source costs less than {@code maximumCost}. */
- public boolean isCheaperThan(double maximumCost, @Nullable Object[] frame, StatementContext context) {
-  Counter counter = new Counter(this);
-  try {
-   while (counter.cost < maximumCost) { if (!counter.countMoreEntries(frame, context)) { return true; } }
-   return false;
-  } finally { counter.closeCursor(); }
- }
-}
+        /** Counts just enough entries to tell whether the source costs less than {@code maximumCost}. */
+        public boolean isCheaperThan(double maximumCost, @Nullable Object[] frame, StatementContext context) {
+            Counter counter = new Counter(this);
+            try {
+                while (counter.cost < maximumCost) {
+                    if (!counter.countMoreEntries(frame, context)) {
+                        return true;
+                    }
+                }
+                return false;
+            } finally {
+                counter.closeCursor();
+            }
+        }
+    }
 
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {

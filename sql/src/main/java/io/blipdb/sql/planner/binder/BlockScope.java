@@ -1,7 +1,7 @@
 package io.blipdb.sql.planner.binder;
 
-import java.util.BitSet;
 import com.google.common.base.Joiner;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.sql.binder.ExpressionBinder;
 import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.catalog.Table;
@@ -23,9 +23,10 @@ import io.blipdb.sql.planner.optimizer.SourceTable;
 import io.blipdb.sql.planner.optimizer.TableColumn;
 import io.blipdb.sql.type.TypeKind;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.List; import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,7 @@ class BlockScope implements Scope {
     private Clause clause = Clause.VALUES;
     private long dependencies;
     private @Nullable TableColumn deferredColumn;
-private BitSet boundSlots = new BitSet();
+    private BitSet boundSlots = new BitSet();
 
     /** The result of a binding step and the {@link Dependencies} that it recorded. */
     record Tracked<T>(T value, long dependencies) {}
@@ -87,11 +88,17 @@ private BitSet boundSlots = new BitSet();
     }
 
     /** While {@code column} is set, its uses are not recorded as reads. The caller is responsible for that. */
-final void setDeferredColumn(@Nullable TableColumn column) { deferredColumn = column; }
+    final void setDeferredColumn(@Nullable TableColumn column) {
+        deferredColumn = column;
+    }
 
-/** Returns the slots of the columns that were bound since the previous call. */
-@CanIgnoreReturnValue
-final BitSet takeBoundSlots() { BitSet slots = boundSlots; boundSlots = new BitSet(); return slots; }
+    /** Returns the slots of the columns that were bound since the previous call. */
+    @CanIgnoreReturnValue
+    final BitSet takeBoundSlots() {
+        BitSet slots = boundSlots;
+        boundSlots = new BitSet();
+        return slots;
+    }
 
     final void addDependencies(long added) {
         dependencies |= added;
@@ -175,9 +182,12 @@ final BitSet takeBoundSlots() { BitSet slots = boundSlots; boundSlots = new BitS
     }
 
     Expression bindColumn(TableColumn column) {
-        if (!column.equals(deferredColumn)) { column.markRead(); }
+        if (!column.equals(deferredColumn)) {
+            column.markRead();
+        }
         queries.markDependencies(this, column.table().getMask());
-        RowValue value = column.toValue(); boundSlots.set(value.index());
+        RowValue value = column.toValue();
+        boundSlots.set(value.index());
         // Unlike a plain column, a derived expression is rounded where it is grouped or returned.
         return getState().getUnroundedSlots().get(value.index())
                 ? Derivation.of(value.type()).withInheritedNullability().build(List.of(value), value::evaluate)

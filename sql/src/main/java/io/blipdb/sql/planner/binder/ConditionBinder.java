@@ -1,23 +1,23 @@
 package io.blipdb.sql.planner.binder;
 
-import io.blipdb.sql.parser.tree.ExpressionNodes;
-import java.util.BitSet;
-import io.blipdb.sql.planner.optimizer.JoinGroup;
-import java.util.IdentityHashMap;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.parser.tree.LogicalOperator;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.planner.optimizer.Conjunct;
+import io.blipdb.sql.planner.optimizer.JoinGroup;
 import io.blipdb.sql.planner.optimizer.Restriction;
 import io.blipdb.sql.planner.optimizer.TableColumn;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a WHERE or ON condition into conjuncts, and derives from each what an index or a hash join can use. */
 final class ConditionBinder {
     private final BlockScope scope;
-private final IdentityHashMap<Conjunct, BitSet> slotsByConjunct = new IdentityHashMap<>();
+    private final IdentityHashMap<Conjunct, BitSet> slotsByConjunct = new IdentityHashMap<>();
 
     ConditionBinder(BlockScope scope) {
         this.scope = scope;
@@ -29,10 +29,13 @@ private final IdentityHashMap<Conjunct, BitSet> slotsByConjunct = new IdentityHa
             return;
         }
         TableColumn tested = findTestedColumn(node);
-        scope.setDeferredColumn(tested); scope.takeBoundSlots();
+        scope.setDeferredColumn(tested);
+        scope.takeBoundSlots();
         Conjunct conjunct = bindConjunct(node);
         scope.setDeferredColumn(null);
-if (!ExpressionNodes.containsMatch(node, SubqueryBinder::isSubquery)) { slotsByConjunct.put(conjunct, scope.takeBoundSlots()); }
+        if (!ExpressionNodes.containsMatch(node, SubqueryBinder::isSubquery)) {
+            slotsByConjunct.put(conjunct, scope.takeBoundSlots());
+        }
         if (tested != null) {
             tested.table().getRelation().markColumnTested(tested.position(), conjunct);
         }
@@ -40,9 +43,11 @@ if (!ExpressionNodes.containsMatch(node, SubqueryBinder::isSubquery)) { slotsByC
     }
 
     /** Offers the conjuncts of the complete {@code joins} to its views and derived tables. */
-void offerConditions(JoinGroup joins) { joins.offerConditions(slotsByConjunct); }
+    void offerConditions(JoinGroup joins) {
+        joins.offerConditions(slotsByConjunct);
+    }
 
-private Conjunct bindConjunct(ExpressionNode node) {
+    private Conjunct bindConjunct(ExpressionNode node) {
         Conjunct.Operand condition = scope.bindOperand(node);
         Conjunct.Equality equality = null;
         if (node

@@ -73,7 +73,8 @@ final class FromBinder {
         if (where != null) {
             scope.setClause(Clause.WHERE);
             conditions.addConjuncts(where, joins.conjuncts());
-        } conditions.offerConditions(joins);
+        }
+        conditions.offerConditions(joins);
     }
 
     /** Makes the inner joins follow the order in which their tables are written. */

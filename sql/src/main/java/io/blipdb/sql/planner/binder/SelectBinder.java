@@ -55,7 +55,8 @@ final class SelectBinder {
             from.getTables().forEach(SourceTable::markOuterJoined);
         }
         scope.getWindows().addNamedWindows(select.windows());
-        scope.bindItems(scope.getState().roundsResultsOf(select), scope.getState().isDerivedTable(select));
+        scope.bindItems(
+                scope.getState().roundsResultsOf(select), scope.getState().isDerivedTable(select));
         scope.setClause(Clause.HAVING);
         groups.setExpressionNumber(1);
         List<Expression> having = select.having() == null ? List.of() : List.of(scope.bindExpression(select.having()));
@@ -82,7 +83,9 @@ final class SelectBinder {
             items.getOutputs().forEach(output -> output.requireValue(OutputColumn.Stage.BEFORE_SORT));
         }
         List<SortKey> order = new ArrayList<>(bindOrder(query.orderBy(), distinct));
-if (groups.isGrouped()) { joins.getAllTables().forEach(table -> table.getRelation().discardOrder()); }
+        if (groups.isGrouped()) {
+            joins.getAllTables().forEach(table -> table.getRelation().discardOrder());
+        }
         List<Integer> keyOutputs = groups.getKeyNodes().stream()
                 .map(key -> equivalence.findIndex(items.getNodes(), key))
                 .toList();

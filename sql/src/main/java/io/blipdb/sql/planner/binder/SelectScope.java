@@ -41,13 +41,19 @@ final class SelectScope extends BlockScope {
     }
 
     /** If {@code defersReads}, an item that is a plain column is read only once something uses it. */
-void bindItems(boolean areRounded, boolean defersReads) {
+    void bindItems(boolean areRounded, boolean defersReads) {
         setClause(Clause.SELECT_LIST);
         for (ExpressionNode node : items.getNodes()) {
             groups.setExpressionNumber(items.getOutputs().size() + 1);
             columnsOfCurrentItem.clear();
-            TableColumn deferred = defersReads ? findColumn(node) : null; setDeferredColumn(deferred); Conjunct.Operand bound = bindOperand(node); setDeferredColumn(null);
-            items.addOutput(bound, Set.copyOf(columnsOfCurrentItem), areRounded); if (deferred != null && items.getOutputs().getLast().isComputed()) { deferred.markRead(); }
+            TableColumn deferred = defersReads ? findColumn(node) : null;
+            setDeferredColumn(deferred);
+            Conjunct.Operand bound = bindOperand(node);
+            setDeferredColumn(null);
+            items.addOutput(bound, Set.copyOf(columnsOfCurrentItem), areRounded);
+            if (deferred != null && items.getOutputs().getLast().isComputed()) {
+                deferred.markRead();
+            }
         }
     }
 

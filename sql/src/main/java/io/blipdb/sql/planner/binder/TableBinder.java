@@ -1,6 +1,5 @@
 package io.blipdb.sql.planner.binder;
 
-import java.util.stream.IntStream;
 import com.google.common.collect.Lists;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
@@ -40,6 +39,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds one table of a FROM clause: a base table, system table, view, common table expression or derived table. */
@@ -210,7 +210,7 @@ final class TableBinder {
             return query;
         }
         IntStream.range(0, query.getColumns().size()).forEach(query::markColumnRead);
-Plan plan = query.planAccess(List.of());
+        Plan plan = query.planAccess(List.of());
         return new ComputedRelation(
                 query.getColumns(),
                 plan.rowCount(),

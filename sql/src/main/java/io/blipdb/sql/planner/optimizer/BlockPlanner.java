@@ -119,12 +119,16 @@ final class BlockPlanner {
     }
 
     /** Returns a plan that takes {@code order} from an index instead of sorting, or null if there is none. {@code maximumRowCount} is the estimate of another plan, which may know the conditions better. */
-@Nullable Plan planStreamedBlock(List<ColumnOrder> order, double maximumRowCount) {
+    @Nullable
+    Plan planStreamedBlock(List<ColumnOrder> order, double maximumRowCount) {
         if (!block.windows().isEmpty()) {
             return null;
         }
         Plan rows = groups == null ? joins.planOrderedJoin(order) : groups.planOrderedGroups(order);
-        return rows == null ? null : completePipeline(rows.addOperator(Math.min(rows.rowCount(), maximumRowCount), 0, source -> source), false, true);
+        return rows == null
+                ? null
+                : completePipeline(
+                        rows.addOperator(Math.min(rows.rowCount(), maximumRowCount), 0, source -> source), false, true);
     }
 
     private Plan completePipeline(Plan rows, boolean sorts, boolean stopsEarly) {

@@ -33,15 +33,21 @@ public final class DerivedRelation implements Relation {
     }
 
     @Override
-public void markColumnRead(int position) { query.markColumnRead(position); }
+    public void markColumnRead(int position) {
+        query.markColumnRead(position);
+    }
 
-@Override
-public void offerCondition(Expression condition, BitSet slots) { query.offerCondition(condition, slots); }
+    @Override
+    public void offerCondition(Expression condition, BitSet slots) {
+        query.offerCondition(condition, slots);
+    }
 
-@Override
-public void discardOrder() { query.discardOrder(); }
+    @Override
+    public void discardOrder() {
+        query.discardOrder();
+    }
 
-@Override
+    @Override
     public Plan planAccess(List<Restriction> restrictions) {
         boolean pushesDown = plans.size() < MAXIMUM_PLAN_COUNT || plans.containsKey(restrictions);
         return plans.computeIfAbsent(

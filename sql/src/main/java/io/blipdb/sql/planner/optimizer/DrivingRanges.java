@@ -1,7 +1,7 @@
 package io.blipdb.sql.planner.optimizer;
 
-import io.blipdb.sql.executor.operator.AdaptiveChoice;
 import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.operator.AdaptiveChoice;
 import io.blipdb.sql.executor.scan.RangeSizeChoice;
 import java.util.List;
 
@@ -17,16 +17,21 @@ record DrivingRanges(List<IndexPath> paths, double expectedEntryCount) {
     }
 
     /** Returns the cost of hashing the rows of {@code plan}, in lookups of {@code lookupCost}. */
-static AdaptiveChoice.SetUpCost createSetUpCost(Plan plan, RowSource source, double lookupCost) {
- List<RangeSizeChoice.Alternative> bounds = plan.drivers().stream()
-   .map(driver -> driver.createAlternative(source, plan.cost() + plan.rowCount() * Costs.HASH_INSERTION, driver.getAddedFetchCost())).toList();
- return (runCount, frame, context) -> bounds.stream().anyMatch(bound -> bound.isCheaperThan(runCount * lookupCost, frame, context));
-}
+    static AdaptiveChoice.SetUpCost createSetUpCost(Plan plan, RowSource source, double lookupCost) {
+        List<RangeSizeChoice.Alternative> bounds = plan.drivers().stream()
+                .map(driver -> driver.createAlternative(
+                        source, plan.cost() + plan.rowCount() * Costs.HASH_INSERTION, driver.getAddedFetchCost()))
+                .toList();
+        return (runCount, frame, context) ->
+                bounds.stream().anyMatch(bound -> bound.isCheaperThan(runCount * lookupCost, frame, context));
+    }
 
-/** Returns what {@link Costs#ROW_FETCH} omits of the time that each entry takes. */
-double getAddedFetchCost() { return fetchesRows() ? Costs.POINT_READ * Costs.LOOKUP_DISCOUNT : 0; }
+    /** Returns what {@link Costs#ROW_FETCH} omits of the time that each entry takes. */
+    double getAddedFetchCost() {
+        return fetchesRows() ? Costs.POINT_READ * Costs.LOOKUP_DISCOUNT : 0;
+    }
 
-boolean fetchesRows() {
+    boolean fetchesRows() {
         return paths.stream().anyMatch(IndexPath::fetchesRow);
     }
 

@@ -38,10 +38,7 @@ final class IndexPath {
         this.layout = layout;
         this.index = layout.getIndex();
         this.key = IndexKey.of(relation, layout);
-        this.estimator = new RangeEstimator(
-                relation.getStatistics(),
-                layout,
-                key.createRanges(restriction));
+        this.estimator = new RangeEstimator(relation.getStatistics(), layout, key.createRanges(restriction));
         // A key filter pays if it saves row fetches or allows seeks.
         this.ranges = index.isPrimary() && !isSkipScan() ? estimator.ranges().withoutFilter() : estimator.ranges();
         this.patterns = ranges.patterns();

@@ -1,11 +1,11 @@
 package io.blipdb.sql.planner.optimizer;
 
-import java.util.Map;
 import com.google.common.collect.Lists;
 import io.blipdb.sql.expression.Expression;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 
 /** Tables that are inner-joined in any order, the groups that are left-joined to them, and the conditions on both. */
@@ -54,30 +54,32 @@ public record JoinGroup(List<SourceTable> tables, List<JoinGroup> outerJoins, Li
     }
 
     /** Evaluates an enclosing query's {@code condition} on {@code slots} before the last join, if that is possible. */
-void addEarlyCondition(Expression condition, BitSet slots) {
- for (SourceTable table : tables) {
-  List<Integer> tableSlots = Lists.transform(table.getRelation().getColumns(), RelationColumn::slot);
-  if (slots.stream().allMatch(tableSlots::contains)) {
-   table.getRelation().offerCondition(condition, slots);
-   if (getTableMask() != table.getMask()) { conjuncts.add(new Conjunct(condition, table.getMask(), Restriction.NONE, null, false)); }
-  }
- }
-}
+    void addEarlyCondition(Expression condition, BitSet slots) {
+        for (SourceTable table : tables) {
+            List<Integer> tableSlots = Lists.transform(table.getRelation().getColumns(), RelationColumn::slot);
+            if (slots.stream().allMatch(tableSlots::contains)) {
+                table.getRelation().offerCondition(condition, slots);
+                if (getTableMask() != table.getMask()) {
+                    conjuncts.add(new Conjunct(condition, table.getMask(), Restriction.NONE, null, false));
+                }
+            }
+        }
+    }
 
-/** Offers each conjunct on a single table to that table. {@code slotsByConjunct} omits those that must not be repeated. */
-public void offerConditions(Map<Conjunct, BitSet> slotsByConjunct) {
- for (Conjunct conjunct : conjuncts) {
-  BitSet slots = slotsByConjunct.get(conjunct);
-  for (SourceTable table : tables) {
-   if (slots != null && conjunct.condition() != null && conjunct.dependencies() == table.getMask()) {
-    table.getRelation().offerCondition(conjunct.condition(), slots);
-   }
-  }
- }
- outerJoins.forEach(group -> group.offerConditions(slotsByConjunct));
-}
+    /** Offers each conjunct on a single table to that table. {@code slotsByConjunct} omits those that must not be repeated. */
+    public void offerConditions(Map<Conjunct, BitSet> slotsByConjunct) {
+        for (Conjunct conjunct : conjuncts) {
+            BitSet slots = slotsByConjunct.get(conjunct);
+            for (SourceTable table : tables) {
+                if (slots != null && conjunct.condition() != null && conjunct.dependencies() == table.getMask()) {
+                    table.getRelation().offerCondition(conjunct.condition(), slots);
+                }
+            }
+        }
+        outerJoins.forEach(group -> group.offerConditions(slotsByConjunct));
+    }
 
-/** Returns a copy in which an outer join is an inner join if a condition rejects its NULL-extended rows. */
+    /** Returns a copy in which an outer join is an inner join if a condition rejects its NULL-extended rows. */
     JoinGroup simplifyOuterJoins(List<Conjunct> additionalConjuncts) {
         JoinGroup simplified = new JoinGroup();
         simplified.addAll(this);

@@ -44,14 +44,17 @@ public final class OutputColumn {
 
     /** Returns the item's value, which is then computed no later than {@code latestStage}. */
     public RowValue requireValue(Stage latestStage) {
-        stage = Comparators.min(stage, latestStage); markRead();
+        stage = Comparators.min(stage, latestStage);
+        markRead();
         return column.toValue();
     }
 
     /** Records the read of a plain column, which the query of a derived table defers until the item is used. */
-void markRead() { getEqualColumns().forEach(TableColumn::markRead); }
+    void markRead() {
+        getEqualColumns().forEach(TableColumn::markRead);
+    }
 
-public boolean isComputed() {
+    public boolean isComputed() {
         return !(expression instanceof RowValue value && value.index() == column.slot());
     }
 

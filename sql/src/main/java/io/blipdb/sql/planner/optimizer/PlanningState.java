@@ -27,7 +27,7 @@ public final class PlanningState {
     private final Explanation explanation = new Explanation();
     private final Set<QueryBody> unroundedBlocks = Sets.newIdentityHashSet();
     private final Set<QueryBody> derivedTables = Sets.newIdentityHashSet();
-private final BitSet unroundedSlots = new BitSet();
+    private final BitSet unroundedSlots = new BitSet();
     private final IdentityHashMap<KeyCondition, KeySubquery> subqueries = new IdentityHashMap<>();
     private int frameSize;
     private int tableCount;
@@ -110,12 +110,17 @@ private final BitSet unroundedSlots = new BitSet();
     }
 
     /** Declares that {@code query} is used as a table, whose reader calls {@link Relation#markColumnRead}. */
-public void addDerivedTable(Query query) { derivedTables.add(query.body()); disableRoundingIfMerged(query); }
+    public void addDerivedTable(Query query) {
+        derivedTables.add(query.body());
+        disableRoundingIfMerged(query);
+    }
 
-public boolean isDerivedTable(QueryBody block) { return derivedTables.contains(block); }
+    public boolean isDerivedTable(QueryBody block) {
+        return derivedTables.contains(block);
+    }
 
-/** Disables rounding for a derived table or view that MySQL merges into its parent instead of materializing it. */
-private void disableRoundingIfMerged(Query query) {
+    /** Disables rounding for a derived table or view that MySQL merges into its parent instead of materializing it. */
+    private void disableRoundingIfMerged(Query query) {
         if (query.limit() == null
                 && query.body() instanceof QueryBody.Select select
                 && !select.from().isEmpty()

@@ -36,20 +36,30 @@ public record QueryBlock(
     }
 
     @Override
-public void markColumnRead(int position) { outputs.get(position).markRead(); }
+    public void markColumnRead(int position) {
+        outputs.get(position).markRead();
+    }
 
-/** The condition is evaluated twice, which pays if it saves the lookups of a join. */
-@Override
-public void offerCondition(Expression condition, BitSet slots) {
- if (returnsJoinedRows()) { joins.addEarlyCondition(condition, slots); }
-}
+    /** The condition is evaluated twice, which pays if it saves the lookups of a join. */
+    @Override
+    public void offerCondition(Expression condition, BitSet slots) {
+        if (returnsJoinedRows()) {
+            joins.addEarlyCondition(condition, slots);
+        }
+    }
 
-@Override
-public void discardOrder() { if (returnsJoinedRows() && !order.isEmpty()) { order.clear(); } }
+    @Override
+    public void discardOrder() {
+        if (returnsJoinedRows() && !order.isEmpty()) {
+            order.clear();
+        }
+    }
 
-private boolean returnsJoinedRows() { return grouping == null && having.isEmpty() && windows.isEmpty() && !distinct && limit == null; }
+    private boolean returnsJoinedRows() {
+        return grouping == null && having.isEmpty() && windows.isEmpty() && !distinct && limit == null;
+    }
 
-@Override
+    @Override
     public Plan planAccess(List<Restriction> restrictions) {
         List<Conjunct> pushed = pushDownRestrictions(restrictions);
         return new BlockPlanner(this, pushed)
@@ -61,7 +71,8 @@ private boolean returnsJoinedRows() { return grouping == null && having.isEmpty(
     public @Nullable Plan planOrderedAccess(List<Restriction> restrictions, List<ColumnOrder> requiredOrder) {
         return limit != null
                 ? null
-                : new BlockPlanner(this, pushDownRestrictions(restrictions)).planStreamedBlock(requiredOrder, Double.MAX_VALUE);
+                : new BlockPlanner(this, pushDownRestrictions(restrictions))
+                        .planStreamedBlock(requiredOrder, Double.MAX_VALUE);
     }
 
     /** Translates the restrictions of an enclosing block, as far as they can be applied before grouping and LIMIT. */

@@ -16,9 +16,7 @@ record RangeEstimator(TableStatistics statistics, IndexLayout layout, KeyRanges 
     private static final double SKIPPED_GROUP_COST = 2 * Costs.SEEK;
 
     boolean isUniqueLookup(KeyRanges.Pattern pattern) {
-        return ranges.unique()
-                && pattern.points().size() == ranges.parts().size()
-                && !matchesNull(pattern);
+        return ranges.unique() && pattern.points().size() == ranges.parts().size() && !matchesNull(pattern);
     }
 
     /** Returns the filter if the groups that it applies to are large enough to seek in them, and otherwise null. */
@@ -65,13 +63,20 @@ record RangeEstimator(TableStatistics statistics, IndexLayout layout, KeyRanges 
     boolean hasUnpredictableSize() {
         return ranges.patterns().stream()
                 .anyMatch(pattern -> !isUniqueLookup(pattern)
-                        && statistics.estimateRowsPerFrequentPrefix(layout, pattern.points().size(), matchesNull(pattern)) > PREDICTABLE_ROW_COUNT); }
+                        && statistics.estimateRowsPerFrequentPrefix(
+                                        layout, pattern.points().size(), matchesNull(pattern))
+                                > PREDICTABLE_ROW_COUNT);
+    }
 
-private static boolean matchesNull(KeyRanges.Pattern pattern) { return !pattern.points().stream().allMatch(PointCondition::rejectsNull); }
+    private static boolean matchesNull(KeyRanges.Pattern pattern) {
+        return !pattern.points().stream().allMatch(PointCondition::rejectsNull);
+    }
 
-private double estimateRowsPerRange(KeyRanges.Pattern pattern, int partCount) {
- return matchesNull(pattern) ? statistics.estimateRowsPerFrequentPrefix(layout, partCount, true) : estimateGroupSize(partCount);
-}
+    private double estimateRowsPerRange(KeyRanges.Pattern pattern, int partCount) {
+        return matchesNull(pattern)
+                ? statistics.estimateRowsPerFrequentPrefix(layout, partCount, true)
+                : estimateGroupSize(partCount);
+    }
 
     /** Returns the number of entries that {@code selection} admits for each value of the first {@code partCount} parts. */
     private double estimateRowCount(KeyRanges selection, int partCount) {

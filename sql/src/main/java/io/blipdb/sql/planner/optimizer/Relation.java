@@ -33,12 +33,12 @@ public interface Relation {
     }
 
     /** Offers a condition on the columns in {@code slots}, which the caller enforces. Plans may omit the rows that fail it. */
-default void offerCondition(Expression condition, BitSet slots) {}
+    default void offerCondition(Expression condition, BitSet slots) {}
 
-/** Declares that the order of the rows does not matter. */
-default void discardOrder() {}
+    /** Declares that the order of the rows does not matter. */
+    default void discardOrder() {}
 
-/** Adds the frame slots that make up a row to {@code slots}. */
+    /** Adds the frame slots that make up a row to {@code slots}. */
     default void collectSlots(BitSet slots) {
         getColumns().forEach(column -> slots.set(column.slot()));
     }

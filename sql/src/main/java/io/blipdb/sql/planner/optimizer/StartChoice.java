@@ -12,8 +12,6 @@ final class StartChoice {
     /** A range of up to 256 entries is preferred to a scan of a small table, which would certify all its rows. */
     private static final double MINIMUM_SCAN_COST = 256 * Costs.SEEK;
 
-    
-
     private static final int MAXIMUM_COUNTED_PLAN_COUNT = 8;
 
     private final Explanation explanation;

@@ -154,12 +154,16 @@ public final class StoredRelation implements Relation {
         return createSelector().chooseOrderedAccess(restrictions, order);
     }
 
-    TableStatistics getStatistics() { return TableStatistics.of(table, state.getContext().getTransactionManager()); }
+    TableStatistics getStatistics() {
+        return TableStatistics.of(table, state.getContext().getTransactionManager());
+    }
 
-/** Returns whether the column in {@code slot} alone is the primary key. */
-boolean isPrimaryKey(int slot) { return table.getPrimaryIndex().getColumnPositions().equals(List.of(slot - frameOffset)); }
+    /** Returns whether the column in {@code slot} alone is the primary key. */
+    boolean isPrimaryKey(int slot) {
+        return table.getPrimaryIndex().getColumnPositions().equals(List.of(slot - frameOffset));
+    }
 
-IndexSelector createSelector() {
+    IndexSelector createSelector() {
         return new IndexSelector(this, usableIndexes);
     }
 }

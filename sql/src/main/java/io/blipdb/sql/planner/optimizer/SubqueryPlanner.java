@@ -98,7 +98,12 @@ public final class SubqueryPlanner {
                     retainedSource.get(), columns, operands, FrameSlots.ofColumns(List.of()), state.allocateSlot());
             double hashingCost = plan.cost() + plan.rowCount() * Costs.HASH_INSERTION;
             matches = lookup.cost() < plan.cost()
-                    ? new AdaptiveChoice(matches, hashed, Math.round(hashingCost / lookup.cost()), DrivingRanges.createSetUpCost(plan, hashed, lookup.cost()), state.allocateSlot())
+                    ? new AdaptiveChoice(
+                            matches,
+                            hashed,
+                            Math.round(hashingCost / lookup.cost()),
+                            DrivingRanges.createSetUpCost(plan, hashed, lookup.cost()),
+                            state.allocateSlot())
                     : hashed;
         }
         List<Expression> nullTests = columns.stream()

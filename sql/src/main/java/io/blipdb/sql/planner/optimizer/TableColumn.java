@@ -48,9 +48,11 @@ public record TableColumn(SourceTable table, int position) {
         return getVisibility() == Column.Visibility.VISIBLE;
     }
 
-    public void markRead() { table.getRelation().markColumnRead(position); }
+    public void markRead() {
+        table.getRelation().markColumnRead(position);
+    }
 
-public RowValue toValue() {
+    public RowValue toValue() {
         RowValue value = table.getRelation().getColumns().get(position).toValue();
         return table.isOuterJoined() ? new RowValue(value.index(), value.type(), true) : value;
     }

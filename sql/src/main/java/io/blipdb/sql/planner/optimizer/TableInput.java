@@ -1,11 +1,11 @@
 package io.blipdb.sql.planner.optimizer;
 
-import io.blipdb.sql.expression.RowValue;
 import com.google.common.collect.Lists;
 import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.operator.AdaptiveChoice;
 import io.blipdb.sql.executor.operator.HashLookup;
+import io.blipdb.sql.expression.RowValue;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,18 +20,19 @@ final class TableInput implements JoinInput {
     private static final double MAXIMUM_OPTIONAL_HASH_ROW_COUNT = 2_000_000;
 
     /** Below this number of rows, the seek dominates the cost of a lookup. */
-private static final double MINIMUM_LIMITED_FAN_OUT = 50;
+    private static final double MINIMUM_LIMITED_FAN_OUT = 50;
 
-private final PlanningState state;
+    private final PlanningState state;
     private final SourceTable table;
     private final Relation relation;
-private final List<SourceTable> groupTables;
+    private final List<SourceTable> groupTables;
     private final List<Conjunct> conjuncts;
     private final BitSet slots = new BitSet();
     private final long relevantDependencies;
     private final Map<Long, Plan> directPlans = new HashMap<>();
 
-    TableInput(PlanningState state, SourceTable table, JoinGroup group) { this.groupTables = group.tables();
+    TableInput(PlanningState state, SourceTable table, JoinGroup group) {
+        this.groupTables = group.tables();
         this.state = state;
         this.table = table;
         this.relation = table.getRelation();
@@ -98,7 +99,12 @@ private final List<SourceTable> groupTables;
                     findConjuncts(available).stream()
                             .filter(conjunct -> conjunct.dependencies() != table.getMask())
                             .toList());
-            return new AdaptiveChoice(unbuffered, buffered, directRunCount, DrivingRanges.createSetUpCost(build, buffered, lookupCost * discount), state.allocateSlot());
+            return new AdaptiveChoice(
+                    unbuffered,
+                    buffered,
+                    directRunCount,
+                    DrivingRanges.createSetUpCost(build, buffered, lookupCost * discount),
+                    state.allocateSlot());
         });
     }
 
@@ -158,22 +164,29 @@ private final List<SourceTable> groupTables;
     }
 
     /** On average, a lookup by the primary key of another table finds no more rows than the ratio of the tables' sizes. */
-private Plan limitFanOut(Plan access, long available) {
- IndexPath path = access.drivingPath();
- if (path == null || !path.isRestricted() || !(relation instanceof StoredRelation child)) { return access; }
- for (Conjunct.Equality key : findHashKeys(available)) {
-  if (key.left().expression() instanceof RowValue column && column.index() == path.getKey().slots().getFirst() && key.right().expression() instanceof RowValue value) {
-   for (SourceTable other : groupTables) {
-    if (other.getRelation() instanceof StoredRelation parent && parent.isPrimaryKey(value.index())) {
-     return access.stopAfter(Math.max(MINIMUM_LIMITED_FAN_OUT, child.getStatistics().getRowCount() / parent.getStatistics().getRowCount()));
+    private Plan limitFanOut(Plan access, long available) {
+        IndexPath path = access.drivingPath();
+        if (path == null || !path.isRestricted() || !(relation instanceof StoredRelation child)) {
+            return access;
+        }
+        for (Conjunct.Equality key : findHashKeys(available)) {
+            if (key.left().expression() instanceof RowValue column
+                    && column.index() == path.getKey().slots().getFirst()
+                    && key.right().expression() instanceof RowValue value) {
+                for (SourceTable other : groupTables) {
+                    if (other.getRelation() instanceof StoredRelation parent && parent.isPrimaryKey(value.index())) {
+                        return access.stopAfter(Math.max(
+                                MINIMUM_LIMITED_FAN_OUT,
+                                child.getStatistics().getRowCount()
+                                        / parent.getStatistics().getRowCount()));
+                    }
+                }
+            }
+        }
+        return access;
     }
-   }
-  }
- }
- return access;
-}
 
-private double estimateMatchCount(Plan access, long available) {
+    private double estimateMatchCount(Plan access, long available) {
         return Math.max(
                 0.5,
                 streamUnusedRestrictions(access, available)

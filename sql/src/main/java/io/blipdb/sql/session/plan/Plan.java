@@ -27,6 +27,7 @@ public record Plan(
         long timeoutHintMillis,
         long catalogVersion,
         long expiryNanos,
+        WorkHistory workHistory,
         @Nullable PlanDependencies dependencies) {
 
     /** Returns a copy with the version of {@code catalog}, or null if the statement has to be planned for it. */
@@ -46,6 +47,7 @@ public record Plan(
                 timeoutHintMillis,
                 catalog.getVersion(),
                 expiryNanos,
+                workHistory,
                 dependencies);
     }
 

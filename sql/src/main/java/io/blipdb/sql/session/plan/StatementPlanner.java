@@ -76,6 +76,7 @@ public final class StatementPlanner {
                         : 0,
                 request.catalog().getVersion(),
                 request.nowNanos() + (isReusable ? chooseLifetimeNanos() : 0),
+                new WorkHistory(),
                 syntax instanceof Query || syntax instanceof WriteStatement ? context.getDependencies() : null);
     }
 

@@ -1,0 +1,24 @@
+package io.blipdb.sql.session.plan;
+
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Predicts whether a plan will exceed the event loop's budget, so that it need not be executed twice. Thread-safe. */
+public final class WorkHistory {
+    /** More than one, so that an occasional long execution does not make short ones wait for a worker. */
+    private static final int PREDICTING_EXECUTION_COUNT = 3;
+
+    private final AtomicInteger consecutiveLongCount = new AtomicInteger();
+
+    public boolean predictsLongExecution() {
+        return consecutiveLongCount.get() >= PREDICTING_EXECUTION_COUNT;
+    }
+
+    /** Writes only on a change, so that the event loops share the cache line of a short statement. */
+    public void recordExecution(boolean isLong) {
+        int count = consecutiveLongCount.get();
+        int newCount = isLong ? Math.min(count + 1, PREDICTING_EXECUTION_COUNT) : 0;
+        if (newCount != count) {
+            consecutiveLongCount.set(newCount);
+        }
+    }
+}
