@@ -50,7 +50,8 @@ final class TableStatistics {
 
     private TableStatistics(int primaryKeyspaceId, TransactionManager manager) {
         this.manager = manager;
-        this.rowCount = Math.max(MINIMUM_ROW_COUNT, estimateKeyCount(Keys.getKeyspaceStart(primaryKeyspaceId)));
+        this.rowCount =
+                Math.max(MINIMUM_ROW_COUNT, (double) estimateKeyCount(Keys.getKeyspaceStart(primaryKeyspaceId)));
     }
 
     static TableStatistics of(Table table, TransactionManager manager) {
