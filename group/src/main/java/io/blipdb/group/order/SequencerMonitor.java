@@ -94,14 +94,16 @@ public final class SequencerMonitor {
 
     /**
      * The transport sees every packet and combines all members' reports, so it finds a failure long before heartbeats
-     * do. An echo after the loss overrules the transport.
+     * do. An echo after the loss overrules the transport. So does a recent pause of this member: if most members pause, the cluster is overloaded, and a successor would do no better.
      */
     private boolean hasLostRoute(Peer owner) {
         if (context.messenger().isReachable(owner.getId())) {
             reachableNanos = clock.getNowNanos();
         }
         long delayNanos = (context.timeouts().handoverNanos() / UNREACHABLE_TIMEOUT_DIVISOR) << (2 * recentEpochCount);
-        return confirmedNanos <= reachableNanos && clock.hasElapsed(reachableNanos, delayNanos);
+        boolean hasPausedRecently =
+                clock.hasPausedSince(clock.getNowNanos() - context.timeouts().contactNanos());
+        return !hasPausedRecently && confirmedNanos <= reachableNanos && clock.hasElapsed(reachableNanos, delayNanos);
     }
 
     /** A needless handover costs milliseconds and a late one its whole delay, so this timeout at most doubles. */

@@ -20,18 +20,21 @@ final class LinkMonitor {
     private static final long PAUSE_NOTICE_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
 
     /** A silence that ends this soon after its timeout is probably jitter of a host or of the network. */
-private static final long BRIEF_STALL_NANOS = MILLISECONDS.toNanos(50);
+    private static final long BRIEF_STALL_NANOS = MILLISECONDS.toNanos(50);
 
-/** After a brief stall. It ends before a sequencer with unstable links resigns. */
-private static final long BRIEF_HOLD_DOWN_NANOS = MILLISECONDS.toNanos(200);
+    /** After a brief stall. It ends before a sequencer with unstable links resigns. */
+    private static final long BRIEF_HOLD_DOWN_NANOS = MILLISECONDS.toNanos(200);
 
-private static final long MIN_HOLD_DOWN_NANOS = MILLISECONDS.toNanos(500);
+    private static final long MIN_HOLD_DOWN_NANOS = MILLISECONDS.toNanos(500);
     private static final long MAX_HOLD_DOWN_NANOS = MILLISECONDS.toNanos(4000);
 
     private final SilenceTimer linkTimer = new SilenceTimer(MIN_LINK_TIMEOUT_NANOS, MAX_LINK_TIMEOUT_NANOS);
     private final SilenceTimer controlTimer = new SilenceTimer(CONNECTION_TIMEOUT_NANOS, CONNECTION_TIMEOUT_NANOS);
     private final SilenceTimer bulkTimer = new SilenceTimer(CONNECTION_TIMEOUT_NANOS, CONNECTION_TIMEOUT_NANOS);
-    private long uptimeNanos; private long stallNanos; private long uptimeBeforeStallNanos; private long holdDownBeforeStallNanos;
+    private long uptimeNanos;
+    private long stallNanos;
+    private long uptimeBeforeStallNanos;
+    private long holdDownBeforeStallNanos;
 
     /** The uptime after which the link is stable again. It doubles while stalls repeat. */
     private long holdDownNanos;
@@ -61,15 +64,23 @@ private static final long MIN_HOLD_DOWN_NANOS = MILLISECONDS.toNanos(500);
         linkTimer.advanceTime(elapsedNanos);
         controlTimer.advanceTime(elapsedNanos);
         bulkTimer.advanceTime(elapsedNanos);
-        if (getState() != LinkState.SILENT) { uptimeNanos += elapsedNanos; return; }
-if (uptimeNanos > 0) {
- wasStableBeforeStall = uptimeNanos >= holdDownNanos;
- uptimeBeforeStallNanos = uptimeNanos; holdDownBeforeStallNanos = holdDownNanos; uptimeNanos = 0; stallNanos = 0;
- holdDownNanos = computeHoldDownNanos(BRIEF_HOLD_DOWN_NANOS, holdDownNanos + MIN_HOLD_DOWN_NANOS);
-}
-if (stallNanos < BRIEF_STALL_NANOS && stallNanos + elapsedNanos >= BRIEF_STALL_NANOS && holdDownNanos > 0) {
- holdDownNanos = computeHoldDownNanos(MIN_HOLD_DOWN_NANOS, 2 * MAX_HOLD_DOWN_NANOS); }
-stallNanos += elapsedNanos; }
+        if (getState() != LinkState.SILENT) {
+            uptimeNanos += elapsedNanos;
+            return;
+        }
+        if (uptimeNanos > 0) {
+            wasStableBeforeStall = uptimeNanos >= holdDownNanos;
+            uptimeBeforeStallNanos = uptimeNanos;
+            holdDownBeforeStallNanos = holdDownNanos;
+            uptimeNanos = 0;
+            stallNanos = 0;
+            holdDownNanos = computeHoldDownNanos(BRIEF_HOLD_DOWN_NANOS, holdDownNanos + MIN_HOLD_DOWN_NANOS);
+        }
+        if (stallNanos < BRIEF_STALL_NANOS && stallNanos + elapsedNanos >= BRIEF_STALL_NANOS && holdDownNanos > 0) {
+            holdDownNanos = computeHoldDownNanos(MIN_HOLD_DOWN_NANOS, 2 * MAX_HOLD_DOWN_NANOS);
+        }
+        stallNanos += elapsedNanos;
+    }
 
     /** Trusts the link as soon as it is heard, because the stall was the whole member's and not this link's. */
     void clearHoldDown() {
@@ -88,10 +99,11 @@ stallNanos += elapsedNanos; }
     }
 
     private long computeHoldDownNanos(long minNanos, long repeatIntervalNanos) {
- boolean isRepeatedStall = uptimeBeforeStallNanos < repeatIntervalNanos;
- return Math.clamp(isRepeatedStall ? 2 * holdDownBeforeStallNanos : 0, minNanos, MAX_HOLD_DOWN_NANOS); }
+        boolean isRepeatedStall = uptimeBeforeStallNanos < repeatIntervalNanos;
+        return Math.clamp(isRepeatedStall ? 2 * holdDownBeforeStallNanos : 0, minNanos, MAX_HOLD_DOWN_NANOS);
+    }
 
-private SilenceTimer getTimer(TrafficClass trafficClass) {
+    private SilenceTimer getTimer(TrafficClass trafficClass) {
         return trafficClass == TrafficClass.CONTROL ? controlTimer : bulkTimer;
     }
 }

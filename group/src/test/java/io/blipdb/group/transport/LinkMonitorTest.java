@@ -51,20 +51,20 @@ class LinkMonitorTest {
     }
 
     @Test
-void briefStallsASecondApartAreHeldDownForLessTimeThanOneOutage() {
- for (int stall = 0; stall < 5; stall++) {
-  assertThat(getStateAfterSilence(60)).isEqualTo(LinkState.SILENT);
-  receiveForMillis(200);
-  assertThat(monitor.getState()).isEqualTo(LinkState.UP);
-  receiveForMillis(800);
- }
+    void briefStallsASecondApartAreHeldDownForLessTimeThanOneOutage() {
+        for (int stall = 0; stall < 5; stall++) {
+            assertThat(getStateAfterSilence(60)).isEqualTo(LinkState.SILENT);
+            receiveForMillis(200);
+            assertThat(monitor.getState()).isEqualTo(LinkState.UP);
+            receiveForMillis(800);
+        }
 
- assertThat(getStateAfterSilence(200)).isEqualTo(LinkState.SILENT);
- receiveForMillis(450);
- assertThat(monitor.getState()).isEqualTo(LinkState.UNSTABLE);
-}
+        assertThat(getStateAfterSilence(200)).isEqualTo(LinkState.SILENT);
+        receiveForMillis(450);
+        assertThat(monitor.getState()).isEqualTo(LinkState.UNSTABLE);
+    }
 
-private void receiveForMillis(int durationMillis) {
+    private void receiveForMillis(int durationMillis) {
         for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += TICK_MILLIS) {
             monitor.recordReceipt(TrafficClass.CONTROL);
             monitor.recordReceipt(TrafficClass.BULK);

@@ -7,6 +7,7 @@ import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import io.blipdb.testkit.simulation.invariant.TransactionRecord;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -165,6 +166,25 @@ class SimulatedBlipTest {
                 test.runForMillis(200);
             }
             test.verifyRecovery();
+        }
+    }
+
+    @Test
+    void shortPausesOfEveryMemberInTurnCauseNoHandover() {
+        try (var test = new ScriptedCluster(5)) {
+            long epoch = test.getStatus().epoch();
+            List<SimulatedNode> nodes = new ArrayList<>(test.getFollowers());
+            nodes.add(test.getSequencer());
+
+            for (int pause = 0; pause < 25; pause++) {
+                Runnable repair = ProcessFaults.pauseNode(nodes.get(pause % nodes.size()));
+                test.runForMillis(70);
+                repair.run();
+                test.runForMillis(130);
+            }
+
+            test.verifyRecovery();
+            assertThat(test.getStatus().epoch()).isEqualTo(epoch);
         }
     }
 
