@@ -137,6 +137,24 @@ class RowLockTest extends ClusterFixture {
     }
 
     @Test
+    void skipLockedReadsBehindManyLockedRowsRunFewAtATimeAndAllFindARow() {
+        insertRows(IntStream.range(0, 700).toArray());
+        executeOn(0, transaction -> lockFreeRows(transaction, 600));
+        executeOn(1, transaction -> lockFreeRows(transaction, 1));
+        List<Integer> lockedIds = new ArrayList<>();
+        List<CompletableFuture<Void>> reads = IntStream.range(0, 20)
+                .mapToObj(_ -> cluster.beginTransaction(1, IsolationLevel.SERIALIZABLE))
+                .toList()
+                .stream()
+                .map(buyer -> cluster.startStatement(buyer, _ -> lockedIds.addAll(lockFreeRows(buyer, 1))))
+                .toList();
+        assertThat(cluster.sumCounter("row_lock_waits")).isGreaterThan(10);
+        cluster.getScheduler().runUntilIdle();
+        assertThat(reads).allMatch(CompletableFuture::isDone);
+        assertThat(lockedIds).hasSize(20).doesNotHaveDuplicates().allMatch(id -> id > 600);
+    }
+
+    @Test
     void contendedKeyQueuesAcrossNodesAndIsReportedAsHot() {
         makeContended(1);
 
@@ -243,18 +261,21 @@ class RowLockTest extends ClusterFixture {
     }
 
     private static int deleteFirstUnlockedRow(Transaction transaction) {
-        Cursor cursor = transaction.scan(
-                createKey(0), createKey(9), false, ColumnMask.ALL, LockMode.EXCLUSIVE, LockWaitPolicy.SKIP_LOCKED);
-        List<byte[]> keys = listIds(cursor).stream().map(Rows::createKey).toList();
-        RowReservation reservation = transaction.beginReservation(1, LockMode.EXCLUSIVE);
-        keys.forEach(reservation::offerKey);
+        int id = lockFreeRows(transaction, 1).getFirst();
+        transaction.delete(createKey(id));
+        return id;
+    }
+
+    private static List<Integer> lockFreeRows(Transaction transaction, int rowCount) {
+        List<Integer> ids = listIds(transaction.scan(
+                createKey(0), createKey(700), false, ColumnMask.ALL, LockMode.EXCLUSIVE, LockWaitPolicy.SKIP_LOCKED));
+        RowReservation reservation = transaction.beginReservation(rowCount, LockMode.EXCLUSIVE);
+        ids.stream().map(Rows::createKey).forEach(reservation::offerKey);
         reservation.complete();
-        byte[] lockedKey = keys.stream()
-                .filter(key -> transaction.lockRow(key, LockMode.EXCLUSIVE, LockWaitPolicy.SKIP_LOCKED))
-                .findFirst()
-                .orElseThrow();
-        transaction.delete(lockedKey);
-        return getId(lockedKey);
+        return ids.stream()
+                .filter(id -> transaction.lockRow(createKey(id), LockMode.EXCLUSIVE, LockWaitPolicy.SKIP_LOCKED))
+                .limit(rowCount)
+                .toList();
     }
 
     private void makeContended(int id) {

@@ -43,6 +43,7 @@ public final class LockManager {
     }
 
     private final LockTable<LockOwner> table = new LockTable<>();
+    private final ReservationPermits permits = new ReservationPermits();
     private final Set<LockOwner> waitingOwners = new LinkedHashSet<>();
 
     /** By predecessor id. The apply thread looks up every writeset, without the monitor. */
@@ -108,6 +109,7 @@ public final class LockManager {
     /** Cancels a wait that the previous statement has abandoned, and forgets which keys were denied to it. */
     public synchronized void resetStatement(LockOwner owner, CompletionBatch completions) {
         cancelWait(owner, "The lock wait was cancelled", completions);
+releasePermit(owner, completions);
         ClusterLease lease = client.findLease(owner.getId());
         if (lease != null) {
             lease.clearDeniedKeys();
@@ -117,12 +119,26 @@ public final class LockManager {
     /** Ends the transaction of {@code owner}. {@code commitSeqno} is 0 unless it has committed and is applied. */
     public synchronized void releaseAll(LockOwner owner, long commitSeqno, CompletionBatch completions) {
         cancelWait(owner, "The transaction was closed during a lock wait", completions);
+releasePermit(owner, completions);
         client.releaseLease(owner, commitSeqno);
         table.releaseAll(owner, granted -> endWait(granted, null, completions));
     }
 
     synchronized boolean isServerAvailable() {
         return client.isAvailable();
+    }
+
+    /** Returns once {@code owner} holds one of {@code permitCount} {@link ReservationPermits}, or else restarts. */
+    synchronized void acquirePermit(LockOwner owner, int permitCount) {
+        if (!permits.acquirePermit(owner, permitCount, ticker.read())) {
+            throw startWait(owner, Counter.ROW_LOCK_WAITS);
+        }
+    }
+
+    synchronized void releasePermit(LockOwner owner, CompletionBatch completions) {
+        if (!permits.isUnused()) {
+            permits.releasePermit(owner, ticker.read(), granted -> endWait(granted, null, completions));
+        }
     }
 
     synchronized int getDeniedCount(LockOwner owner) {
@@ -199,6 +215,7 @@ public final class LockManager {
     private void applyReply(ClusterLease lease, LockMessage.Reply reply, CompletionBatch completions) {
         LockMessage.Request request = requireNonNull(lease.getPendingRequest());
         lease.recordReply(reply, ticker.read());
+releasePermit(lease.getOwner(), completions);
         if (reply.outcome() == LockMessage.Outcome.DEADLOCK) {
             endWait(lease.getOwner(), recordDeadlock(), completions);
             return;
@@ -223,6 +240,7 @@ public final class LockManager {
 
     synchronized void onTick(long nowNanos, CompletionBatch completions) {
         client.onTick(nowNanos).forEach(owner -> endWait(owner, null, completions));
+permits.onTick(nowNanos, granted -> endWait(granted, null, completions));
         conditionalGrants.values().removeIf(grant -> client.findAwaitingLease(grant) == null);
         for (LockOwner owner : List.copyOf(waitingOwners)) {
             if (!appliedState.isPrimary()) {
@@ -259,6 +277,7 @@ public final class LockManager {
     }
 
     private void failWait(LockOwner owner, TransactionException failure, CompletionBatch completions) {
+releasePermit(owner, completions);
         if (owner.isQueued()) {
             table.cancelWait(owner, granted -> endWait(granted, null, completions));
         } else {

@@ -1,5 +1,6 @@
 package io.blipdb.replication.lock;
 
+import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.RowKey;
 import io.blipdb.replication.RowReservation;
 import io.blipdb.replication.snapshot.AppliedState;
@@ -15,6 +16,14 @@ public final class RowReserver {
     private static final int MIN_SPARE_COUNT = 8;
     private static final int MAX_REQUEST_BYTES = 64 << 10;
 
+    /** Bounds the locked rows that the concurrent reads of one node pass over. */
+    private static final int MAX_SKIPPED_ROW_COUNT = 4096;
+
+    private static final int MIN_PERMIT_COUNT = 4;
+
+    /** Reads that pass over fewer rows need no permit. */
+    private static final int MIN_LIMITED_DENIED_COUNT = 16;
+
     private final LockManager locks;
     private final AppliedState appliedState;
 
@@ -24,6 +33,14 @@ public final class RowReserver {
     RowReserver(LockManager locks, AppliedState appliedState) {
         this.locks = locks;
         this.appliedState = appliedState;
+    }
+
+    /** Precedes the first reservation of a statement, which it may restart. See {@link ReservationPermits}. */
+    public void acquirePermit(LockOwner owner) {
+        int deniedCount = expectedDeniedCount.get();
+        if (deniedCount >= MIN_LIMITED_DENIED_COUNT) {
+            locks.acquirePermit(owner, Math.max(MIN_PERMIT_COUNT, MAX_SKIPPED_ROW_COUNT / deniedCount));
+        }
     }
 
     /** Starts to reserve {@code rowCount} rows that no commit after {@code sinceSeqno} has locked. */
@@ -70,6 +87,9 @@ public final class RowReserver {
         public void complete() {
             if (missingCount > 0 && !keys.isEmpty()) {
                 locks.requestAvailableKeys(owner, keys, missingCount, mode, sinceSeqno);
+            }
+            try (var completions = new CompletionBatch()) {
+                locks.releasePermit(owner, completions);
             }
         }
     }

@@ -212,7 +212,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public RowReservation beginReservation(long rowCount, LockMode mode) {
-        return getData().getLocks().beginReservation(rowCount, getLockingKind(mode));
+        return getData().beginReservation(rowCount, getLockingKind(mode));
     }
 
     @Override

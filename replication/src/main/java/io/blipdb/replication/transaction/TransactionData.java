@@ -1,5 +1,6 @@
 package io.blipdb.replication.transaction;
 
+import io.blipdb.replication.RowReservation;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -115,6 +116,17 @@ final class TransactionData {
         recordAccess(access);
         reserveMemory();
         return true;
+    }
+
+    RowReservation beginReservation(long rowCount, AccessKind kind) {
+        try {
+            locks.acquireReservationPermit();
+        } catch (RestartStatementException wait) {
+            // Unless the snapshot can advance, the scan also passes over the rows that were taken during the wait.
+            discardStatement();
+            throw new RestartStatementException(wait.getReadyFuture().thenCompose(_ -> snapshot.tryAdvance(accessLog.getAccessSet())));
+        }
+        return locks.beginReservation(rowCount, kind);
     }
 
     void recordRead(Access access) {

@@ -40,6 +40,7 @@ final class TransactionLocks {
 
     private boolean restartAllowed = true;
     private boolean restarted;
+    private boolean permitRequested;
     private long maxWaitNanos = Long.MAX_VALUE;
     private int advanceCount;
     private long statementStartSeqno;
@@ -77,6 +78,7 @@ final class TransactionLocks {
     void beginStatement() {
         restartAllowed = true;
         restarted = false;
+permitRequested = false;
         advanceCount = 0;
         statementStartSeqno = services.appliedState().getAppliedSeqno();
     }
@@ -123,6 +125,14 @@ final class TransactionLocks {
         advanceCount++;
         services.counters().increment(Counter.SNAPSHOT_ADVANCES);
         throw restartAtSeqno.apply(seqno);
+    }
+
+    void acquireReservationPermit() {
+        if (restartAllowed && !permitRequested) {
+            permitRequested = true;
+            restarted = true;
+            services.locks().getReserver().acquirePermit(getOwner());
+        }
     }
 
     RowReservation beginReservation(long rowCount, AccessKind kind) {

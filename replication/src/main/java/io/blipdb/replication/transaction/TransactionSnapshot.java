@@ -112,6 +112,11 @@ final class TransactionSnapshot {
         return waiter.future();
     }
 
+    /** Moves to the latest snapshot unless that conflicts with {@code accesses}, and reports whether it did. */
+    CompletableFuture<Boolean> tryAdvance(AccessSet accesses) {
+        return advanceAfter(CompletableFuture.<@Nullable Void>completedFuture(null), accesses).handle((_, failure) -> failure == null);
+    }
+
     synchronized void cancelAdvance() {
         generation++;
     }
