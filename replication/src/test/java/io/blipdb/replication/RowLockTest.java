@@ -3,7 +3,6 @@ package io.blipdb.replication;
 import static io.blipdb.replication.testing.Rows.FIRST_COLUMN;
 import static io.blipdb.replication.testing.Rows.createKey;
 import static io.blipdb.replication.testing.Rows.getColumn;
-import static io.blipdb.replication.testing.Rows.getId;
 import static io.blipdb.replication.testing.Rows.listIds;
 import static io.blipdb.replication.testing.Rows.readValue;
 import static io.blipdb.replication.testing.Rows.writeRow;
@@ -142,12 +141,13 @@ class RowLockTest extends ClusterFixture {
         executeOn(0, transaction -> lockFreeRows(transaction, 600));
         executeOn(1, transaction -> lockFreeRows(transaction, 1));
         List<Integer> lockedIds = new ArrayList<>();
-        List<CompletableFuture<Void>> reads = IntStream.range(0, 20)
-                .mapToObj(_ -> cluster.beginTransaction(1, IsolationLevel.SERIALIZABLE))
-                .toList()
-                .stream()
-                .map(buyer -> cluster.startStatement(buyer, _ -> lockedIds.addAll(lockFreeRows(buyer, 1))))
-                .toList();
+        List<CompletableFuture<Void>> reads =
+                IntStream.range(0, 20)
+                        .mapToObj(_ -> cluster.beginTransaction(1, IsolationLevel.SERIALIZABLE))
+                        .toList()
+                        .stream()
+                        .map(buyer -> cluster.startStatement(buyer, _ -> lockedIds.addAll(lockFreeRows(buyer, 1))))
+                        .toList();
         assertThat(cluster.sumCounter("row_lock_waits")).isGreaterThan(10);
         cluster.getScheduler().runUntilIdle();
         assertThat(reads).allMatch(CompletableFuture::isDone);
@@ -201,21 +201,36 @@ class RowLockTest extends ClusterFixture {
     @Test
     void keyStaysContendedWhileEachNodesWaitersAreAdjacentInItsQueue() {
         makeContended(1);
-        Deque<Map.Entry<Integer, Transaction>> queue = new ArrayDeque<>();
+        Deque<Map.Entry<Integer, Transaction>> holders = new ArrayDeque<>();
         IntConsumer enqueueBuyer = nodeId -> {
             Transaction buyer = cluster.getNode(nodeId).createTransaction(IsolationLevel.SERIALIZABLE);
-            cluster.startStatement(buyer, incrementRow(1));
+            cluster.startStatement(buyer, incrementRow(1)).thenRun(() -> holders.add(Map.entry(nodeId, buyer)));
             cluster.getScheduler().runUntilIdle();
-            queue.add(Map.entry(nodeId, buyer));
         };
         IntStream.range(0, 40).map(index -> index / 20).forEach(enqueueBuyer);
 
         for (int sale = 0; sale < 200; sale++) {
             cluster.advanceTime(Duration.ofMillis(30));
-            assertCommits(queue.element().getValue());
-            enqueueBuyer.accept(queue.remove().getKey());
+            assertCommits(holders.element().getValue());
+            enqueueBuyer.accept(holders.remove().getKey());
         }
         assertThat(cluster.sumCounter("cluster_lock_requests")).isEqualTo(240);
+    }
+
+    @Test
+    void nodesTakeAContendedLockInRunsOfEight() {
+        makeContended(1);
+        Transaction holder = executeOn(0, incrementRow(1));
+        var grantOrder = new StringBuilder();
+        for (int index = 0; index < 22; index++) {
+            int nodeId = index < 12 ? 1 : 2;
+            Transaction buyer = cluster.getNode(nodeId).createTransaction(IsolationLevel.SERIALIZABLE);
+            cluster.startStatement(buyer, incrementRow(1).andThen(_ -> grantOrder.append(nodeId)))
+                    .thenCompose(_ -> buyer.commit());
+            cluster.getScheduler().runUntilIdle();
+        }
+        assertCommits(holder);
+        assertThat(grantOrder).hasToString("1".repeat(8) + "2".repeat(8) + "111122");
     }
 
     @Test

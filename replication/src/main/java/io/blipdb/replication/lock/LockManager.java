@@ -109,7 +109,7 @@ public final class LockManager {
     /** Cancels a wait that the previous statement has abandoned, and forgets which keys were denied to it. */
     public synchronized void resetStatement(LockOwner owner, CompletionBatch completions) {
         cancelWait(owner, "The lock wait was cancelled", completions);
-releasePermit(owner, completions);
+        releasePermit(owner, completions);
         ClusterLease lease = client.findLease(owner.getId());
         if (lease != null) {
             lease.clearDeniedKeys();
@@ -119,7 +119,7 @@ releasePermit(owner, completions);
     /** Ends the transaction of {@code owner}. {@code commitSeqno} is 0 unless it has committed and is applied. */
     public synchronized void releaseAll(LockOwner owner, long commitSeqno, CompletionBatch completions) {
         cancelWait(owner, "The transaction was closed during a lock wait", completions);
-releasePermit(owner, completions);
+        releasePermit(owner, completions);
         client.releaseLease(owner, commitSeqno);
         table.releaseAll(owner, granted -> endWait(granted, null, completions));
     }
@@ -215,7 +215,7 @@ releasePermit(owner, completions);
     private void applyReply(ClusterLease lease, LockMessage.Reply reply, CompletionBatch completions) {
         LockMessage.Request request = requireNonNull(lease.getPendingRequest());
         lease.recordReply(reply, ticker.read());
-releasePermit(lease.getOwner(), completions);
+        releasePermit(lease.getOwner(), completions);
         if (reply.outcome() == LockMessage.Outcome.DEADLOCK) {
             endWait(lease.getOwner(), recordDeadlock(), completions);
             return;
@@ -240,7 +240,7 @@ releasePermit(lease.getOwner(), completions);
 
     synchronized void onTick(long nowNanos, CompletionBatch completions) {
         client.onTick(nowNanos).forEach(owner -> endWait(owner, null, completions));
-permits.onTick(nowNanos, granted -> endWait(granted, null, completions));
+        permits.onTick(nowNanos, granted -> endWait(granted, null, completions));
         conditionalGrants.values().removeIf(grant -> client.findAwaitingLease(grant) == null);
         for (LockOwner owner : List.copyOf(waitingOwners)) {
             if (!appliedState.isPrimary()) {
@@ -277,7 +277,7 @@ permits.onTick(nowNanos, granted -> endWait(granted, null, completions));
     }
 
     private void failWait(LockOwner owner, TransactionException failure, CompletionBatch completions) {
-releasePermit(owner, completions);
+        releasePermit(owner, completions);
         if (owner.isQueued()) {
             table.cancelWait(owner, granted -> endWait(granted, null, completions));
         } else {

@@ -27,6 +27,9 @@ final class LockServer {
 
     private static final long MAX_CLIENT_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** The consecutive exclusive grants of a key to one node, while another node waits for it. */
+    private static final int MAX_RUN_LENGTH = 8;
+
     private record SeqnoSample(long timeNanos, long seqno) {}
 
     private static final class RemoteOwner extends LockTable.Owner<RemoteOwner> {
@@ -34,6 +37,8 @@ final class LockServer {
         final long id;
         long renewalNanos;
         long requestId;
+        int runLength;
+        boolean hasChosenSuccessor;
         Outcome grantOutcome = Outcome.ANSWERED;
 
         @Nullable
@@ -71,6 +76,10 @@ final class LockServer {
             return;
         }
         table.cancelWait(owner, this::sendGrant);
+        if (request.requestId() > owner.requestId) {
+            owner.runLength = 1;
+            owner.hasChosenSuccessor = false;
+        }
         owner.requestId = request.requestId();
         switch (request) {
             case Acquire acquire -> queueForKey(owner, acquire);
@@ -149,7 +158,25 @@ final class LockServer {
 
     private void sendGrant(RemoteOwner owner) {
         sendReply(owner, owner.grantOutcome, List.of(0));
-        sendConditionalGrant(requireNonNull(owner.requestedKey));
+        RowKey key = requireNonNull(owner.requestedKey);
+        if (!owner.hasChosenSuccessor && table.isHeld(owner, key, RowLockMode.EXCLUSIVE)) {
+            chooseSuccessor(owner, key);
+        }
+        sendConditionalGrant(key);
+    }
+
+    /**
+     * Passes a lock within a node for a run, which finds that node's threads awake, and then to the first waiter of
+     * another node, so that the backlog of a node that returns from a blip does not stop the others.
+     */
+    private void chooseSuccessor(RemoteOwner holder, RowKey key) {
+        holder.hasChosenSuccessor = true;
+        boolean continuesRun = holder.runLength < MAX_RUN_LENGTH;
+        RemoteOwner successor =
+                table.promoteWaiter(key, waiter -> (waiter.memberId == holder.memberId) == continuesRun);
+        if (successor != null && continuesRun) {
+            successor.runLength = holder.runLength + 1;
+        }
     }
 
     /** Tells the first waiter for {@code key} whom it follows, if that is a single holder. */

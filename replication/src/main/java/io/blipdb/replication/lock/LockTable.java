@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.SequencedCollection;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,6 +107,18 @@ final class LockTable<O extends LockTable.Owner<O>> {
     SequencedCollection<O> getWaiters(RowKey key) {
         Lock<O> lock = locks.get(key);
         return lock == null ? List.of() : lock.waiters;
+    }
+
+    /** Moves the first waiter that matches {@code predicate} to the head of its queue. The key is held exclusively. */
+    @Nullable
+    O promoteWaiter(RowKey key, Predicate<O> predicate) {
+        SequencedCollection<O> waiters = getWaiters(key);
+        O waiter = waiters.stream().filter(predicate).findFirst().orElse(null);
+        if (waiter != null) {
+            waiters.remove(waiter);
+            waiters.addFirst(waiter);
+        }
+        return waiter;
     }
 
     boolean tryAcquireLock(O owner, RowKey key, RowLockMode mode) {

@@ -1,9 +1,9 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.RowKey;
 import io.blipdb.replication.RowReservation;
 import io.blipdb.replication.snapshot.AppliedState;
+import io.blipdb.replication.snapshot.CompletionBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -122,6 +122,11 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     @Override
     public void restartStatement() {
         getData().discardStatement();
+        if (updateLocksAllowed
+                && getData().getAccessLog().getAccessSet().getAccesses().isEmpty()) {
+            // Nothing depends on the old snapshot, on which a statement that has waited for a lock would restart again.
+            snapshot.moveToLatest();
+        }
     }
 
     @Override

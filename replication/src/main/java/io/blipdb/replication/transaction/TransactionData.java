@@ -1,6 +1,5 @@
 package io.blipdb.replication.transaction;
 
-import io.blipdb.replication.RowReservation;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -9,6 +8,7 @@ import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.RowReservation;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
@@ -124,7 +124,8 @@ final class TransactionData {
         } catch (RestartStatementException wait) {
             // Unless the snapshot can advance, the scan also passes over the rows that were taken during the wait.
             discardStatement();
-            throw new RestartStatementException(wait.getReadyFuture().thenCompose(_ -> snapshot.tryAdvance(accessLog.getAccessSet())));
+            throw new RestartStatementException(
+                    wait.getReadyFuture().thenCompose(_ -> snapshot.tryAdvance(accessLog.getAccessSet())));
         }
         return locks.beginReservation(rowCount, kind);
     }

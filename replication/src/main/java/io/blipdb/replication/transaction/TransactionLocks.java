@@ -78,7 +78,7 @@ final class TransactionLocks {
     void beginStatement() {
         restartAllowed = true;
         restarted = false;
-permitRequested = false;
+        permitRequested = false;
         advanceCount = 0;
         statementStartSeqno = services.appliedState().getAppliedSeqno();
     }

@@ -85,6 +85,15 @@ final class TransactionSnapshot {
         current = services.appliedState().acquireSnapshot();
     }
 
+    /** The transaction must have no recorded access. A stopped node has no latest snapshot, so nothing changes. */
+    synchronized void moveToLatest() {
+        if (services.appliedState().isPrimary()) {
+            try (SharedSnapshot latest = services.appliedState().acquireSnapshot()) {
+                replaceSnapshot(latest, generation);
+            }
+        }
+    }
+
     /** After {@code prerequisite}, takes the latest local snapshot as the first one. */
     CompletableFuture<@Nullable Void> takeLatestAfter(CompletableFuture<@Nullable Void> prerequisite) {
         int expectedGeneration = generation;
@@ -114,7 +123,8 @@ final class TransactionSnapshot {
 
     /** Moves to the latest snapshot unless that conflicts with {@code accesses}, and reports whether it did. */
     CompletableFuture<Boolean> tryAdvance(AccessSet accesses) {
-        return advanceAfter(CompletableFuture.<@Nullable Void>completedFuture(null), accesses).handle((_, failure) -> failure == null);
+        return advanceAfter(CompletableFuture.<@Nullable Void>completedFuture(null), accesses)
+                .handle((_, failure) -> failure == null);
     }
 
     synchronized void cancelAdvance() {
