@@ -1,5 +1,6 @@
 package io.blipdb.replication;
 
+import io.blipdb.storage.ValuePrefixes;
 import java.util.OptionalLong;
 
 /**
@@ -8,6 +9,8 @@ import java.util.OptionalLong;
  * the statement ends.
  */
 public interface Cursor extends AutoCloseable {
+    int VALUE_PREFIX_BYTES = ValuePrefixes.PREFIX_BYTES;
+
     /** Moves to the first or next entry, and returns false at the end of the range. */
     boolean next();
 
@@ -29,6 +32,11 @@ public interface Cursor extends AutoCloseable {
     byte[] getKey();
 
     byte[] getValue();
+
+    /** Returns the value, or only the first {@link #VALUE_PREFIX_BYTES} of a large one, which is cheaper. */
+    default byte[] getValuePrefix() {
+        return getValue();
+    }
 
     @Override
     void close();

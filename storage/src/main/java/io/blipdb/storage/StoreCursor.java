@@ -25,7 +25,13 @@ public interface StoreCursor extends AutoCloseable {
 
     byte[] getKey();
 
+    /** Like {@link #next()}, it may need the disk. */
     byte[] getValue();
+
+    /** Returns the value, or only the first {@link ValuePrefixes#PREFIX_BYTES} of a large one, which is cheaper. */
+    default byte[] getValuePrefix() {
+        return getValue();
+    }
 
     @Override
     void close();

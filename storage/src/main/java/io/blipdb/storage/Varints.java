@@ -6,6 +6,10 @@ public final class Varints {
 
     private Varints() {}
 
+    public static int computeVarintBytes(long value) {
+        return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
+    }
+
     /** Returns the offset that follows the varint. */
     public static int writeVarint(byte[] output, int offset, long value) {
         int position = offset;

@@ -96,9 +96,14 @@ final class MergingCursor implements Cursor {
     @Override
     public byte[] getValue() {
         if (currentValue == null) {
-            currentValue = stored.getValue();
+            currentValue = snapshot.readCurrentValue(stored, false);
         }
         return currentValue;
+    }
+
+    @Override
+    public byte[] getValuePrefix() {
+        return currentValue == null ? snapshot.readCurrentValue(stored, true) : currentValue;
     }
 
     @Override

@@ -72,6 +72,14 @@ final class TransactionSnapshot {
         }
     }
 
+    byte[] readCurrentValue(StoreCursor cursor, boolean prefixOnly) {
+        try {
+            return prefixOnly ? cursor.getValuePrefix() : cursor.getValue();
+        } catch (CacheMissException | StorageException failure) {
+            throw translateFailure(failure);
+        }
+    }
+
     OptionalLong findEntryCount(StoreCursor cursor) {
         try {
             return cursor.findEntryCount();

@@ -7,4 +7,9 @@ import org.jspecify.annotations.Nullable;
 public interface RowDecoder {
     /** Stores each chosen column in {@code row[rowOffset + position]} and leaves the other elements unchanged. */
     void decode(byte[] key, byte[] value, @Nullable Object[] row, int rowOffset);
+
+    /** Returns whether {@code valuePrefix}, the start of a longer value, contains all chosen columns. */
+    default boolean canDecodePrefix(byte[] valuePrefix) {
+        return false;
+    }
 }

@@ -14,6 +14,18 @@ public final class TableLayout {
     private final RowCodec rowCodec;
     private final List<IndexLayout> indexLayouts;
 
+    private record ValueDecoder(RowCodec codec) implements RowDecoder {
+        @Override
+        public void decode(byte[] key, byte[] value, @Nullable Object[] row, int rowOffset) {
+            codec.decodeRow(value, row, rowOffset);
+        }
+
+        @Override
+        public boolean canDecodePrefix(byte[] valuePrefix) {
+            return codec.containsAllFields(valuePrefix);
+        }
+    }
+
     TableLayout(List<Column> columns, List<Index> indexes) {
         this.fields = IntStream.range(0, columns.size())
                 .mapToObj(position -> createField(columns.get(position), position))
@@ -53,9 +65,7 @@ public final class TableLayout {
 
     /** Returns a decoder of {@code columnPositions} from entries of the primary index. */
     public RowDecoder createDecoder(BitSet columnPositions) {
-        RowCodec codec =
-                new RowCodec(columnPositions.stream().mapToObj(fields::get).toList());
-        return (key, value, row, rowOffset) -> codec.decodeRow(value, row, rowOffset);
+return new ValueDecoder(new RowCodec(columnPositions.stream().mapToObj(fields::get).toList()));
     }
 
     /** Returns the {@link ColumnMask} of {@code columnPositions}, without the existence bit. */

@@ -21,6 +21,9 @@ public interface StatementContext extends EvaluationContext {
      */
     void countWork(RowWork work);
 
+    /** Counts the work and the memory that depend on the size of a row that was read. */
+    void chargeStoredRow(int sizeBytes);
+
     default void countExaminedRow() {
         countWork(RowWork.KEYED);
     }

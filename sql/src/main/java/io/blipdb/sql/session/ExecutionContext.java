@@ -199,7 +199,14 @@ final class ExecutionContext implements CommandContext {
 
     @Override
     public void reserveValueMemory(Object producer, long sizeBytes) {
+        control.countValueBytes(sizeBytes);
         memoryAccount.reserveForComputedValue(producer, sizeBytes);
+    }
+
+    @Override
+    public void chargeStoredRow(int sizeBytes) {
+        control.countValueBytes(sizeBytes);
+        memoryAccount.reserveForStoredRow(sizeBytes);
     }
 
     @Override

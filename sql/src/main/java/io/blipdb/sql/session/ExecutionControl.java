@@ -17,6 +17,9 @@ final class ExecutionControl {
     /** A statement that exceeds this on a worker is long-running. */
     private static final int SHORT_STATEMENT_ROW_BUDGET = 20 * EVENT_LOOP_ROW_BUDGET;
 
+    private static final int MIN_COUNTED_VALUE_BYTES = 2048;
+    private static final int VALUE_BYTES_PER_WEIGHT = 128;
+
     private final WorkerPool workers;
     private final CompletableFuture<ErrorCode> interruption = new CompletableFuture<>();
     private boolean canBlock;
@@ -48,9 +51,9 @@ final class ExecutionControl {
 
     /** Returns whether the current phase has done more work than an event loop allows. */
     boolean hasExceededEventLoopBudget() {
-        return canBlock
+        return isInLongTask || (canBlock
                 && remainingWeight
-                        < (long) (SHORT_STATEMENT_ROW_BUDGET - EVENT_LOOP_ROW_BUDGET) * RowWork.KEYED.getWeight();
+                        < (long) (SHORT_STATEMENT_ROW_BUDGET - EVENT_LOOP_ROW_BUDGET) * RowWork.KEYED.getWeight());
     }
 
     boolean canBlock() {
@@ -64,16 +67,35 @@ final class ExecutionControl {
     }
 
     void countWork(RowWork work) {
+        countWeight(work.getWeight());
+    }
+
+    /** Counts the work of copying or computing a value of {@code sizeBytes}. */
+    void countValueBytes(long sizeBytes) {
+        if (sizeBytes >= MIN_COUNTED_VALUE_BYTES) {
+            countWeight(sizeBytes / VALUE_BYTES_PER_WEIGHT);
+        }
+    }
+
+    private void countWeight(long weight) {
         if (canBlock) {
             checkInterruption();
         }
-        remainingWeight -= work.getWeight();
-        if (remainingWeight < 0 && !isInLongTask) {
+        remainingWeight -= weight;
+        if (remainingWeight < 0) {
+            extendBudget();
+        }
+    }
+
+    private void extendBudget() {
+        if (!isInLongTask) {
             requireWorkerThread();
             isLongRunning = true;
             isInLongTask = true;
             workers.beginLongTask();
         }
+        HeapBackpressure.awaitHeadroom();
+        remainingWeight = (long) EVENT_LOOP_ROW_BUDGET * RowWork.KEYED.getWeight();
     }
 
     void interrupt(ErrorCode reason) {

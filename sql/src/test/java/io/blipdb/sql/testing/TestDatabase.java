@@ -1,5 +1,7 @@
 package io.blipdb.sql.testing;
 
+import io.blipdb.storage.memory.MemoryStore;
+import io.blipdb.storage.Store;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.replication.TransactionManager;
@@ -17,8 +19,18 @@ import org.jspecify.annotations.Nullable;
 /** A single in-memory node with an empty database called {@code test}, for tests that run SQL text. */
 public final class TestDatabase implements AutoCloseable {
     public static final int WORKER_THREAD_COUNT = 2;
-    private final StandaloneReplica replica = StandaloneReplica.open(new RowDeltaEvaluator());
-    private final SqlEngine engine = new SqlEngine(
+    private final StandaloneReplica replica;
+    private final SqlEngine engine;
+    private final List<TestConnection> connections = new CopyOnWriteArrayList<>();
+
+    public TestDatabase() {
+        this(new MemoryStore());
+    }
+
+    /** Takes ownership of {@code store}. */
+    public TestDatabase(Store store) {
+        replica = StandaloneReplica.open(store, new RowDeltaEvaluator());
+        engine = new SqlEngine(
             replica.getTransactionManager(),
             new SqlEngineOptions(
                     "test-node",
@@ -27,9 +39,6 @@ public final class TestDatabase implements AutoCloseable {
                     Duration.ofMinutes(1),
                     Path.of(System.getProperty("java.io.tmpdir"))),
             Map::of);
-    private final List<TestConnection> connections = new CopyOnWriteArrayList<>();
-
-    public TestDatabase() {
         try (TestConnection connection = connect("root", "", null)) {
             connection.execute("CREATE DATABASE test");
         }

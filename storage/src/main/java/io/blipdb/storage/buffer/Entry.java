@@ -1,5 +1,6 @@
 package io.blipdb.storage.buffer;
 
+import io.blipdb.storage.ValuePrefixes;
 import io.blipdb.storage.Mutation;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -60,6 +61,11 @@ record Entry(byte[] chunk, int offset) {
     byte[] copyValue() {
         int valueOffset = getValueOffset();
         return Arrays.copyOfRange(chunk, valueOffset, valueOffset + getValueLength());
+    }
+
+    byte[] copyValuePrefix() {
+        int valueOffset = getValueOffset();
+        return Arrays.copyOfRange(chunk, valueOffset, valueOffset + ValuePrefixes.computePrefixLength(getValueLength()));
     }
 
     Mutation toMutation() {

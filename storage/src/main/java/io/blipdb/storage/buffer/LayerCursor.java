@@ -78,13 +78,13 @@ final class LayerCursor {
     }
 
     /** Returns the value of the key that {@link #findNextKey} returned for the same arguments. */
-    static byte[] readValue(@Nullable LayerCursor cursor, StoreCursor baseCursor) {
+    static byte[] readValue(@Nullable LayerCursor cursor, StoreCursor baseCursor, boolean prefixOnly) {
         for (LayerCursor source = cursor; source != null; source = source.olderLayer) {
             if (source.order <= 0 && source.entry != null) {
-                return source.entry.copyValue();
+                return prefixOnly ? source.entry.copyValuePrefix() : source.entry.copyValue();
             }
         }
-        return baseCursor.getValue();
+        return prefixOnly ? baseCursor.getValuePrefix() : baseCursor.getValue();
     }
 
     private byte @Nullable [] findNextKey(Layer[] layers) {

@@ -95,7 +95,13 @@ final class SnapshotCursor implements StoreCursor {
     @Override
     public byte[] getValue() {
         checkState(!exhausted && baseCursor != null, NOT_POSITIONED);
-        return LayerCursor.readValue(newestLayer, baseCursor);
+        return LayerCursor.readValue(newestLayer, baseCursor, false);
+    }
+
+    @Override
+    public byte[] getValuePrefix() {
+        checkState(!exhausted && baseCursor != null, NOT_POSITIONED);
+        return LayerCursor.readValue(newestLayer, baseCursor, true);
     }
 
     @Override

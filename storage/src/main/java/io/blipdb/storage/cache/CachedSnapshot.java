@@ -60,7 +60,10 @@ public final class CachedSnapshot {
             return source.get(key.bytes(), cacheOnly);
         }
         int index = page.findCeilingIndex(key.bytes());
-        return page.hasKeyAt(index, key.bytes()) ? page.copyValue(index) : null;
+        if (!page.hasKeyAt(index, key.bytes())) {
+            return null;
+        }
+        return page.isTruncated(index) ? source.get(key.bytes(), cacheOnly) : page.copyValue(index);
     }
 
     /** See {@link StoreSnapshot#scan}.  */

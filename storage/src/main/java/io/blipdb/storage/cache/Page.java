@@ -38,7 +38,7 @@ final class Page {
         this.data = data;
     }
 
-    /** {@code rows} are sorted, and their keys and values total {@code sizeBytes}. */
+    /** {@code rows} are sorted, and take {@code sizeBytes}. */
     static Page of(SearchKey start, SearchKey end, List<Mutation.Put> rows, int sizeBytes) {
         var builder = new PageBuilder(rows.size(), sizeBytes);
         int commonLength = computeCommonLength(start, end);
@@ -114,6 +114,11 @@ final class Page {
 
     byte[] copyKey(int index) {
         return Arrays.copyOfRange(data, RowSlot.getKeyOffset(slots[index]), RowSlot.getValueOffset(slots[index]));
+    }
+
+    /** Returns whether the page has only the prefix of this row's value. */
+    boolean isTruncated(int index) {
+        return (slots[index] & RowSlot.TRUNCATED_FLAG) != 0;
     }
 
     byte[] copyValue(int index) {

@@ -1,5 +1,6 @@
 package io.blipdb.storage.cache;
 
+import io.blipdb.storage.ValuePrefixes;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -9,6 +10,9 @@ import java.util.Arrays;
 
 /** Collects the rows of a {@link Page} in key order, up to a row count and a size. */
 final class PageBuilder {
+    /** Loading a page reads all of its rows, so a larger value ends the page instead. */
+    private static final int MAX_TRUNCATED_VALUE_BYTES = 128 << 10;
+
     private final long[] slots;
     private final byte[] data;
     private int rowCount;
@@ -16,19 +20,26 @@ final class PageBuilder {
     private boolean overflowed;
 
     PageBuilder(int maxRowCount, int maxSizeBytes) {
-        checkArgument(maxSizeBytes <= RowSlot.MAX_OFFSET, "maxSizeBytes (%s) exceeds a 16-bit offset", maxSizeBytes);
+        checkArgument(maxSizeBytes <= RowSlot.MAX_OFFSET, "maxSizeBytes (%s) exceeds a 15-bit offset", maxSizeBytes);
         this.slots = new long[maxRowCount];
         this.data = new byte[maxSizeBytes];
     }
 
+    /** Returns the bytes that {@code row} takes in a page. A value that exceeds a page is truncated to its prefix. */
+    static int computeRowBytes(Mutation.Put row) {
+        boolean truncates = row.length() > PageCache.PAGE_BYTES && row.length() <= MAX_TRUNCATED_VALUE_BYTES;
+        return row.key().length + (truncates ? ValuePrefixes.PREFIX_BYTES : row.length());
+    }
+
     void addRow(Mutation.Put row, int commonLength) {
         byte[] key = row.key();
-        if (reserveCapacity(1, key.length + row.length())) {
+        int valueBytes = computeRowBytes(row) - key.length;
+        if (reserveCapacity(1, key.length + valueBytes)) {
             int valueOffset = sizeBytes + key.length;
             System.arraycopy(key, 0, data, sizeBytes, key.length);
-            System.arraycopy(row.buffer(), row.offset(), data, valueOffset, row.length());
-            slots[rowCount++] = RowSlot.createSlot(SearchKey.readFragment(key, commonLength), sizeBytes, valueOffset);
-            sizeBytes = valueOffset + row.length();
+            System.arraycopy(row.buffer(), row.offset(), data, valueOffset, valueBytes);
+            slots[rowCount++] = RowSlot.createSlot(SearchKey.readFragment(key, commonLength), sizeBytes, valueOffset) | (valueBytes < row.length() ? RowSlot.TRUNCATED_FLAG : 0);
+            sizeBytes = valueOffset + valueBytes;
         }
     }
 

@@ -78,8 +78,16 @@ final class PageCursor implements StoreCursor {
 
     @Override
     public byte[] getValue() {
+        if (sourceCursor != null) {
+            return sourceCursor.getValue();
+        }
+        return requireNonNull(page).isTruncated(rowIndex) ? requireNonNull(source.get(getKey(), cacheOnly)) : page.copyValue(rowIndex);
+    }
+
+    @Override
+    public byte[] getValuePrefix() {
         return sourceCursor != null
-                ? sourceCursor.getValue()
+                ? sourceCursor.getValuePrefix()
                 : requireNonNull(page).copyValue(rowIndex);
     }
 

@@ -71,7 +71,7 @@ final class PageLoader {
     private void readPages(StoreCursor cursor, int maxPageCount, SearchKey maxEnd) {
         while (cursor.next()) {
             var row = new Mutation.Put(cursor.getKey(), cursor.getValue());
-            int rowBytes = row.key().length + row.length();
+            int rowBytes = PageBuilder.computeRowBytes(row);
             if (rows.size() == PageCache.PAGE_ROW_COUNT || rowBytes > PageCache.PAGE_BYTES - pageBytes) {
                 finishPage(SearchKey.of(row.key()));
                 if (loadedCount == maxPageCount || rowBytes > PageCache.PAGE_BYTES) {

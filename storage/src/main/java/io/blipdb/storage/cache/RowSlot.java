@@ -1,8 +1,9 @@
 package io.blipdb.storage.cache;
 
-/** Packs a row of a {@link Page} into a long: the 4 key bytes after the common prefix, and two 16-bit offsets. */
+/** Packs a row of a {@link Page} into a long: the 4 key bytes after the common prefix, two 15-bit offsets, and whether the value is truncated. */
 final class RowSlot {
-    static final int MAX_OFFSET = 0xFFFF;
+    static final int MAX_OFFSET = 0x7FFF;
+    static final long TRUNCATED_FLAG = 0x8000;
 
     private RowSlot() {}
 
@@ -11,7 +12,7 @@ final class RowSlot {
     }
 
     static long addToOffsets(long slot, int distance) {
-        return createSlot(getFragment(slot), getKeyOffset(slot) + distance, getValueOffset(slot) + distance);
+        return createSlot(getFragment(slot), getKeyOffset(slot) + distance, getValueOffset(slot) + distance) | (slot & TRUNCATED_FLAG);
     }
 
     static long getFragment(long slot) {

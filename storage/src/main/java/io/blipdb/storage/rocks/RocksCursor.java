@@ -1,5 +1,6 @@
 package io.blipdb.storage.rocks;
 
+import io.blipdb.storage.ValuePrefixes;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.storage.StoreCursor;
@@ -83,6 +84,15 @@ final class RocksCursor implements StoreCursor {
         checkPositioned();
         int length = iterator.value(copyBuffer);
         return recordCopy(length) ? Arrays.copyOf(copyBuffer, length) : iterator.value();
+    }
+
+    @Override
+    public byte[] getValuePrefix() {
+        checkPositioned();
+        int length = iterator.value(copyBuffer);
+        int prefixLength = ValuePrefixes.computePrefixLength(length);
+        remainingCachedBytes -= length - prefixLength;
+        return recordCopy(prefixLength) ? Arrays.copyOf(copyBuffer, prefixLength) : iterator.value();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.blipdb.storage.buffer;
 
+import io.blipdb.storage.ValuePrefixes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -153,6 +154,7 @@ class BufferedStoreModelTest {
             while (expected.next()) {
                 assertThat(actual.next()).isTrue();
                 assertThat(actual.getKey()).isEqualTo(expected.getKey());
+                assertThat(actual.getValuePrefix()).isIn(expected.getValue(), Arrays.copyOf(expected.getValue(), ValuePrefixes.computePrefixLength(expected.getValue().length)));
                 assertThat(actual.getValue()).isEqualTo(expected.getValue());
                 if (skipsEntries) {
                     int maxCount = Math.floorMod(Arrays.hashCode(expected.getKey()), 40);

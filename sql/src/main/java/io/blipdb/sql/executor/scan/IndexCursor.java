@@ -129,6 +129,11 @@ final class IndexCursor implements Cursor {
     }
 
     @Override
+    public byte[] getValuePrefix() {
+        return requireNonNull(cursor).getValuePrefix();
+    }
+
+    @Override
     public void close() {
         if (cursor != null) {
             cursor.close();

@@ -121,7 +121,7 @@ public record IndexScan(
     boolean loadEntry(Cursor cursor, @Nullable Object[] frame, StatementContext context) {
         context.countWork(fetchesRow ? RowWork.KEYED : RowWork.SCANNED);
         // The entries of a non-unique index have no value, and asking the store for one costs a native call.
-        byte[] value = layout.getIndex().unique() ? cursor.getValue() : EMPTY_VALUE;
+        byte[] value = layout.getIndex().unique() ? readValue(cursor) : EMPTY_VALUE;
         return loadRow(cursor.getKey(), value, false, context, frame);
     }
 
@@ -136,6 +136,14 @@ public record IndexScan(
         return transaction.getUncertified(key);
     }
 
+    /** Omits the end of a large row if the statement uses no column there. */
+    private byte[] readValue(Cursor cursor) {
+        byte[] prefix = cursor.getValuePrefix();
+        return prefix.length != Cursor.VALUE_PREFIX_BYTES || (!fetchesRow && decoder.canDecodePrefix(prefix))
+                ? prefix
+                : cursor.getValue();
+    }
+
     private long getEntryMask() {
         return layout.getIndex().isPrimary() ? columnMask : ColumnMask.ALL;
     }
@@ -148,13 +156,13 @@ public record IndexScan(
         if (value == null) {
             return false;
         }
-        context.getMemoryAccount().reserveForStoredRow(value.length);
+        context.chargeStoredRow(value.length);
         decoder.decode(key, value, frame, frameOffset);
         if (access.keySlot() != RowAccess.NO_SLOT) {
             frame[access.keySlot()] = fetchesRow ? key : layout.getPrimaryKey(key, value);
         }
         if (access.valueSlot() != RowAccess.NO_SLOT) {
-            frame[access.valueSlot()] = value;
+            frame[access.valueSlot()] = value.length == Cursor.VALUE_PREFIX_BYTES ? null : value;
         }
         return true;
     }

@@ -7,7 +7,7 @@ import io.blipdb.replication.LockWaitPolicy;
  * How the rows of one table are read.
  *
  * @param keySlot receives the row's primary key, unless it is {@link #NO_SLOT}
- * @param valueSlot receives the stored row, unless it is {@link #NO_SLOT}
+ * @param valueSlot receives the stored row, or null if only its start was read, unless it is {@link #NO_SLOT}
  */
 public record RowAccess(LockMode lockMode, LockWaitPolicy waitPolicy, int keySlot, int valueSlot) {
     public static final int NO_SLOT = -1;

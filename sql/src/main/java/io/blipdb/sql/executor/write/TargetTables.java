@@ -55,9 +55,14 @@ final class TargetTables {
 
     /** Decodes the current row of {@code source}, and charges the statement for keeping it. */
     static StoredRow bufferRow(SourceTable source, @Nullable Object[] frame, StatementContext context) {
-        byte[] value = requireNonNull(source.getStoredValue(frame));
+        byte[] key = requireNonNull(source.getKey(frame));
+        byte[] value = source.getStoredValue(frame);
+        if (value == null) {
+            // The scan has read only the start of this large row, and has locked and certified it.
+            value = requireNonNull(context.getTransaction().getUncertified(key));
+        }
         @Nullable Object[] row = requireNonNull(source.getTable()).getLayout().decodeRow(value);
         context.getMemoryAccount().reserve(BUFFERED_ROW_BYTES + value.length + BUFFERED_VALUE_BYTES * row.length);
-        return new StoredRow(requireNonNull(source.getKey(frame)), row);
+        return new StoredRow(key, row);
     }
 }

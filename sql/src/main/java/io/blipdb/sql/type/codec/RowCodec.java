@@ -71,6 +71,19 @@ public final class RowCodec {
         }
     }
 
+    /** Returns whether {@code prefix}, the start of an encoded row, has a complete cell for each field. */
+    public boolean containsAllFields(byte[] prefix) {
+        int cellCount = fields.length == 0 ? 0 : fields[fields.length - 1].slot() + 1;
+        int offset = 0;
+        for (int slot = 0; slot < cellCount; slot++) {
+            if (offset >= prefix.length || !hasCompleteHeader(prefix, offset)) {
+                return false;
+            }
+            offset = findCellEnd(prefix, offset);
+        }
+        return offset <= prefix.length;
+    }
+
     private int estimateSizeBytes(@Nullable Object[] row, int rowOffset) {
         int sizeBytes = fields.length * (1 + Long.BYTES);
         for (RowField field : fields) {
@@ -148,7 +161,7 @@ public final class RowCodec {
     private static Object decodePayload(SqlType type, byte[] encoded, int offset, int length) {
         return switch (type.family()) {
             case STRING -> new String(encoded, offset, length, UTF_8);
-            case DECIMAL -> new BigDecimal(new BigInteger(encoded, offset, length), type.scale());
+            case DECIMAL -> length <= Long.BYTES ? BigDecimal.valueOf(readInteger(encoded, offset, length), type.scale()) : new BigDecimal(new BigInteger(encoded, offset, length), type.scale());
             case JSON -> JsonCodec.readValue(ByteBuffer.wrap(encoded, offset, length));
             default -> Arrays.copyOfRange(encoded, offset, offset + length);
         };

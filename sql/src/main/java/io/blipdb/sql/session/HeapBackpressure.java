@@ -1,0 +1,29 @@
+package io.blipdb.sql.session;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Makes a long statement wait for the concurrent garbage collector while the heap is almost full. Once the heap is full,
+ * the collector stalls every thread that allocates, including those of the group and of short statements.
+ */
+final class HeapBackpressure {
+    /** Above the size that the collector aims for, so a collection is already running. */
+    private static final long MAX_USED_BYTES = Runtime.getRuntime().maxMemory() / 5 * 4;
+
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** Bounds one wait, because the statement itself may hold the memory. */
+    private static final int MAX_POLL_COUNT = 20;
+
+    private HeapBackpressure() {}
+
+    static void awaitHeadroom() {
+        Runtime runtime = Runtime.getRuntime();
+        for (int pollCount = 0;
+                pollCount < MAX_POLL_COUNT && runtime.totalMemory() - runtime.freeMemory() > MAX_USED_BYTES;
+                pollCount++) {
+            LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+        }
+    }
+}
