@@ -1,5 +1,6 @@
 package io.blipdb.sql.type;
 
+import com.google.common.base.CharMatcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
@@ -15,7 +16,7 @@ public sealed interface JsonValue {
 
     /** The order in which MySQL keeps object keys: by length in bytes, then by content. */
     Comparator<String> KEY_ORDER =
-            Comparator.<String>comparingInt(key -> key.getBytes(UTF_8).length).thenComparing(Comparator.naturalOrder());
+            JsonValue::compareKeys;
 
     /** The three JSON keywords. */
     enum Literal implements JsonValue {
@@ -59,11 +60,22 @@ public sealed interface JsonValue {
     }
 
     default long estimateSizeBytes() {
-        return 64
-                + (this instanceof Text text
-                        ? text.value().length()
-                        : getChildren().stream()
-                                .mapToLong(JsonValue::estimateSizeBytes)
-                                .sum());
+        if (this instanceof Text text) {
+            return 96L + text.value().length();
+        }
+        long sizeBytes = 96;
+        for (JsonValue child : getChildren()) {
+            sizeBytes += child.estimateSizeBytes();
+        }
+        return sizeBytes;
+    }
+
+    private static int compareKeys(String left, String right) {
+        int order = countUtf8Bytes(left) - countUtf8Bytes(right);
+        return order != 0 ? order : left.compareTo(right);
+    }
+
+    private static int countUtf8Bytes(String key) {
+        return CharMatcher.ascii().matchesAllOf(key) ? key.length() : key.getBytes(UTF_8).length;
     }
 }

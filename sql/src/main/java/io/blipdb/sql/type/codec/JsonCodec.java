@@ -128,9 +128,10 @@ final class JsonCodec {
     }
 
     private static String readString(ByteBuffer input) {
-        byte[] bytes = new byte[readCount(input)];
-        input.get(bytes);
-        return new String(bytes, UTF_8);
+        int length = readCount(input);
+        int offset = input.position();
+        input.position(offset + length);
+        return new String(input.array(), input.arrayOffset() + offset, length, UTF_8);
     }
 
     private static int readCount(ByteBuffer input) {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.type.json;
 
+import com.google.common.collect.Iterables;
 import io.blipdb.sql.type.JsonValue;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,8 +32,7 @@ public record JsonPath(List<Step> steps) {
 
     /** Returns whether the path can select more than one value. */
     public boolean hasWildcard() {
-        return !steps.stream()
-                .allMatch(step -> step instanceof Element || (step instanceof Member member && member.key() != null));
+        return !Iterables.all(steps, step -> step instanceof Element || (step instanceof Member member && member.key() != null));
     }
 
     public JsonPath getParent() {
@@ -43,7 +43,7 @@ public record JsonPath(List<Step> steps) {
     public List<JsonValue> selectValues(JsonValue document) {
         List<JsonValue> current = List.of(document);
         for (Step step : steps) {
-            List<JsonValue> next = new ArrayList<>();
+            List<JsonValue> next = new ArrayList<>(1);
             current.forEach(value -> collectChildren(value, step, next));
             current = next;
         }
