@@ -1,5 +1,6 @@
 package io.blipdb.sql.type;
 
+import java.math.BigInteger;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 
@@ -9,6 +10,9 @@ public final class Decimals {
     public static final int DIVISION_SCALE_INCREMENT = 4;
 
     public static final int MAX_INTERMEDIATE_DIGITS = 81;
+
+    /** A BigDecimal with at most this many digits needs no BigInteger. */
+    static final int MAX_COMPACT_PRECISION = 18;
 
     private static final int DIGITS_PER_WORD = 9;
 
@@ -25,6 +29,11 @@ public final class Decimals {
                 roundUpToWord(dividendScale) + roundUpToWord(divisorScale),
                 roundUpToWord(dividendScale + divisorScale + DIVISION_SCALE_INCREMENT));
         return dividend.divide(divisor, Math.min(scale, MAX_INTERMEDIATE_DIGITS), RoundingMode.DOWN);
+    }
+
+    /** Unlike the constructor, this retains no small {@code unscaledValue}, which would treble the size of the result. */
+    public static BigDecimal createCompact(BigInteger unscaledValue, int scale) {
+        return unscaledValue.bitLength() < Long.SIZE ? BigDecimal.valueOf(unscaledValue.longValue(), scale) : new BigDecimal(unscaledValue, scale);
     }
 
     public static BigDecimal limitScale(BigDecimal value) {

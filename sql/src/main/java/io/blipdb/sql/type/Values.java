@@ -113,9 +113,11 @@ public final class Values {
     public static long estimateSizeBytes(@Nullable Object value) {
         return switch (value) {
             case null -> 8;
-            case String text -> 48L + text.length();
-            case byte[] bytes -> 24L + bytes.length;
+            case String text -> 60L + text.length();
+            case byte[] bytes -> 28L + bytes.length;
             case JsonValue document -> document.estimateSizeBytes();
+            case BigDecimal number -> number.precision() > Decimals.MAX_COMPACT_PRECISION ? 144 : 56;
+            case LocalDateTime _ -> 88;
             default -> 40;
         };
     }

@@ -17,8 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The sorted rows of one window partition. Rows with equal ORDER BY keys are peers. */
 public final class Partition implements AutoCloseable {
+    /** The bounds of a row's peers and of its frame. */
+    private static final long BOUND_BYTES_PER_ROW = 4 * Integer.BYTES;
+
+    /** A reference and a boxed number. */
+    private static final long MIN_RESULT_BYTES = 32;
+
     private final MemoryReservation resultMemory;
-    private final List<@Nullable Object[]> rows;
+    private final PartitionRows rows;
     private final FrameSlots slots;
     private final @Nullable Object[] frame;
     private final StatementContext context;
@@ -26,7 +32,7 @@ public final class Partition implements AutoCloseable {
     private final int[] peerEnds;
 
     Partition(
-            List<@Nullable Object[]> rows,
+            PartitionRows rows,
             RowOrder order,
             FrameSlots slots,
             @Nullable Object[] frame,
@@ -36,11 +42,12 @@ public final class Partition implements AutoCloseable {
         this.frame = frame;
         this.context = context;
         this.resultMemory = new MemoryReservation(context);
-        this.peerStarts = new int[rows.size()];
-        this.peerEnds = new int[rows.size()];
+resultMemory.reserveBytes(BOUND_BYTES_PER_ROW * rows.getRowCount());
+        this.peerStarts = new int[rows.getRowCount()];
+        this.peerEnds = new int[rows.getRowCount()];
         int start = 0;
-        for (int end = 1; end <= rows.size(); end++) {
-            if (end == rows.size() || order.compare(rows.get(start), rows.get(end)) != 0) {
+        for (int end = 1; end <= rows.getRowCount(); end++) {
+            if (end == rows.getRowCount() || order.compare(rows.getRow(start), rows.getRow(end)) != 0) {
                 Arrays.fill(peerStarts, start, end, start);
                 Arrays.fill(peerEnds, start, end, end);
                 start = end;
@@ -49,7 +56,13 @@ public final class Partition implements AutoCloseable {
     }
 
     int size() {
-        return rows.size();
+        return rows.getRowCount();
+    }
+
+    @Nullable
+    Object[] allocateResults() {
+        resultMemory.reserveBytes(MIN_RESULT_BYTES * size());
+        return new @Nullable Object[size()];
     }
 
     int getPeerStart(int rowIndex) {
@@ -75,7 +88,7 @@ public final class Partition implements AutoCloseable {
             accumulator.addRow(frame, context);
         }
         Object result = accumulator.getResult(context);
-        resultMemory.reserveBytes(Values.estimateSizeBytes(result));
+        resultMemory.reserveBytes(Math.max(0, Values.estimateSizeBytes(result) - MIN_RESULT_BYTES));
         return result;
     }
 
@@ -101,6 +114,6 @@ public final class Partition implements AutoCloseable {
 
     void loadRow(int rowIndex) {
         context.countWork(RowWork.BUFFERED);
-        slots.restoreValues(rows.get(rowIndex), frame);
+        slots.restoreValues(rows.getRow(rowIndex), frame);
     }
 }

@@ -28,7 +28,7 @@ public record WindowEvaluation(
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         try (ExternalSorter sorter = new ExternalSorter(order, context);
-                MemoryReservation memory = new MemoryReservation(context)) {
+                PartitionRows rows = new PartitionRows(context)) {
             input.produceRows(frame, context, () -> {
                 @Nullable Object[] row = new @Nullable Object[order.getEndOffset()];
                 slots.copyValues(frame, row);
@@ -36,25 +36,26 @@ public record WindowEvaluation(
                 sorter.addRow(row);
                 return true;
             });
-            List<@Nullable Object[]> partitionRows = new ArrayList<>();
+            @Nullable Object[][] firstRow = new @Nullable Object[1][];
             return sorter.visitSortedRows(row -> {
-                        if (!partitionRows.isEmpty()
-                                && order.compareKeys(partitionRows.getFirst(), row, partitionKeyCount) != 0) {
-                            if (!producePartition(partitionRows, frame, context, consumer)) {
+                        if (rows.getRowCount() > 0 && order.compareKeys(firstRow[0], row, partitionKeyCount) != 0) {
+                            if (!producePartition(rows, frame, context, consumer)) {
                                 return false;
                             }
-                            partitionRows.clear();
-                            memory.releaseAll();
+                            rows.clearRows();
                         }
-                        memory.reserveRow(row);
-                        return partitionRows.add(row);
+                        if (rows.getRowCount() == 0) {
+                            firstRow[0] = row;
+                        }
+                        rows.addRow(row);
+                        return true;
                     })
-                    && (partitionRows.isEmpty() || producePartition(partitionRows, frame, context, consumer));
+                    && (rows.getRowCount() == 0 || producePartition(rows, frame, context, consumer));
         }
     }
 
     private boolean producePartition(
-            List<@Nullable Object[]> rows, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+            PartitionRows rows, @Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         try (Partition partition = new Partition(rows, order, slots, frame, context)) {
             return produceResults(partition, frame, consumer);
         }
@@ -63,7 +64,7 @@ public record WindowEvaluation(
     private boolean produceResults(Partition partition, @Nullable Object[] frame, RowConsumer consumer) {
         List<@Nullable Object[]> results = new ArrayList<>(functions.size());
         for (WindowFunction function : functions) {
-            results.add(new @Nullable Object[partition.size()]);
+            results.add(partition.allocateResults());
             function.computeResults(partition, results.getLast());
         }
         for (int rowIndex = 0; rowIndex < partition.size(); rowIndex++) {

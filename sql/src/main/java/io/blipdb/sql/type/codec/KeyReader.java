@@ -1,5 +1,6 @@
 package io.blipdb.sql.type.codec;
 
+import io.blipdb.sql.type.Decimals;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,7 @@ public final class KeyReader {
         for (int i = 1; i < bytes.length; i++) {
             bytes[i] = (byte) readByte(part);
         }
-        return new BigDecimal(new BigInteger(bytes), part.type().scale());
+        return Decimals.createCompact(new BigInteger(bytes), part.type().scale());
     }
 
     private byte[] readEscaped(KeyPart part) {

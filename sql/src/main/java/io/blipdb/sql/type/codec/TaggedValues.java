@@ -1,5 +1,6 @@
 package io.blipdb.sql.type.codec;
 
+import io.blipdb.sql.type.Decimals;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.blipdb.sql.type.JsonValue;
@@ -63,7 +64,7 @@ public final class TaggedValues {
         return switch (FAMILIES[input.get()]) {
             case NULL -> null;
             case INTEGER -> input.getLong();
-            case DECIMAL -> new BigDecimal(new BigInteger(readBytes(input)), input.getInt());
+            case DECIMAL -> Decimals.createCompact(new BigInteger(readBytes(input)), input.getInt());
             case DOUBLE -> input.getDouble();
             case STRING -> new String(readBytes(input), UTF_8);
             case BINARY -> readBytes(input);
