@@ -91,12 +91,16 @@ final class DeliveryFilter {
         }
         List<byte[]> fragments = collectFragment(originId, fragment);
         counters[originId]++;
-        Object context = originId == localId ? outbox.onDelivered(entry.seqno(), fragment) : null;
+        Outbox.Broadcast broadcast = originId == localId ? outbox.onDelivered(entry.seqno(), fragment) : null;
         if (fragments == null) {
             return null;
         }
+        if (broadcast != null) {
+            // The origin still has the message, and an assembled copy of a large one would only fill its heap.
+            return new Delivery.Message(entry.seqno(), originId, broadcast.payload(), broadcast.context());
+        }
         if (fragments.size() == 1) {
-            return new Delivery.Message(entry.seqno(), originId, Payloads.assembleMessage(fragments), context);
+            return new Delivery.Message(entry.seqno(), originId, Payloads.assembleMessage(fragments), null);
         }
         int sizeBytes = fragments.stream().mapToInt(Payloads::getDataSizeBytes).sum();
         return new Delivery.Message(
@@ -104,7 +108,7 @@ final class DeliveryFilter {
                 originId,
                 sizeBytes,
                 Suppliers.memoize(() -> Payloads.assembleMessage(fragments)),
-                context);
+                null);
     }
 
     /** Returns all fragments of the message if {@code fragment} completes it. */

@@ -21,7 +21,7 @@ public final class Outbox {
     /** A message is accepted while less than this is waiting, so the bound is this plus one message. */
     private static final long MAX_WAITING_BYTES = 512 << 20;
 
-    private record Broadcast(byte[] payload, Object context) {}
+    record Broadcast(byte[] payload, Object context) {}
 
     private final NodeContext context;
     private final GroupListener listener;
@@ -59,9 +59,9 @@ public final class Outbox {
     /** Fails all pending broadcasts. */
     public void closeSession() {
         for (SendWindow.Fragment fragment : window.listFragments()) {
-            if (fragment.context() != null) {
+            if (fragment.broadcast() != null) {
                 listener.onBroadcastFailed(
-                        fragment.context(),
+                        fragment.broadcast().context(),
                         window.wasEverSent(fragment) ? BroadcastFailure.OUTCOME_UNKNOWN : BroadcastFailure.NON_PRIMARY);
             }
         }
@@ -142,16 +142,16 @@ public final class Outbox {
         return context.clock().getNowNanos() - Math.max(oldest.createdNanos(), epochStartNanos);
     }
 
-    /** Releases a delivered local {@code fragment}, and returns its message's context if it is the last one. */
+    /** Releases a delivered local {@code fragment}, and returns its message if it is the last one. */
     @Nullable
-    Object onDelivered(long seqno, byte[] fragment) {
+    Broadcast onDelivered(long seqno, byte[] fragment) {
         if (Payloads.getJoinViewId(fragment) != joinViewId) {
             return null;
         }
         probeTimer.reset();
         SendWindow.Fragment delivered = window.removeDelivered(Payloads.getCounter(fragment));
         largeFragments.onDelivered(delivered, seqno);
-        return delivered.context();
+        return delivered.broadcast();
     }
 
     /** An impaired origin sends to the sequencer alone, since everyone would wait for payloads that it sent late. */
@@ -201,7 +201,7 @@ public final class Outbox {
             firstWaitingOffset = last ? 0 : firstWaitingOffset + Payloads.getDataSizeBytes(fragment);
             window.addFragment(
                     fragment,
-                    last ? waiting.removeFirst().context() : null,
+                    last ? waiting.removeFirst() : null,
                     context.clock().getNowNanos());
         }
     }

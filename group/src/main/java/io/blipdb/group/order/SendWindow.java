@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The fragments of one session that are not yet delivered, in counter order: ordered, then sent, then unsent. */
 final class SendWindow {
-    /** {@code context} is set on the last fragment of a message. */
-    record Fragment(long counter, byte[] payload, @Nullable Object context, long createdNanos) {}
+    /** {@code broadcast} is set on the last fragment of a message. */
+    record Fragment(long counter, byte[] payload, Outbox.@Nullable Broadcast broadcast, long createdNanos) {}
 
     private final Deque<Fragment> ordered = new ArrayDeque<>();
     private final Deque<Fragment> sent = new ArrayDeque<>();
@@ -66,8 +66,8 @@ final class SendWindow {
         return Stream.of(ordered, sent, unsent).flatMap(Deque::stream).toList();
     }
 
-    void addFragment(byte[] payload, @Nullable Object context, long nowNanos) {
-        unsent.add(new Fragment(nextCounter++, payload, context, nowNanos));
+    void addFragment(byte[] payload, Outbox.@Nullable Broadcast broadcast, long nowNanos) {
+        unsent.add(new Fragment(nextCounter++, payload, broadcast, nowNanos));
         sizeBytes += payload.length;
     }
 

@@ -1,5 +1,6 @@
 package io.blipdb.replication.certification;
 
+import io.blipdb.storage.Varints;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.replication.Keys;
@@ -49,6 +50,10 @@ public record Access(AccessKind kind, byte[] key, byte @Nullable [] end, long co
 
     private boolean containsKey(byte[] other) {
         return end == null ? Arrays.equals(key, other) : Keys.isInRange(other, key, end);
+    }
+
+    int computeEncodedBytes() {
+        return 2 + BinaryWriter.computeArrayBytes(key) + Varints.computeVarintBytes(columnMask + 1) + (end == null ? 0 : BinaryWriter.computeArrayBytes(end));
     }
 
     void writeTo(BinaryWriter writer) {

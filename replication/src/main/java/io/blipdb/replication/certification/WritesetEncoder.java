@@ -1,11 +1,14 @@
 package io.blipdb.replication.certification;
 
+import io.blipdb.storage.Varints;
 import io.blipdb.replication.codec.BinaryWriter;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a {@link Writeset}: version, last seen seqno, transaction id, then each access followed by its operand. */
 public final class WritesetEncoder {
+    public static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
+
     private static final int LAST_SEEN_SEQNO_OFFSET = 1;
 
     private final BinaryWriter writer;
@@ -18,6 +21,22 @@ public final class WritesetEncoder {
     /** Sets the seqno in an encoded writeset, so that validation can be the last step before the broadcast. */
     public static void setLastSeenSeqno(byte[] payload, long lastSeenSeqno) {
         ByteBuffer.wrap(payload).putLong(LAST_SEEN_SEQNO_OFFSET, lastSeenSeqno);
+    }
+
+    public static int computeReadBytes(Access access) {
+        return access.computeEncodedBytes();
+    }
+
+    public static int computeWriteBytes(Access access, byte @Nullable [] value) {
+        return access.computeEncodedBytes() + 1 + (value == null ? 0 : BinaryWriter.computeArrayBytes(value));
+    }
+
+    public static int computeDeltaBytes(GuardedDelta delta, Access access) {
+        return access.computeEncodedBytes()
+                + Varints.computeVarintBytes(delta.steps().size())
+                + delta.steps().stream().mapToInt(BinaryWriter::computeArrayBytes).sum()
+                + Varints.computeVarintBytes(delta.baseSeqno())
+                + BinaryWriter.computeArrayBytes(delta.result());
     }
 
     public void addRead(Access access) {

@@ -31,7 +31,7 @@ public final class BinaryWriter {
 
     @CanIgnoreReturnValue
     public BinaryWriter writeVarint(long value) {
-        position = Varints.writeVarint(reserveBytes(Varints.MAX_VARINT_BYTES), position, value);
+        position = Varints.writeVarint(reserveBytes(Varints.computeVarintBytes(value)), position, value);
         return this;
     }
 
@@ -62,8 +62,14 @@ public final class BinaryWriter {
         return bytes;
     }
 
+    /** Returns the size of {@code array} after {@link #writeArray}. */
+    public static int computeArrayBytes(byte[] array) {
+        return Varints.computeVarintBytes(array.length) + array.length;
+    }
+
+    /** Copies nothing if exactly the expected bytes were written. */
     public byte[] toByteArray() {
-        return Arrays.copyOf(bytes, position);
+        return position == bytes.length ? bytes : Arrays.copyOf(bytes, position);
     }
 
     private byte[] reserveBytes(int byteCount) {

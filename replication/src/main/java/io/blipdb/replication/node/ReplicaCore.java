@@ -94,7 +94,7 @@ public final class ReplicaCore {
                 new Committer(group, validator, workers, counters, ticker),
                 locks,
                 evaluator,
-                new MemoryBudget(options.transactionMemoryBytes()),
+                new MemoryBudget(options.transactionMemoryBytes(), () -> applier.getViewMemberIds().size()),
                 counters,
                 uniqueIds,
                 guard::reportFailure);

@@ -24,12 +24,12 @@ public record ReplicaOptions(
                 transferBytesPerSecond);
     }
 
-    /** Gives transactions a third of the heap, since a commit briefly holds its writes three times. */
+    /** Gives transactions a quarter of the heap, since a commit briefly holds its writes twice. */
     public ReplicaOptions(Path transferDirectory, long transferBytesPerSecond) {
         this(
                 transferDirectory,
                 transferBytesPerSecond,
-                Runtime.getRuntime().maxMemory() / 3,
+                Runtime.getRuntime().maxMemory() / 4,
                 ConflictWindow.DEFAULT_CAPACITY_BYTES);
     }
 }

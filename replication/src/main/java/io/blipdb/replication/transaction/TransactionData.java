@@ -146,6 +146,7 @@ final class TransactionData {
             writes = new WriteBuffer();
         }
         writes.addWrite(access, value, delta);
+        services.memoryBudget().checkWritesetSize(writes.getEncodedBytes());
         reserveMemory();
     }
 

@@ -13,14 +13,14 @@ import java.util.Set;
 
 /** Turns a transaction's buffered writes and recorded accesses into a writeset without redundant entries. */
 final class WritesetBuilder {
-    private static final int EXPECTED_READ_BYTES = 256;
-
     private WritesetBuilder() {}
 
     static CommitRequest.Encoded buildWriteset(long transactionId, WriteBuffer writes, List<Access> accessLog) {
-        var encoder = new WritesetEncoder(transactionId, (int) writes.getEncodedBytes() + EXPECTED_READ_BYTES);
-        List<Access> accesses = new ArrayList<>(accessLog.size());
-        for (Write write : writes.listEffectiveWrites()) {
+        List<Write> effectiveWrites = writes.listEffectiveWrites();
+        List<Access> reads = listReads(writes, accessLog);
+        var encoder = new WritesetEncoder(transactionId, computeEncodedBytes(effectiveWrites, reads));
+        List<Access> accesses = new ArrayList<>(effectiveWrites.size() + reads.size());
+        for (Write write : effectiveWrites) {
             accesses.add(write.access());
             if (write.delta() == null) {
                 encoder.addWrite(write.access(), write.value());
@@ -28,7 +28,30 @@ final class WritesetBuilder {
                 encoder.addDelta(write.delta(), write.access().columnMask());
             }
         }
-        Set<Access> reads = new HashSet<>();
+        for (Access read : reads) {
+            accesses.add(read);
+            encoder.addRead(read);
+        }
+        return new CommitRequest.Encoded(encoder.toByteArray(), new AccessSet(accesses));
+    }
+
+    /** The exact size saves a copy of the payload. */
+    private static int computeEncodedBytes(List<Write> writes, List<Access> reads) {
+        int sizeBytes = WritesetEncoder.HEADER_BYTES;
+        for (Write write : writes) {
+            sizeBytes += write.delta() == null
+                    ? WritesetEncoder.computeWriteBytes(write.access(), write.value())
+                    : WritesetEncoder.computeDeltaBytes(write.delta(), write.access());
+        }
+        for (Access read : reads) {
+            sizeBytes += WritesetEncoder.computeReadBytes(read);
+        }
+        return sizeBytes;
+    }
+
+    private static List<Access> listReads(WriteBuffer writes, List<Access> accessLog) {
+        List<Access> reads = new ArrayList<>();
+        Set<Access> seenReads = new HashSet<>();
         Write lastWrite = null;
         for (Access access : accessLog) {
             if (!isCertifiedAsRead(access.kind())
@@ -40,13 +63,12 @@ final class WritesetBuilder {
                 lastWrite = write;
             } else {
                 Access read = convertToRead(access);
-                if (reads.add(read)) {
-                    accesses.add(read);
-                    encoder.addRead(read);
+                if (seenReads.add(read)) {
+                    reads.add(read);
                 }
             }
         }
-        return new CommitRequest.Encoded(encoder.toByteArray(), new AccessSet(accesses));
+        return reads;
     }
 
     private static boolean isCertifiedAsRead(AccessKind kind) {

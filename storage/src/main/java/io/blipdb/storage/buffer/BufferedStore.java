@@ -101,6 +101,10 @@ public final class BufferedStore implements Store {
         latestPacer = pacer;
         flushThresholdBytes = chooseFlushThresholdBytes();
         WriteBuffer sealed = buffer;
+        if (sealed.getSizeBytes() > 2 * bufferCapacityBytes) {
+            // A large transaction has taken more than the buffer's share of the heap.
+            pacer.disablePacing();
+        }
         buffer = new WriteBuffer(bufferCapacityBytes);
         registry.addBuffer(buffer);
         previousDrain = latestDrain;
