@@ -104,11 +104,7 @@ final class DeliveryFilter {
         }
         int sizeBytes = fragments.stream().mapToInt(Payloads::getDataSizeBytes).sum();
         return new Delivery.Message(
-                entry.seqno(),
-                originId,
-                sizeBytes,
-                Suppliers.memoize(() -> Payloads.assembleMessage(fragments)),
-                null);
+                entry.seqno(), originId, sizeBytes, Suppliers.memoize(() -> Payloads.assembleMessage(fragments)), null);
     }
 
     /** Returns all fragments of the message if {@code fragment} completes it. */

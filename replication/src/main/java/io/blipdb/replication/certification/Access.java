@@ -1,11 +1,11 @@
 package io.blipdb.replication.certification;
 
-import io.blipdb.storage.Varints;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
+import io.blipdb.storage.Varints;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +53,10 @@ public record Access(AccessKind kind, byte[] key, byte @Nullable [] end, long co
     }
 
     int computeEncodedBytes() {
-        return 2 + BinaryWriter.computeArrayBytes(key) + Varints.computeVarintBytes(columnMask + 1) + (end == null ? 0 : BinaryWriter.computeArrayBytes(end));
+        return 2
+                + BinaryWriter.computeArrayBytes(key)
+                + Varints.computeVarintBytes(columnMask + 1)
+                + (end == null ? 0 : BinaryWriter.computeArrayBytes(end));
     }
 
     void writeTo(BinaryWriter writer) {

@@ -1,7 +1,7 @@
 package io.blipdb.replication.certification;
 
-import io.blipdb.storage.Varints;
 import io.blipdb.replication.codec.BinaryWriter;
+import io.blipdb.storage.Varints;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,9 @@ public final class WritesetEncoder {
     public static int computeDeltaBytes(GuardedDelta delta, Access access) {
         return access.computeEncodedBytes()
                 + Varints.computeVarintBytes(delta.steps().size())
-                + delta.steps().stream().mapToInt(BinaryWriter::computeArrayBytes).sum()
+                + delta.steps().stream()
+                        .mapToInt(BinaryWriter::computeArrayBytes)
+                        .sum()
                 + Varints.computeVarintBytes(delta.baseSeqno())
                 + BinaryWriter.computeArrayBytes(delta.result());
     }

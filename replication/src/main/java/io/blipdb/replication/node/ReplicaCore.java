@@ -94,7 +94,9 @@ public final class ReplicaCore {
                 new Committer(group, validator, workers, counters, ticker),
                 locks,
                 evaluator,
-                new MemoryBudget(options.transactionMemoryBytes(), () -> applier.getViewMemberIds().size()),
+                new MemoryBudget(
+                        options.transactionMemoryBytes(),
+                        () -> applier.getViewMemberIds().size()),
                 counters,
                 uniqueIds,
                 guard::reportFailure);

@@ -1,8 +1,8 @@
 package io.blipdb.replication.transaction;
 
-import java.util.function.IntSupplier;
 import io.blipdb.replication.TransactionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 
 /** Bounds the heap that the large transactions of one node hold together, so that they cannot exhaust it. */
 public final class MemoryBudget {
@@ -17,7 +17,7 @@ public final class MemoryBudget {
 
     public MemoryBudget(long limitBytes, IntSupplier memberCount) {
         this.limitBytes = limitBytes;
-this.memberCount = memberCount;
+        this.memberCount = memberCount;
     }
 
     /** Plain reads can be held less precisely, so they leave half of the budget to writes, which cannot. */

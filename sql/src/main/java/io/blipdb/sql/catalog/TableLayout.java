@@ -65,7 +65,8 @@ public final class TableLayout {
 
     /** Returns a decoder of {@code columnPositions} from entries of the primary index. */
     public RowDecoder createDecoder(BitSet columnPositions) {
-return new ValueDecoder(new RowCodec(columnPositions.stream().mapToObj(fields::get).toList()));
+        return new ValueDecoder(
+                new RowCodec(columnPositions.stream().mapToObj(fields::get).toList()));
     }
 
     /** Returns the {@link ColumnMask} of {@code columnPositions}, without the existence bit. */

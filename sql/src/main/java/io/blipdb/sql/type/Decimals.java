@@ -1,7 +1,7 @@
 package io.blipdb.sql.type;
 
-import java.math.BigInteger;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 
 /** The precision of intermediate DECIMAL results, which MySQL holds in up to nine words of nine digits. */
@@ -33,7 +33,9 @@ public final class Decimals {
 
     /** Unlike the constructor, this retains no small {@code unscaledValue}, which would treble the size of the result. */
     public static BigDecimal createCompact(BigInteger unscaledValue, int scale) {
-        return unscaledValue.bitLength() < Long.SIZE ? BigDecimal.valueOf(unscaledValue.longValue(), scale) : new BigDecimal(unscaledValue, scale);
+        return unscaledValue.bitLength() < Long.SIZE
+                ? BigDecimal.valueOf(unscaledValue.longValue(), scale)
+                : new BigDecimal(unscaledValue, scale);
     }
 
     public static BigDecimal limitScale(BigDecimal value) {

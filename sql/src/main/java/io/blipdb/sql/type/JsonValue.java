@@ -1,8 +1,8 @@
 package io.blipdb.sql.type;
 
-import com.google.common.base.CharMatcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,8 +15,7 @@ public sealed interface JsonValue {
     int MAX_DEPTH = 100;
 
     /** The order in which MySQL keeps object keys: by length in bytes, then by content. */
-    Comparator<String> KEY_ORDER =
-            JsonValue::compareKeys;
+    Comparator<String> KEY_ORDER = JsonValue::compareKeys;
 
     /** The three JSON keywords. */
     enum Literal implements JsonValue {

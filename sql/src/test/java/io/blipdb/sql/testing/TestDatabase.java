@@ -1,7 +1,5 @@
 package io.blipdb.sql.testing;
 
-import io.blipdb.storage.memory.MemoryStore;
-import io.blipdb.storage.Store;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.replication.TransactionManager;
@@ -9,6 +7,8 @@ import io.blipdb.replication.node.StandaloneReplica;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
+import io.blipdb.storage.Store;
+import io.blipdb.storage.memory.MemoryStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -31,14 +31,14 @@ public final class TestDatabase implements AutoCloseable {
     public TestDatabase(Store store) {
         replica = StandaloneReplica.open(store, new RowDeltaEvaluator());
         engine = new SqlEngine(
-            replica.getTransactionManager(),
-            new SqlEngineOptions(
-                    "test-node",
-                    "",
-                    WORKER_THREAD_COUNT,
-                    Duration.ofMinutes(1),
-                    Path.of(System.getProperty("java.io.tmpdir"))),
-            Map::of);
+                replica.getTransactionManager(),
+                new SqlEngineOptions(
+                        "test-node",
+                        "",
+                        WORKER_THREAD_COUNT,
+                        Duration.ofMinutes(1),
+                        Path.of(System.getProperty("java.io.tmpdir"))),
+                Map::of);
         try (TestConnection connection = connect("root", "", null)) {
             connection.execute("CREATE DATABASE test");
         }

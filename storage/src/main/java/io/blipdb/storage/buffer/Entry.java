@@ -1,7 +1,7 @@
 package io.blipdb.storage.buffer;
 
-import io.blipdb.storage.ValuePrefixes;
 import io.blipdb.storage.Mutation;
+import io.blipdb.storage.ValuePrefixes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -65,7 +65,8 @@ record Entry(byte[] chunk, int offset) {
 
     byte[] copyValuePrefix() {
         int valueOffset = getValueOffset();
-        return Arrays.copyOfRange(chunk, valueOffset, valueOffset + ValuePrefixes.computePrefixLength(getValueLength()));
+        return Arrays.copyOfRange(
+                chunk, valueOffset, valueOffset + ValuePrefixes.computePrefixLength(getValueLength()));
     }
 
     Mutation toMutation() {

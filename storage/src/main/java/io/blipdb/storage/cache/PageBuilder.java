@@ -1,10 +1,10 @@
 package io.blipdb.storage.cache;
 
-import io.blipdb.storage.ValuePrefixes;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.storage.Mutation;
+import io.blipdb.storage.ValuePrefixes;
 import io.blipdb.storage.index.SearchKey;
 import java.util.Arrays;
 
@@ -38,7 +38,8 @@ final class PageBuilder {
             int valueOffset = sizeBytes + key.length;
             System.arraycopy(key, 0, data, sizeBytes, key.length);
             System.arraycopy(row.buffer(), row.offset(), data, valueOffset, valueBytes);
-            slots[rowCount++] = RowSlot.createSlot(SearchKey.readFragment(key, commonLength), sizeBytes, valueOffset) | (valueBytes < row.length() ? RowSlot.TRUNCATED_FLAG : 0);
+            slots[rowCount++] = RowSlot.createSlot(SearchKey.readFragment(key, commonLength), sizeBytes, valueOffset)
+                    | (valueBytes < row.length() ? RowSlot.TRUNCATED_FLAG : 0);
             sizeBytes = valueOffset + valueBytes;
         }
     }

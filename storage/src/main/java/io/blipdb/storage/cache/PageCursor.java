@@ -81,7 +81,9 @@ final class PageCursor implements StoreCursor {
         if (sourceCursor != null) {
             return sourceCursor.getValue();
         }
-        return requireNonNull(page).isTruncated(rowIndex) ? requireNonNull(source.get(getKey(), cacheOnly)) : page.copyValue(rowIndex);
+        return requireNonNull(page).isTruncated(rowIndex)
+                ? requireNonNull(source.get(getKey(), cacheOnly))
+                : page.copyValue(rowIndex);
     }
 
     @Override

@@ -12,7 +12,8 @@ final class RowSlot {
     }
 
     static long addToOffsets(long slot, int distance) {
-        return createSlot(getFragment(slot), getKeyOffset(slot) + distance, getValueOffset(slot) + distance) | (slot & TRUNCATED_FLAG);
+        return createSlot(getFragment(slot), getKeyOffset(slot) + distance, getValueOffset(slot) + distance)
+                | (slot & TRUNCATED_FLAG);
     }
 
     static long getFragment(long slot) {

@@ -1,9 +1,9 @@
 package io.blipdb.storage.rocks;
 
-import io.blipdb.storage.ValuePrefixes;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.storage.StoreCursor;
+import io.blipdb.storage.ValuePrefixes;
 import java.util.Arrays;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;

@@ -1,6 +1,5 @@
 package io.blipdb.storage.buffer;
 
-import io.blipdb.storage.ValuePrefixes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -11,6 +10,7 @@ import io.blipdb.storage.RecoveryPoint;
 import io.blipdb.storage.Store;
 import io.blipdb.storage.StoreCursor;
 import io.blipdb.storage.StoreSnapshot;
+import io.blipdb.storage.ValuePrefixes;
 import io.blipdb.storage.memory.MemoryStore;
 import io.blipdb.storage.rocks.RocksSettings;
 import io.blipdb.storage.rocks.RocksStore;
@@ -154,7 +154,12 @@ class BufferedStoreModelTest {
             while (expected.next()) {
                 assertThat(actual.next()).isTrue();
                 assertThat(actual.getKey()).isEqualTo(expected.getKey());
-                assertThat(actual.getValuePrefix()).isIn(expected.getValue(), Arrays.copyOf(expected.getValue(), ValuePrefixes.computePrefixLength(expected.getValue().length)));
+                assertThat(actual.getValuePrefix())
+                        .isIn(
+                                expected.getValue(),
+                                Arrays.copyOf(
+                                        expected.getValue(),
+                                        ValuePrefixes.computePrefixLength(expected.getValue().length)));
                 assertThat(actual.getValue()).isEqualTo(expected.getValue());
                 if (skipsEntries) {
                     int maxCount = Math.floorMod(Arrays.hashCode(expected.getKey()), 40);

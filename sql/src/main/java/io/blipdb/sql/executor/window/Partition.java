@@ -12,7 +12,6 @@ import io.blipdb.sql.function.aggregate.Accumulator;
 import io.blipdb.sql.function.aggregate.InvertibleAccumulator;
 import io.blipdb.sql.type.Values;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The sorted rows of one window partition. Rows with equal ORDER BY keys are peers. */
@@ -32,17 +31,13 @@ public final class Partition implements AutoCloseable {
     private final int[] peerEnds;
 
     Partition(
-            PartitionRows rows,
-            RowOrder order,
-            FrameSlots slots,
-            @Nullable Object[] frame,
-            StatementContext context) {
+            PartitionRows rows, RowOrder order, FrameSlots slots, @Nullable Object[] frame, StatementContext context) {
         this.rows = rows;
         this.slots = slots;
         this.frame = frame;
         this.context = context;
         this.resultMemory = new MemoryReservation(context);
-resultMemory.reserveBytes(BOUND_BYTES_PER_ROW * rows.getRowCount());
+        resultMemory.reserveBytes(BOUND_BYTES_PER_ROW * rows.getRowCount());
         this.peerStarts = new int[rows.getRowCount()];
         this.peerEnds = new int[rows.getRowCount()];
         int start = 0;

@@ -87,7 +87,8 @@ final class PartitionRows implements AutoCloseable {
 
     private void appendToFile(SpillFile target, int index, @Nullable Object[] row) {
         if (index == 0
-                || target.getSizeBytes() - blockOffsetsByFirstIndex.lastEntry().getValue() >= SpillFile.READ_BUFFER_BYTES) {
+                || target.getSizeBytes() - blockOffsetsByFirstIndex.lastEntry().getValue()
+                        >= SpillFile.READ_BUFFER_BYTES) {
             blockOffsetsByFirstIndex.put(index, target.getSizeBytes());
         }
         target.appendRow(row);

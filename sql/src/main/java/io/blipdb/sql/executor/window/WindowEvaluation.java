@@ -5,7 +5,6 @@ import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.operator.ExternalSorter;
-import io.blipdb.sql.executor.operator.MemoryReservation;
 import io.blipdb.sql.executor.operator.RowOrder;
 import java.util.ArrayList;
 import java.util.List;

@@ -161,7 +161,10 @@ public final class RowCodec {
     private static Object decodePayload(SqlType type, byte[] encoded, int offset, int length) {
         return switch (type.family()) {
             case STRING -> new String(encoded, offset, length, UTF_8);
-            case DECIMAL -> length <= Long.BYTES ? BigDecimal.valueOf(readInteger(encoded, offset, length), type.scale()) : new BigDecimal(new BigInteger(encoded, offset, length), type.scale());
+            case DECIMAL ->
+                length <= Long.BYTES
+                        ? BigDecimal.valueOf(readInteger(encoded, offset, length), type.scale())
+                        : new BigDecimal(new BigInteger(encoded, offset, length), type.scale());
             case JSON -> JsonCodec.readValue(ByteBuffer.wrap(encoded, offset, length));
             default -> Arrays.copyOfRange(encoded, offset, offset + length);
         };

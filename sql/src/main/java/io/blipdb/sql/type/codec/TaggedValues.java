@@ -1,8 +1,8 @@
 package io.blipdb.sql.type.codec;
 
-import io.blipdb.sql.type.Decimals;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.blipdb.sql.type.Decimals;
 import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.TypeFamily;

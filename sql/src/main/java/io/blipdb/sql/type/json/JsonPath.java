@@ -32,7 +32,8 @@ public record JsonPath(List<Step> steps) {
 
     /** Returns whether the path can select more than one value. */
     public boolean hasWildcard() {
-        return !Iterables.all(steps, step -> step instanceof Element || (step instanceof Member member && member.key() != null));
+        return !Iterables.all(
+                steps, step -> step instanceof Element || (step instanceof Member member && member.key() != null));
     }
 
     public JsonPath getParent() {
