@@ -51,9 +51,11 @@ final class ExecutionControl {
 
     /** Returns whether the current phase has done more work than an event loop allows. */
     boolean hasExceededEventLoopBudget() {
-        return isInLongTask || (canBlock
-                && remainingWeight
-                        < (long) (SHORT_STATEMENT_ROW_BUDGET - EVENT_LOOP_ROW_BUDGET) * RowWork.KEYED.getWeight());
+        return isInLongTask
+                || (canBlock
+                        && remainingWeight
+                                < (long) (SHORT_STATEMENT_ROW_BUDGET - EVENT_LOOP_ROW_BUDGET)
+                                        * RowWork.KEYED.getWeight());
     }
 
     boolean canBlock() {

@@ -60,10 +60,7 @@ public final class CachedSnapshot {
             return source.get(key.bytes(), cacheOnly);
         }
         int index = page.findCeilingIndex(key.bytes());
-        if (!page.hasKeyAt(index, key.bytes())) {
-            return null;
-        }
-        return page.isTruncated(index) ? source.get(key.bytes(), cacheOnly) : page.copyValue(index);
+        return page.hasKeyAt(index, key.bytes()) ? page.readValue(index, source, cacheOnly) : null;
     }
 
     /** See {@link StoreSnapshot#scan}.  */

@@ -1,6 +1,9 @@
 package io.blipdb.storage.cache;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.storage.Mutation;
+import io.blipdb.storage.StoreSnapshot;
 import io.blipdb.storage.index.SearchKey;
 import java.util.Arrays;
 import java.util.List;
@@ -116,12 +119,14 @@ final class Page {
         return Arrays.copyOfRange(data, RowSlot.getKeyOffset(slots[index]), RowSlot.getValueOffset(slots[index]));
     }
 
-    /** Returns whether the page has only the prefix of this row's value. */
-    boolean isTruncated(int index) {
-        return (slots[index] & RowSlot.TRUNCATED_FLAG) != 0;
+    /** Returns the whole value, from {@code source} if the page has only its prefix. */
+    byte[] readValue(int index, StoreSnapshot source, boolean cacheOnly) {
+        return (slots[index] & RowSlot.TRUNCATED_FLAG) == 0
+                ? copyValuePrefix(index)
+                : requireNonNull(source.get(copyKey(index), cacheOnly));
     }
 
-    byte[] copyValue(int index) {
+    byte[] copyValuePrefix(int index) {
         return Arrays.copyOfRange(data, RowSlot.getValueOffset(slots[index]), RowSlot.getKeyOffset(slots[index + 1]));
     }
 

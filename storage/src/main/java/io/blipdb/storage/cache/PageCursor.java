@@ -81,16 +81,14 @@ final class PageCursor implements StoreCursor {
         if (sourceCursor != null) {
             return sourceCursor.getValue();
         }
-        return requireNonNull(page).isTruncated(rowIndex)
-                ? requireNonNull(source.get(getKey(), cacheOnly))
-                : page.copyValue(rowIndex);
+        return requireNonNull(page).readValue(rowIndex, source, cacheOnly);
     }
 
     @Override
     public byte[] getValuePrefix() {
         return sourceCursor != null
                 ? sourceCursor.getValuePrefix()
-                : requireNonNull(page).copyValue(rowIndex);
+                : requireNonNull(page).copyValuePrefix(rowIndex);
     }
 
     @Override
