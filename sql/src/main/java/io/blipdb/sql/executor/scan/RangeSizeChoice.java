@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 public record RangeSizeChoice(List<Alternative> alternatives) implements RowSource {
     /** A source that costs {@code fixedCost}, and {@code costPerEntry} for each entry in {@code ranges}. */
     public record Alternative(RowSource source, double fixedCost, double costPerEntry, List<KeyRanges> ranges) {
+        public Alternative addFixedCost(double addedCost) {
+            return new Alternative(source, fixedCost + addedCost, costPerEntry, ranges);
+        }
+
         /** Counts just enough entries to tell whether the source costs less than {@code maximumCost}. */
         public boolean isCheaperThan(double maximumCost, @Nullable Object[] frame, StatementContext context) {
             Counter counter = new Counter(this);

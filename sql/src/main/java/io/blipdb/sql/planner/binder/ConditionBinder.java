@@ -80,6 +80,10 @@ final class ConditionBinder {
                             .createSemiJoinPlanner()
                             .isRestrictionExact();
         }
+        if (node instanceof ExpressionNode.InSubquery in
+                && scope.getSubqueryBinder().getPlanner(in.query()).isCorrelated()) {
+            return false;
+        }
         return findTestedColumn(node) != null
                 && !restriction.isDisjunction()
                 && predicateCount == (node instanceof ExpressionNode.Between ? 2 : 1);

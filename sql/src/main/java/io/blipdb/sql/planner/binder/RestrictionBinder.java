@@ -60,7 +60,10 @@ final class RestrictionBinder {
                 restrictComparison(comparison.operator(), comparison.left(), comparison.right());
             case ExpressionNode.Between between -> restrictBetween(between);
             case ExpressionNode.InList in -> restrictInList(in);
-            case ExpressionNode.InSubquery in when !in.negated() -> restrictMembership(in);
+            case ExpressionNode.InSubquery in when !in.negated() -> restrictMembership(in.operand(), in.query());
+            case ExpressionNode.QuantifiedComparison any
+            when !any.all() && any.operator() == ComparisonOperator.EQUAL ->
+                restrictMembership(any.operand(), any.query());
             case ExpressionNode.IsNull test
             when !scope.matchesZeroDate(test) ->
                 restrictColumn(
@@ -100,9 +103,9 @@ final class RestrictionBinder {
         return guards.isEmpty() ? any : any.addGuard(Logic.createOr(guards));
     }
 
-    private Restriction restrictMembership(ExpressionNode.InSubquery in) {
-        SubqueryPlanner planner = scope.getSubqueryBinder().getPlanner(in.query());
-        List<ExpressionNode> operands = ConditionBinder.getElements(in.operand());
+    private Restriction restrictMembership(ExpressionNode operand, Query query) {
+        SubqueryPlanner planner = scope.getSubqueryBinder().getPlanner(query);
+        List<ExpressionNode> operands = ConditionBinder.getElements(operand);
         return Restriction.ofAll(IntStream.range(0, operands.size())
                 .mapToObj(index -> restrictColumn(operands.get(index), type -> planner.createKeyCondition(index, type)))
                 .toList());

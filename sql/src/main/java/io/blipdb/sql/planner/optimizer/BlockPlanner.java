@@ -52,7 +52,9 @@ final class BlockPlanner {
     }
 
     Plan planBlock() {
-        Plan rows = groups != null ? groups.planGroups() : planUngroupedRows();
+        Plan rows = groups != null
+                ? groups.planGroups(block.limit() != null && block.order().isEmpty())
+                : planUngroupedRows();
         if (block.order().isEmpty()) {
             return completePipeline(
                     rows, false, groups == null && block.windows().isEmpty());
@@ -84,6 +86,9 @@ final class BlockPlanner {
                 && (block.limit() == null
                         || isSortPredictable
                         || sorted.findDriversUnusedBy(streamed).isEmpty())) {
+            return sorted;
+        }
+        if (groups != null && block.limit() == null && streamed.mayFetchManyRows()) {
             return sorted;
         }
         double breakEvenCost =

@@ -25,5 +25,8 @@ final class Costs {
     static final double SORTED_ROW = 2;
     static final double GROUPED_ROW = 0.3;
 
+    /** The fraction of rows that have one value of a column, unless a sample shows it to be less. */
+    static final double EQUALITY_SELECTIVITY = 0.1;
+
     private Costs() {}
 }

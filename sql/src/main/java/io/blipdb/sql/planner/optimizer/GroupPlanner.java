@@ -14,6 +14,8 @@ import io.blipdb.sql.executor.operator.Sort;
 import io.blipdb.sql.executor.operator.SortKey;
 import io.blipdb.sql.expression.RowValue;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -45,7 +47,8 @@ final class GroupPlanner {
         this.notes = notes;
     }
 
-    Plan planGroups() {
+    /** Plans the groups in any order. If the reader {@code mayStopEarly}, streaming is preferred. */
+    Plan planGroups(boolean mayStopEarly) {
         Plan input = joins.planExhaustiveJoin().addOperator(locking);
         if (grouping.isRowCount()) {
             return input.addOperator(1, 0, source -> new RowCount(source, layout.resultSlots()[0]));
@@ -58,9 +61,14 @@ final class GroupPlanner {
                 grouping.keys().stream().map(key -> new SortKey(key, false)).toList();
         Plan streamed = planStreamedGroups(ColumnOrder.fromSortKeys(keyOrder));
         Plan buffered = grouping.rollup() == null ? planHashedGroups(input) : planSortedGroups(input, keyOrder);
-        return streamed == null || streamed.cost() > buffered.cost()
-                ? buffered
-                : joins.addNarrowAlternative(streamed, streamed.cost(), buffered, false);
+        if (streamed == null || streamed.cost() > buffered.cost()) {
+            return buffered;
+        }
+        if (!mayStopEarly && streamed.mayFetchManyRows()) {
+            // Only the buffered plan can replace a wide range. Sorting keeps the order of the index.
+            return grouping.rollup() == null ? buffered.addOperator(source -> sortGroups(source, keyOrder)) : buffered;
+        }
+        return joins.addNarrowAlternative(streamed, streamed.cost(), buffered, false);
     }
 
     /** Returns a plan that streams the groups in {@code order}, or null if no index provides it. */
@@ -101,6 +109,13 @@ final class GroupPlanner {
             notes.accept("Using filesort");
             return groupAdjacentRows(new Sort(source, keyOrder, layout.inputSlots(), null));
         });
+    }
+
+    private RowSource sortGroups(RowSource groups, List<SortKey> keyOrder) {
+        BitSet slots = new BitSet();
+        Arrays.stream(layout.inputSlots().indexes()).forEach(slots::set);
+        grouping.collectSlots(slots);
+        return new Sort(groups, keyOrder, FrameSlots.of(slots), null);
     }
 
     private RowSource groupAdjacentRows(RowSource source) {

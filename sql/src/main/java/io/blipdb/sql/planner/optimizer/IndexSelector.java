@@ -48,10 +48,11 @@ final class IndexSelector {
         return alternatives;
     }
 
-    /** A plan of known cost remains the fallback for a range that may be wide, and any plan that for a large subquery. */
+    /** A plan of known cost or without row fetches remains the fallback for a range that may be wide, and any plan that for a large subquery. */
     private static boolean supersedesPlan(Plan cheaper, Plan plan) {
         return cheaper.usedConditions().containsAll(plan.usedConditions())
                 && (cheaper.drivers().isEmpty() || !plan.drivers().isEmpty())
+                && (plan.mayFetchManyRows() || !cheaper.mayFetchManyRows())
                 && (plan.startsWithLargeSubquery() || !cheaper.startsWithLargeSubquery());
     }
 

@@ -34,6 +34,12 @@ public record JoinGroup(List<SourceTable> tables, List<JoinGroup> outerJoins, Li
         return all;
     }
 
+    boolean isLocking() {
+        return getAllTables().stream()
+                .anyMatch(table -> table.getRelation() instanceof StoredRelation stored
+                        && stored.getAccess().isLocking());
+    }
+
     public long getTableMask() {
         return getAllTables().stream().mapToLong(SourceTable::getMask).sum();
     }

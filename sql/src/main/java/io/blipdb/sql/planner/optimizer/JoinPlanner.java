@@ -1,6 +1,7 @@
 package io.blipdb.sql.planner.optimizer;
 
 import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.operator.FirstRow;
 import io.blipdb.sql.executor.operator.NestedLoopJoin;
 import io.blipdb.sql.executor.operator.SingleRow;
 import io.blipdb.sql.executor.scan.IntervalCondition;
@@ -35,6 +36,9 @@ final class JoinPlanner {
     private final long tableMask;
     private final long externalDependencies;
 
+    /** The tables that can stop at their first match once all others are joined. */
+    private final long unneededTables;
+
     JoinPlanner(PlanningState state, JoinGroup group) {
         this(state, group, null);
     }
@@ -43,10 +47,13 @@ final class JoinPlanner {
     JoinPlanner(PlanningState state, JoinGroup group, @Nullable LooseScanPlanner looseScans) {
         this.state = state;
         this.group = group;
-        this.looseScans = looseScans;
+        this.looseScans =
+                group.isLocking() || (group.getDependencies() & Dependencies.VOLATILE) != 0 ? null : looseScans;
         this.conjuncts = group.conjuncts();
         this.tableMask = group.getTableMask();
         this.externalDependencies = group.getDependencies() & ~tableMask & ~Dependencies.VOLATILE;
+        this.unneededTables =
+                this.looseScans == null ? Dependencies.NONE : this.looseScans.findUnneededTables(group.getAllTables());
         group.tables().forEach(table -> inputs.add(new TableInput(state, table, group)));
         group.outerJoins().forEach(nested -> inputs.add(new OuterJoinInput(state, nested, conjuncts)));
     }
@@ -65,8 +72,7 @@ final class JoinPlanner {
 
     /** Returns a plan for a join that is read to its end. Each execution chooses its first table and index. */
     Plan planExhaustiveJoin() {
-        boolean isLocking = inputs.stream().anyMatch(input -> input instanceof TableInput table && table.isLocking());
-        return planAdaptiveJoin(choice -> choice.planExhaustiveRead(isLocking));
+        return planAdaptiveJoin(StartChoice::planExhaustiveRead);
     }
 
     /** Like {@link #planExhaustiveJoin}, for a join that is probably stopped after {@code neededRowCount} rows. */
@@ -92,7 +98,7 @@ final class JoinPlanner {
                 .limit(MAXIMUM_START_COUNT)
                 .map(first -> completeJoin(first, 1))
                 .toList();
-        return planning.apply(new StartChoice(state.getExplanation(), plans));
+        return planning.apply(new StartChoice(state.getExplanation(), plans, group.isLocking()));
     }
 
     /**
@@ -116,10 +122,7 @@ final class JoinPlanner {
     }
 
     private @Nullable Plan planLooseScan(List<ColumnOrder> order) {
-        if (looseScans == null
-                || inputs.size() != 1
-                || !(inputs.getFirst() instanceof TableInput table)
-                || (group.getDependencies() & Dependencies.VOLATILE) != 0) {
+        if (looseScans == null || inputs.size() != 1 || !(inputs.getFirst() instanceof TableInput table)) {
             return null;
         }
         Plan scan = table.planLooseScan(externalDependencies, looseScans, order);
@@ -170,38 +173,40 @@ final class JoinPlanner {
     }
 
     private Plan completeJoin(Step first, double runCount) {
-        List<Plan> steps = new ArrayList<>(List.of(first.plan));
+        Plan joined = first.plan;
         long available = externalDependencies | first.input.getTableMask();
-        double rowCount = first.plan.rowCount();
-        double cost = first.plan.cost();
-        while (steps.size() < inputs.size()) {
+        Plan unneeded = null;
+        while (!Dependencies.isSubset(tableMask, available)) {
+            double rowCount = joined.rowCount() * (unneeded == null ? 1 : Math.min(1, unneeded.rowCount()));
             Step next =
                     streamNextSteps(available, runCount * rowCount).findFirst().orElseThrow();
-            steps.add(next.plan);
+            if (Dependencies.isSubset(tableMask, available | unneededTables)) {
+
+                unneeded = unneeded == null ? next.plan : unneeded.joinWith(next.plan);
+            } else {
+                joined = joined.joinWith(next.plan);
+            }
             available |= next.input.getTableMask();
-            cost += rowCount * next.plan.cost();
-            rowCount *= next.plan.rowCount();
         }
-        return new Plan(
-                rowCount,
-                cost,
-                first.plan.usedConditions(),
-                first.plan.drivingPath(),
-                first.plan.drivers(),
-                () -> buildJoin(steps));
+        if (unneeded != null) {
+            joined = joined.joinWith(unneeded.stopAfter(1)
+                    .addOperator(
+                            Math.min(1, unneeded.rowCount()), unneeded.rowCount() > 1 ? Costs.SEEK : 0, FirstRow::new));
+        }
+        return joined.addOperator(this::addRemainingFilters);
     }
 
-    private RowSource buildJoin(List<Plan> steps) {
-        List<RowSource> sources = new ArrayList<>();
+    /** Adds the conjuncts that depend on no table before the join, and the volatile ones after it. */
+    private RowSource addRemainingFilters(RowSource joined) {
+
         List<Conjunct> preconditions = conjuncts.stream()
                 .filter(conjunct -> Dependencies.isSubset(conjunct.dependencies(), externalDependencies))
                 .toList();
-        if (!preconditions.isEmpty()) {
-            sources.add(Conjunct.addFilter(new SingleRow(), preconditions));
-        }
-        steps.forEach(step -> sources.add(step.buildSource()));
+
         return Conjunct.addFilter(
-                sources.stream().reduce(NestedLoopJoin::new).orElseThrow(),
+                preconditions.isEmpty()
+                        ? joined
+                        : new NestedLoopJoin(Conjunct.addFilter(new SingleRow(), preconditions), joined),
                 conjuncts.stream()
                         .filter(conjunct -> (conjunct.dependencies() & Dependencies.VOLATILE) != 0)
                         .toList());

@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.optimizer;
 
+import com.google.common.collect.Lists;
 import io.blipdb.sql.executor.operator.SortKey;
 import io.blipdb.sql.executor.scan.LooseIndexScan;
 import io.blipdb.sql.executor.scan.RowAccess;
@@ -7,6 +8,7 @@ import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -91,12 +93,28 @@ record LooseScanPlanner(Set<Integer> keySlots, List<ColumnOrder> extremes) {
                         readsBothEnds));
     }
 
+    /** Returns the mask of the {@code tables} of which it only matters whether they have a matching row. */
+    long findUnneededTables(List<SourceTable> tables) {
+        Set<Integer> remainingSlots = streamNeededSlots().collect(Collectors.toCollection(HashSet::new));
+        long mask = Dependencies.NONE;
+        for (SourceTable table : tables) {
+            if (!remainingSlots.removeAll(Lists.transform(table.getRelation().getColumns(), RelationColumn::slot))
+                    && table.getTable() != null) {
+                mask |= table.getMask();
+            }
+        }
+        // A computed value may depend on any table.
+        return remainingSlots.isEmpty() ? mask : Dependencies.NONE;
+    }
+
+    private Stream<Integer> streamNeededSlots() {
+        return Stream.concat(keySlots.stream(), extremes.stream().map(ColumnOrder::slot));
+    }
+
     /** Returns -1 if {@code key} lacks a needed column. */
     private int findLastNeededPart(IndexKey key) {
-        List<Integer> partIndexes = Stream.concat(
-                        keySlots.stream(), extremes.stream().map(ColumnOrder::slot))
-                .map(key::findWholeColumn)
-                .toList();
+        List<Integer> partIndexes =
+                streamNeededSlots().map(key::findWholeColumn).toList();
         return partIndexes.contains(-1) ? -1 : Collections.max(partIndexes);
     }
 }

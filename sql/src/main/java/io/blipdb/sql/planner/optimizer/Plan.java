@@ -3,6 +3,7 @@ package io.blipdb.sql.planner.optimizer;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.blipdb.sql.executor.RowSource;
+import io.blipdb.sql.executor.operator.NestedLoopJoin;
 import io.blipdb.sql.executor.scan.KeyCondition;
 import java.util.List;
 import java.util.Set;
@@ -58,6 +59,11 @@ public record Plan(
         return new Plan(rowCount, cost, usedConditions, drivingPath, newDrivers, builder);
     }
 
+    /** Returns whether the plan may follow very many index entries to their rows. */
+    boolean mayFetchManyRows() {
+        return drivers.stream().anyMatch(driver -> driver.fetchesRows() && driver.hasUnpredictableSize());
+    }
+
     /** Returns whether a large subquery has to be read completely before the first row. */
     boolean startsWithLargeSubquery() {
         return drivingPath != null && drivingPath.hasLargeSubquery();
@@ -80,6 +86,12 @@ public record Plan(
 
     Plan addOperator(UnaryOperator<RowSource> operator) {
         return addOperator(rowCount, 0, operator);
+    }
+
+    /** Returns a plan that runs {@code inner} for each row of this one. */
+    Plan joinWith(Plan inner) {
+        return addOperator(
+                rowCount * inner.rowCount, inner.cost, outer -> new NestedLoopJoin(outer, inner.buildSource()));
     }
 
     /** Returns the estimates of this streaming plan if it is stopped after {@code neededRowCount} rows. */

@@ -6,6 +6,7 @@ import io.blipdb.sql.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -96,13 +97,14 @@ public record Restriction(List<List<ColumnPredicate>> alternatives) {
     }
 
     /** Guesses the fraction of rows that satisfy this restriction, where no index statistics apply. */
-    double estimateSelectivity() {
+    double estimateSelectivity(ToDoubleFunction<ColumnPredicate> equalitySelectivity) {
         double total = 0;
         for (List<ColumnPredicate> predicates : alternatives) {
             double selectivity = 1;
             for (ColumnPredicate predicate : predicates) {
                 selectivity *= switch (predicate.condition()) {
-                    case PointCondition point -> Math.min(0.5, 0.1 * point.estimateValueCount());
+                    case PointCondition point ->
+                        Math.min(0.5, equalitySelectivity.applyAsDouble(predicate) * point.estimateValueCount());
                     case IntervalCondition interval -> interval.estimateSelectivity();
                 };
             }

@@ -15,29 +15,30 @@ final class StartChoice {
     private static final int MAXIMUM_COUNTED_PLAN_COUNT = 8;
 
     private final Explanation explanation;
+    private final boolean isLocking;
     private final List<Plan> plans;
     private final List<Plan> countedPlans;
 
-    StartChoice(Explanation explanation, List<Plan> candidates) {
+    /** Creates a choice. If it {@code isLocking}, it never reads more rows to save row fetches. */
+    StartChoice(Explanation explanation, List<Plan> candidates, boolean isLocking) {
         this.explanation = explanation;
         this.plans = candidates.stream()
                 .sorted(Comparator.comparingDouble(Plan::cost))
                 .map(Plan::shareSource)
                 .toList();
+        this.isLocking = isLocking;
         this.countedPlans = plans.stream()
-                .filter(plan -> !plan.drivers().isEmpty())
+                .filter(plan -> !plan.drivers().isEmpty() && !(isLocking && isWiderThanCheapest(plan)))
                 .limit(MAXIMUM_COUNTED_PLAN_COUNT)
                 .toList();
     }
 
-    /** Plans a join that is read to its end. Unless it {@code isLocking}, a table scan replaces ranges that prove to be wide. */
-    Plan planExhaustiveRead(boolean isLocking) {
+    /** Plans a join that is read to its end. A table scan replaces ranges that prove to be wide. */
+    Plan planExhaustiveRead() {
         Plan cheapest = plans.getFirst();
         boolean needsFallback = cheapest.drivers().isEmpty()
                 || cheapest.startsWithLargeSubquery()
-                || (!isLocking
-                        && cheapest.drivers().stream()
-                                .anyMatch(driver -> driver.fetchesRows() && driver.hasUnpredictableSize()));
+                || (!isLocking && cheapest.mayFetchManyRows());
         Plan fallback = needsFallback ? findUncountedPlan() : null;
         if (fallback == null) {
             return combinePlans(cheapest, cheapest, Double.POSITIVE_INFINITY);
@@ -64,6 +65,13 @@ final class StartChoice {
      */
     static double estimateBreakEvenCost(Plan stopped, Plan exhaustive) {
         return Math.sqrt(stopped.cost() * exhaustive.cost());
+    }
+
+    private boolean isWiderThanCheapest(Plan plan) {
+        Plan cheapest = plans.getFirst();
+        return !cheapest.startsWithLargeSubquery()
+                && cheapest.usedConditions().size() > plan.usedConditions().size()
+                && cheapest.usedConditions().containsAll(plan.usedConditions());
     }
 
     private @Nullable Plan findUncountedPlan() {
@@ -93,8 +101,9 @@ final class StartChoice {
         List<RangeSizeChoice.Alternative> alternatives = new ArrayList<>();
         for (Plan plan : countedPlans) {
             for (DrivingRanges driver : plan.drivers()) {
-                alternatives.add(driver.createAlternative(
-                        explanation.buildUnexplained(plan), plan.cost(), driver.getAddedFetchCost()));
+                RangeSizeChoice.Alternative alternative = driver.createAlternative(
+                        explanation.buildUnexplained(plan), plan.cost(), driver.getAddedFetchCost());
+                alternatives.add(isWiderThanCheapest(plan) ? alternative.addFixedCost(MINIMUM_SCAN_COST) : alternative);
             }
         }
         alternatives.add(

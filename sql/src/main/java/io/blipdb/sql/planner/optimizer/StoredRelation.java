@@ -158,6 +158,10 @@ public final class StoredRelation implements Relation {
         return TableStatistics.of(table, state.getContext().getTransactionManager());
     }
 
+    double estimateEqualitySelectivity(int slot) {
+        return getStatistics().estimateEqualitySelectivity(table, slot - frameOffset);
+    }
+
     /** Returns whether the column in {@code slot} alone is the primary key. */
     boolean isPrimaryKey(int slot) {
         return table.getPrimaryIndex().getColumnPositions().equals(List.of(slot - frameOffset));

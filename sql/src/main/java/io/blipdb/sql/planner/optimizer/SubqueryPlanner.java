@@ -55,6 +55,10 @@ public final class SubqueryPlanner {
         this.retainedSource = Suppliers.memoize(() -> retainRows(source.get()));
     }
 
+    public boolean isCorrelated() {
+        return isCorrelated;
+    }
+
     public int getColumnCount() {
         return columns.size();
     }
@@ -122,9 +126,12 @@ public final class SubqueryPlanner {
         return new MembershipSubquery(operands, new ExistsSubquery(matches), overNullRows, hasUnknown);
     }
 
-    /** Returns the values of the subquery's column at {@code position} as keys for an index on a column of {@code columnType}, if they can be. */
+    /** Returns the values of the subquery's column at {@code position} as keys for an index on a column of {@code columnType}, if they can be. For a correlated subquery they are a superset. */
     public Optional<KeyCondition> createKeyCondition(int position, SqlType columnType) {
-        IndexProbe probe = isCorrelated ? null : IndexProbe.create(columnType, columns.get(position), true);
+        if (isCorrelated) {
+            return createSemiJoinPlanner().createKeyCondition(columns.get(position), columnType);
+        }
+        IndexProbe probe = IndexProbe.create(columnType, columns.get(position), true);
         if (probe == null) {
             return Optional.empty();
         }

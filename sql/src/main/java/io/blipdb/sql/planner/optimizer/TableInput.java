@@ -78,7 +78,7 @@ final class TableInput implements JoinInput {
         // Without an index, assume a foreign key join: the smaller side has no duplicate keys.
         double matchCount = hasLookup || keys.isEmpty()
                 ? direct.rowCount()
-                : Math.min(direct.rowCount(), Math.max(1, build.rowCount() / runCount));
+                : Math.min(direct.rowCount(), Math.max(1, build.rowCount() / estimateProbeKeyCount(keys, runCount)));
         double buildCost = build.cost() + build.rowCount() * Costs.HASH_INSERTION;
         double probeCost = (1 + (keys.isEmpty() ? build.rowCount() : matchCount)) * Costs.BUFFERED_ROW;
         IndexPath path = direct.drivingPath();
@@ -106,6 +106,17 @@ final class TableInput implements JoinInput {
                     DrivingRanges.createSetUpCost(build, buffered, lookupCost * discount),
                     state.allocateSlot());
         });
+    }
+
+    /** Returns how many distinct keys {@code runCount} outer rows can have, given the sizes of the tables that supply them. */
+    private double estimateProbeKeyCount(List<Conjunct.Equality> keys, double runCount) {
+        long mask = keys.stream().mapToLong(key -> key.right().dependencies()).reduce(0, (left, right) -> left | right);
+        for (SourceTable other : groupTables) {
+            if (other.getMask() == mask && other.getRelation() instanceof StoredRelation stored) {
+                return Math.min(runCount, stored.getStatistics().getRowCount());
+            }
+        }
+        return runCount;
     }
 
     /** Returns the ways to read the table as the first of an uncorrelated join that can be the best for some parameters. */
@@ -187,11 +198,26 @@ final class TableInput implements JoinInput {
     }
 
     private double estimateMatchCount(Plan access, long available) {
+        if (access.rowCount() <= 1) {
+            return streamUnusedRestrictions(access, available).findAny().isEmpty()
+                    ? Math.max(0.5, access.rowCount())
+                    : 0.5;
+        }
         return Math.max(
                 0.5,
                 streamUnusedRestrictions(access, available)
-                        .mapToDouble(Restriction::estimateSelectivity)
+                        .mapToDouble(this::estimateSelectivity)
                         .reduce(access.rowCount(), (left, right) -> left * right));
+    }
+
+    /** Only the order of a join justifies sampling the values of a column. */
+    private double estimateSelectivity(Restriction restriction) {
+        return restriction.estimateSelectivity(predicate -> groupTables.size() > 1
+                        && predicate.dependencies() == Dependencies.NONE
+                        && predicate.rejectsNull()
+                        && relation instanceof StoredRelation stored
+                ? stored.estimateEqualitySelectivity(predicate.slot())
+                : Costs.EQUALITY_SELECTIVITY);
     }
 
     /** Returns a restriction for each conjunct that the estimates of {@code access} do not account for. */

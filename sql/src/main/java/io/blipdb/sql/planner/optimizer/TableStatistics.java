@@ -48,6 +48,8 @@ final class TableStatistics {
     private final double rowCount;
     private final Map<IndexPrefix, Sample> samples = new ConcurrentHashMap<>();
 
+    private final Map<Integer, Double> selectivities = new ConcurrentHashMap<>();
+
     private TableStatistics(int primaryKeyspaceId, TransactionManager manager) {
         this.manager = manager;
         this.rowCount =
@@ -56,6 +58,12 @@ final class TableStatistics {
 
     static TableStatistics of(Table table, TransactionManager manager) {
         return CACHE.get(table, _ -> new TableStatistics(table.getPrimaryIndex().keyspaceId(), manager));
+    }
+
+    /** Estimates the fraction of the rows of {@code table} that have one value in the column at {@code position}. */
+    double estimateEqualitySelectivity(Table table, int position) {
+        return selectivities.computeIfAbsent(
+                position, _ -> Math.max(1 / rowCount, ColumnSampler.sampleSelectivity(table, position, manager)));
     }
 
     double getRowCount() {
