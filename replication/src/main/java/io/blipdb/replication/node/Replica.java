@@ -78,7 +78,7 @@ public final class Replica implements AutoCloseable {
      * keeps serving, and returns its seqno. {@code RocksStore.restoreCheckpoint} reads it.
      */
     public long createBackup(Path directory) {
-        checkArgument(Files.notExists(directory), "The backup directory %s already exists", directory);
+        checkArgument(!Files.exists(directory), "The backup directory %s already exists", directory);
         try (Transaction barrier = getTransactionManager().begin(IsolationLevel.READ_COMMITTED, Runnable::run)) {
             BlockingTransactions.awaitCompletion(barrier.beginStatement());
         }
