@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.testing.ClusterFixture;
+import io.blipdb.storage.Directories;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -132,6 +133,56 @@ class StateTransferTest extends ClusterFixture {
     }
 
     @Test
+    void restartedJoinerWaitsForItsDonorAlthoughAnotherPeerIsInContactFirst() {
+        restartHalfwayWithoutContactToTheDonor();
+        cluster.advanceTime(Duration.ofMillis(500));
+
+        cluster.getNode(0).getGroup().setHiddenFromJoiners(false);
+
+        assertTransferCompleted();
+        assertThat(cluster.getNode(1).getCounter("snapshot_bytes_sent")).isZero();
+    }
+
+    @Test
+    void restartedJoinerChangesDonorAfterATimeout() {
+        restartHalfwayWithoutContactToTheDonor();
+
+        assertTransferCompleted();
+        assertThat(cluster.getNode(1).getCounter("snapshot_bytes_sent")).isPositive();
+    }
+
+    @Test
+    void failedWriteOnTheJoinerKeepsTheDonorAndTheReceivedFiles() {
+        cluster.restartNode(JOINER);
+        waitForHalfOfTheData();
+        cluster.getScheduler().runUntilIdle();
+
+        Directories.deleteRecursively(cluster.getTransferDirectory(JOINER).resolve("incoming/partial"));
+
+        assertTransferCompleted();
+        assertThat(cluster.getNode(0).getCounter("snapshot_bytes_sent")).isLessThan(DATA_BYTES * 3L / 2);
+        assertThat(cluster.getNode(1).getCounter("snapshot_bytes_sent")).isZero();
+    }
+
+    @Test
+    void stalledDiskOnTheJoinerBoundsItsQueueAndKeepsTheDonor() {
+        for (int index = 1; index < 10; index++) {
+            byte[] key = createKey(OTHER_TABLE, index);
+            cluster.commitOn(0, writer -> writer.put(key, new byte[DATA_BYTES], ColumnMask.ALL));
+        }
+        cluster.restartNode(JOINER);
+        cluster.getNode(JOINER).setWorkersPaused(true);
+
+        cluster.advanceTime(Duration.ofMinutes(1));
+
+        assertThat(cluster.getNode(JOINER).getCounter("snapshot_received_bytes"))
+                .isLessThan(9L * DATA_BYTES);
+        cluster.getNode(JOINER).setWorkersPaused(false);
+        assertTransferCompleted();
+        assertThat(cluster.getNode(1).getCounter("snapshot_bytes_sent")).isZero();
+    }
+
+    @Test
     void donorKeepsItsLogPinnedWhileTheJoinerVerifiesALargeCopy() {
         cluster.restartNode(JOINER);
         cluster.getNode(JOINER).setWorkersPaused(true);
@@ -141,6 +192,13 @@ class StateTransferTest extends ClusterFixture {
 
         cluster.getNode(JOINER).setWorkersPaused(false);
         assertTransferCompleted();
+    }
+
+    private void restartHalfwayWithoutContactToTheDonor() {
+        cluster.restartNode(JOINER);
+        waitForHalfOfTheData();
+        cluster.getNode(0).getGroup().setHiddenFromJoiners(true);
+        cluster.restartNode(JOINER);
     }
 
     private void waitForHalfOfTheData() {

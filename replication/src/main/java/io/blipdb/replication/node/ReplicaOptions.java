@@ -15,7 +15,7 @@ import java.nio.file.Path;
  */
 public record ReplicaOptions(
         Path transferDirectory, long transferBytesPerSecond, long transactionMemoryBytes, long windowCapacityBytes) {
-    public static final long DEFAULT_TRANSFER_BYTES_PER_SECOND = 256 << 20;
+    public static final long DEFAULT_TRANSFER_BYTES_PER_SECOND = 1L << 30;
 
     public ReplicaOptions {
         checkArgument(

@@ -4,15 +4,13 @@ import io.blipdb.replication.transfer.TransferMessage.Chunk;
 import io.blipdb.replication.transfer.TransferMessage.ChunkRequest;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
 /** Requests the missing chunks of one checkpoint through a sliding window, within a rate limit. */
 final class ChunkDownloader {
-    /** Bounds the queue that a copy builds in the network, behind which the protocol's messages may have to wait. */
-    private static final int MAX_OUTSTANDING_CHUNK_COUNT = 16;
-
     /** Includes chunks that have overtaken others, so that one slow connection does not idle the rest. */
     private static final int WINDOW_CHUNK_COUNT = 96;
 
@@ -27,6 +25,11 @@ final class ChunkDownloader {
     private final Queue<Integer> unrequestedFileIndexes = new ArrayDeque<>();
     private final Queue<ChunkRequest> window = new ArrayDeque<>();
     private final Map<ChunkRequest, Chunk> earlyChunks = new HashMap<>();
+    private final CongestionWindow congestionWindow = new CongestionWindow();
+
+    /** When each unanswered request was first sent. */
+    private final Map<ChunkRequest, Long> requestTimesNanos = new LinkedHashMap<>();
+
     private long nextOffset;
     private long nextRequestNanos;
     private long lastActivityNanos;
@@ -67,10 +70,13 @@ final class ChunkDownloader {
     /** Returns false for a duplicate, stale or damaged chunk, which is dropped. */
     boolean acceptChunk(Chunk chunk) {
         ChunkRequest request = chunk.request();
-        if (!window.contains(request) || chunk.bytes().length != getChunkBytes(request) || !chunk.isIntact()) {
+        Long requestNanos = requestTimesNanos.get(request);
+        if (requestNanos == null || chunk.bytes().length != getChunkBytes(request) || !chunk.isIntact()) {
             return false;
         }
         lastActivityNanos = context.ticker().read();
+        congestionWindow.recordRoundTrip(lastActivityNanos - requestNanos, requestTimesNanos.size());
+        requestTimesNanos.remove(request);
         earlyChunks.put(request, chunk);
         Chunk next;
         while ((next = earlyChunks.remove(window.peek())) != null) {
@@ -82,19 +88,22 @@ final class ChunkDownloader {
     }
 
     void sendRequests() {
+        checkpoint.checkFailure();
         long nowNanos = context.ticker().read();
         if (nowNanos - lastActivityNanos > RESEND_TIMEOUT_NANOS) {
             lastActivityNanos = nowNanos;
-            window.stream().filter(request -> !earlyChunks.containsKey(request)).forEach(this::sendRequest);
+            requestTimesNanos.keySet().forEach(this::sendRequest);
         }
         nextRequestNanos = nowNanos - Math.min(nowNanos - nextRequestNanos, MAX_BURST_NANOS);
         while (window.size() < WINDOW_CHUNK_COUNT
-                && window.size() - earlyChunks.size() < MAX_OUTSTANDING_CHUNK_COUNT
+                && requestTimesNanos.size() < congestionWindow.getChunkCount()
                 && !unrequestedFileIndexes.isEmpty()
+                && !checkpoint.isWriteQueueFull()
                 && nowNanos - nextRequestNanos >= 0) {
             ChunkRequest request = takeNextRequest();
             nextRequestNanos += TimeUnit.SECONDS.toNanos(getChunkBytes(request)) / context.maxBytesPerSecond();
             window.add(request);
+            requestTimesNanos.put(request, nowNanos);
             sendRequest(request);
         }
     }
@@ -114,7 +123,7 @@ final class ChunkDownloader {
     }
 
     private long getChunkBytes(ChunkRequest request) {
-        return Math.min(TransferMessage.CHUNK_BYTES, getFileBytes(request) - request.offset());
+        return manifest.files().get(request.fileIndex()).getChunkBytes(request.offset());
     }
 
     private long getFileBytes(ChunkRequest request) {

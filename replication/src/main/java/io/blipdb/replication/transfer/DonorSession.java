@@ -2,11 +2,14 @@ package io.blipdb.replication.transfer;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.io.MoreFiles;
+import com.google.common.io.ByteStreams;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.LogPin;
 import io.blipdb.replication.metrics.Counter;
 import io.blipdb.storage.Directories;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -73,11 +76,7 @@ final class DonorSession implements AutoCloseable {
 
     void sendChunk(TransferMessage.ChunkRequest request) {
         lastActivityNanos = context.ticker().read();
-        Path file = directory.resolve(
-                requireNonNull(manifest).files().get(request.fileIndex()).name());
-        byte[] bytes = Directories.executeUnchecked(() -> MoreFiles.asByteSource(file)
-                .slice(request.offset(), TransferMessage.CHUNK_BYTES)
-                .read());
+        byte[] bytes = Directories.executeUnchecked(() -> readChunk(request));
         TransferMessage.Chunk.create(request, bytes).sendTo(context.group(), joinerId);
         context.counters().add(Counter.SNAPSHOT_BYTES_SENT, bytes.length);
     }
@@ -117,5 +116,15 @@ final class DonorSession implements AutoCloseable {
     public void close() {
         logPin.close();
         finishCheckpoint(checkpointId);
+    }
+
+    private byte[] readChunk(TransferMessage.ChunkRequest request) throws IOException {
+        Manifest.FileEntry file = requireNonNull(manifest).files().get(request.fileIndex());
+        byte[] bytes = new byte[file.getChunkBytes(request.offset())];
+        try (InputStream input = Files.newInputStream(directory.resolve(file.name()))) {
+            input.skipNBytes(request.offset());
+            ByteStreams.readFully(input, bytes);
+        }
+        return bytes;
     }
 }

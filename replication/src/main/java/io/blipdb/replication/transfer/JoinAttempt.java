@@ -33,6 +33,9 @@ final class JoinAttempt {
     private final long localSeqno;
     private final Path directory;
 
+    /** What earlier attempts have received from this donor. */
+    private final long resumableBytes;
+
     /** Completes when the last chunk is written or the attempt is given up. */
     private final CompletableFuture<ChunkDownloader> download = new CompletableFuture<>();
 
@@ -40,11 +43,12 @@ final class JoinAttempt {
     private long lastProgressNanos;
     private long lastMessageNanos;
 
-    JoinAttempt(TransferContext context, int donorId, long localSeqno, Path directory) {
+    JoinAttempt(TransferContext context, int donorId, long localSeqno, Path directory, long resumableBytes) {
         this.context = context;
         this.donorId = donorId;
         this.localSeqno = localSeqno;
         this.directory = directory;
+        this.resumableBytes = resumableBytes;
         this.lastProgressNanos = context.ticker().read();
     }
 
@@ -70,6 +74,10 @@ final class JoinAttempt {
         return downloader == null ? TransferProgress.NONE : downloader.getProgress();
     }
 
+    boolean hasLocalWriteFailed() {
+        return downloader != null && downloader.getCheckpoint().hasWriteFailed();
+    }
+
     int getDonorId() {
         return donorId;
     }
@@ -84,7 +92,9 @@ final class JoinAttempt {
             return;
         }
         try {
-            if (acceptMessage(message)) {
+            // A stall of the local disk does not count against the donor.
+            if (acceptMessage(message)
+                    || (downloader != null && downloader.getCheckpoint().isWriteQueueFull())) {
                 lastProgressNanos = context.ticker().read();
             }
             sendRequests();
@@ -130,7 +140,7 @@ final class JoinAttempt {
                 > DonorTimeout.computeTimeout(
                                 context.group().getStatus().members(),
                                 donorId,
-                                getProgress().receivedBytes())
+                                Math.max(resumableBytes, getProgress().receivedBytes()))
                         .toNanos()) {
             throw new TimeoutException(
                     "no progress for " + TimeUnit.NANOSECONDS.toSeconds(nowNanos - lastProgressNanos) + " s");

@@ -16,6 +16,10 @@ record Manifest(long checkpointId, int donorId, long seqno, List<FileEntry> file
             checkArgument(name.matches("\\w[\\w.-]{0,99}"), "Invalid checkpoint file name '%s'", name);
             checkArgument(sizeBytes >= 0, "File %s has a negative size", name);
         }
+
+        int getChunkBytes(long offset) {
+            return Math.clamp(sizeBytes - offset, 0, CHUNK_BYTES);
+        }
     }
 
     static Manifest describeDirectory(

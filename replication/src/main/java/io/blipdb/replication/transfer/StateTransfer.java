@@ -2,14 +2,18 @@ package io.blipdb.replication.transfer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.replication.metrics.Counter;
 import io.blipdb.storage.Directories;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +32,11 @@ public final class StateTransfer {
     private final TransferContext context;
     private final SnapshotDonor donor;
     private final Path incomingDirectory;
+    private final Stopwatch donorWait;
+
+    /** Every donor is tried before one is tried again. */
     private final Set<Integer> failedDonorIds = new HashSet<>();
+
     private @Nullable Retry retry;
     private long lastInterruptionBytes;
     private boolean incomingFilesPossible = true;
@@ -38,6 +46,7 @@ public final class StateTransfer {
     public StateTransfer(TransferContext context) {
         this.context = context;
         this.donor = new SnapshotDonor(context);
+        this.donorWait = Stopwatch.createUnstarted(context.ticker());
         this.incomingDirectory = context.directory().resolve("incoming");
     }
 
@@ -51,26 +60,22 @@ public final class StateTransfer {
 
     /** Replaces the store, which is durable at {@code position}, and then lets the group resume delivery. */
     public void receiveSnapshot(List<Integer> donorIds, DeliveryPosition position) {
-        int donorId = chooseDonor(donorIds);
-        LOGGER.info(
-                "No peer's log reaches back to seqno {}; requesting a full copy from {}",
-                position.seqno(),
-                context.getMemberName(donorId));
-        var started = new JoinAttempt(context, donorId, position.seqno(), incomingDirectory);
-        attempt = started;
-        incomingFilesPossible = true;
-        started.start()
-                .whenCompleteAsync(
-                        (installed, failure) -> {
-                            attempt = null;
-                            if (failure == null) {
-                                resumeDelivery(requireNonNull(installed));
-                            } else {
-                                recordFailure(started, Throwables.getRootCause(failure));
-                                retry = new Retry(position, context.ticker().read());
-                            }
-                        },
-                        context.executor());
+        if (failedDonorIds.containsAll(donorIds)) {
+            failedDonorIds.removeAll(donorIds);
+        }
+        Optional<Manifest> interrupted = IncomingCheckpoint.readManifest(incomingDirectory)
+                .filter(manifest -> !failedDonorIds.contains(manifest.donorId()));
+        if (interrupted.isEmpty()) {
+            startAttempt(Iterables.find(donorIds, id -> !failedDonorIds.contains(id)), position, 0);
+            return;
+        }
+        int donorId = interrupted.get().donorId();
+        long resumableBytes = IncomingCheckpoint.measureCompleteBytes(incomingDirectory, interrupted.get());
+        if (donorIds.contains(donorId)) {
+            startAttempt(donorId, position, resumableBytes);
+        } else {
+            waitForDonor(donorId, position, resumableBytes);
+        }
     }
 
     public void handleMessage(int senderId, byte[] payload) {
@@ -109,6 +114,46 @@ public final class StateTransfer {
         }
     }
 
+    /** After a restart, peers come into contact in any order, and another donor would discard the received files. */
+    private void waitForDonor(int donorId, DeliveryPosition position, long resumableBytes) {
+        Duration timeout =
+                DonorTimeout.computeTimeout(context.group().getStatus().members(), donorId, resumableBytes);
+        if (!donorWait.isRunning()) {
+            donorWait.start();
+            LOGGER.info(
+                    "Waiting up to {} s for {}, which has sent {} MiB of a full copy",
+                    timeout.toSeconds(),
+                    context.getMemberName(donorId),
+                    resumableBytes >> 20);
+        } else if (donorWait.elapsed().compareTo(timeout) > 0) {
+            failedDonorIds.add(donorId);
+        }
+        retry = new Retry(position, context.ticker().read());
+    }
+
+    private void startAttempt(int donorId, DeliveryPosition position, long resumableBytes) {
+        donorWait.reset();
+        LOGGER.info(
+                "No peer's log reaches back to seqno {}; requesting a full copy from {}",
+                position.seqno(),
+                context.getMemberName(donorId));
+        var started = new JoinAttempt(context, donorId, position.seqno(), incomingDirectory, resumableBytes);
+        attempt = started;
+        incomingFilesPossible = true;
+        started.start()
+                .whenCompleteAsync(
+                        (installed, failure) -> {
+                            attempt = null;
+                            if (failure == null) {
+                                resumeDelivery(requireNonNull(installed));
+                            } else {
+                                recordFailure(started, Throwables.getRootCause(failure));
+                                retry = new Retry(position, context.ticker().read());
+                            }
+                        },
+                        context.executor());
+    }
+
     private void advanceAttempt(@Nullable TransferMessage message) {
         JoinAttempt current = attempt;
         if (current != null) {
@@ -123,6 +168,9 @@ public final class StateTransfer {
                 "The full copy from {} failed: {}",
                 context.getMemberName(failed.getDonorId()),
                 cause instanceof FileSystemException ? cause.toString() : cause.getMessage());
+        if (failed.hasLocalWriteFailed()) {
+            return;
+        }
         // Requiring progress keeps a donor that fails at the same file each time from being asked forever.
         long receivedBytes = failed.getProgress().receivedBytes();
         if (!(cause instanceof JoinAttempt.CheckpointLostException) || receivedBytes <= lastInterruptionBytes) {
@@ -137,18 +185,5 @@ public final class StateTransfer {
         lastInterruptionBytes = 0;
         context.counters().increment(Counter.SNAPSHOTS_RECEIVED);
         context.group().installSnapshot(installed);
-    }
-
-    /** Prefers the donor of an interrupted transfer, and tries every donor before it tries one again. */
-    private int chooseDonor(List<Integer> donorIds) {
-        if (failedDonorIds.containsAll(donorIds)) {
-            failedDonorIds.clear();
-        }
-        List<Integer> candidateIds =
-                donorIds.stream().filter(id -> !failedDonorIds.contains(id)).toList();
-        return IncomingCheckpoint.readManifest(incomingDirectory)
-                .map(Manifest::donorId)
-                .filter(candidateIds::contains)
-                .orElse(candidateIds.getFirst());
     }
 }

@@ -2,6 +2,7 @@ package io.blipdb.replication.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Bytes;
 import io.blipdb.group.Channel;
 import io.blipdb.group.Group;
 import io.blipdb.replication.Keys;
@@ -50,8 +51,7 @@ sealed interface TransferMessage
     }
 
     default byte[] encode() {
-        var writer = new BinaryWriter(64 + (this instanceof Chunk chunk ? chunk.bytes().length : 0))
-                .writeByte(FORMAT_VERSION);
+        var writer = new BinaryWriter(64).writeByte(FORMAT_VERSION);
         switch (this) {
             case ManifestRequest _ -> writer.writeByte('m');
             case Manifest manifest -> {
@@ -66,7 +66,9 @@ sealed interface TransferMessage
             case ChunkRequest request -> writeRequest(writer.writeByte('c'), request);
             case Chunk chunk -> {
                 writeRequest(writer.writeByte('C'), chunk.request());
-                writer.writeLong(chunk.checksum()).writeArray(chunk.bytes());
+                writer.writeLong(chunk.checksum()).writeVarint(chunk.bytes().length);
+                // Passing the bytes through the writer would copy them twice.
+                return Bytes.concat(writer.toByteArray(), chunk.bytes());
             }
             case Finished(long checkpointId) -> writer.writeByte('F').writeLong(checkpointId);
             case UnknownCheckpoint(long checkpointId) -> writer.writeByte('U').writeLong(checkpointId);

@@ -43,6 +43,7 @@ public final class FakeGroup implements Group {
     private long deliveredSeqno;
     private boolean connected = true;
     private boolean primary = true;
+    private boolean hiddenFromJoiners;
     private boolean awaitingSnapshot;
     private int rejectedBroadcastCount;
     private int pinCount;
@@ -57,6 +58,11 @@ public final class FakeGroup implements Group {
     /** While false, everything that the member sends or receives is delayed, as in a blip. */
     public void setConnected(boolean connected) {
         this.connected = connected;
+    }
+
+    /** While true, the member is not offered as a donor, as before its first heartbeat arrives. */
+    public void setHiddenFromJoiners(boolean hiddenFromJoiners) {
+        this.hiddenFromJoiners = hiddenFromJoiners;
     }
 
     public void setPrimary(boolean primary) {
@@ -167,7 +173,7 @@ public final class FakeGroup implements Group {
             if (deliveredSeqno + 1 < shared.firstRetainedSeqno) {
                 awaitingSnapshot = true;
                 listener.onSnapshotNeeded(shared.members.keySet().stream()
-                        .filter(id -> id != memberId)
+                        .filter(id -> id != memberId && !shared.members.get(id).hiddenFromJoiners)
                         .toList());
                 return;
             }

@@ -49,6 +49,10 @@ public final class TestCluster {
         scheduler.runUntilIdle();
     }
 
+    public Path getTransferDirectory(int nodeId) {
+        return directory.resolve("node" + nodeId);
+    }
+
     public Scheduler getScheduler() {
         return scheduler;
     }
@@ -63,7 +67,7 @@ public final class TestCluster {
 
     public void startNode(int nodeId, MemoryStore store, DeltaEvaluator evaluator) {
         var options = new ReplicaOptions(
-                directory.resolve("node" + nodeId),
+                getTransferDirectory(nodeId),
                 TRANSFER_BYTES_PER_SECOND,
                 TRANSACTION_MEMORY_BYTES,
                 WINDOW_CAPACITY_BYTES);

@@ -3,10 +3,8 @@ package io.blipdb.server.node;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.blipdb.storage.NativeFunction;
 import java.io.IOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -31,10 +29,9 @@ final class HeapFile {
     private static final int MADV_POPULATE_READ = 22;
     private static final int MADV_COLLAPSE = 25;
 
-    private final MethodHandle mmap = linkFunction(
-            "mmap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
-    private final MethodHandle madvise =
-            linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+    private final NativeFunction mmap =
+            new NativeFunction("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
+    private final NativeFunction madvise = new NativeFunction("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
 
     private final int descriptor;
 
@@ -61,30 +58,16 @@ final class HeapFile {
     }
 
     private boolean adviseMapping(long sizeBytes, int advice) throws IOException {
-        return callFunction(madvise, mappingAddress, sizeBytes, advice) == 0;
+        return madvise.call(mappingAddress, sizeBytes, advice) == 0;
     }
 
     private long mapRange(long address, long sizeBytes, int protection, int flags, int fileDescriptor, long offset)
             throws IOException {
-        long result = callFunction(mmap, address, sizeBytes, protection, flags, fileDescriptor, offset);
+        long result = mmap.call(address, sizeBytes, protection, flags, fileDescriptor, offset);
         if (result == MAP_FAILED) {
             throw new IOException("mmap of " + sizeBytes + " bytes at offset " + offset + " failed");
         }
         return result;
-    }
-
-    private static long callFunction(MethodHandle function, Object... arguments) throws IOException {
-        try {
-            return ((Number) function.invokeWithArguments(arguments)).longValue();
-        } catch (Throwable failure) {
-            throw new IOException("The native call " + function + " failed", failure);
-        }
-    }
-
-    @SuppressWarnings("restricted")
-    private static MethodHandle linkFunction(String name, FunctionDescriptor signature) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
     }
 
     private static int findDescriptor() throws IOException {
