@@ -34,11 +34,10 @@ final class ApplyLagMonitor {
         }
     }
 
-    /** Returns whether {@code peer} serves clients and lags by an amount that waiting for it can remove. */
+    /** Returns whether {@code peer} lags by an amount that waiting for it can remove. */
     boolean isLagging(Peer peer) {
         long appliedSeqno = peer.getStatus().appliedSeqno();
-        return Fitness.isPrimary(peer.getStatus().fitness())
-                && appliedSeqno < committedSeqnos[LAGGING_SAMPLE_COUNT]
+        return  appliedSeqno < committedSeqnos[LAGGING_SAMPLE_COUNT]
                 && appliedSeqno >= committedSeqnos[SAMPLE_COUNT - 1];
     }
 }

@@ -4,7 +4,7 @@ import io.blipdb.group.VersionRange;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Status;
 import io.blipdb.group.membership.PrimaryTracker;
-import io.blipdb.group.order.Fitness;
+import io.blipdb.group.order.LocalFitness;
 import io.blipdb.group.state.IntervalTimer;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
@@ -16,7 +16,7 @@ final class HeartbeatSender {
     private final NodeContext context;
     private final Replica replica;
     private final IntervalTimer timer;
-    private final long processId;
+    private final LocalFitness fitness; private final long processId;
     private long sequenceNumber;
 
     HeartbeatSender(Components components) {
@@ -24,7 +24,7 @@ final class HeartbeatSender {
         this.context = components.context;
         this.replica = context.replica();
         this.timer = new IntervalTimer(context.clock(), context.timeouts().heartbeatNanos());
-        this.processId = context.generateId();
+        this.fitness = new LocalFitness(context); this.processId = context.generateId();
     }
 
     void requestHeartbeat() {
@@ -58,8 +58,7 @@ final class HeartbeatSender {
         PrimaryTracker primaryTracker = components.primaryTracker;
         return new Status(
                 replica.getRole(),
-                Fitness.computeLocal(
-                        context,
+                fitness.computeFitness(
                         primaryTracker.isPrimary(),
                         components.catchUp.isCaughtUp(),
                         components.departure.isLeaving()),

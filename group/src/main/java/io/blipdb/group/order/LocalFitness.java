@@ -1,0 +1,41 @@
+package io.blipdb.group.order;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.blipdb.group.format.Membership;
+import io.blipdb.group.state.NodeContext;
+import io.blipdb.group.state.ProtocolClock;
+
+/** Computes this member's {@link Fitness}. */
+public final class LocalFitness {
+    /** About as long as a member needs under load for the requests that its clients queued during a blip. */
+    private static final long RECOVERY_NANOS = SECONDS.toNanos(20);
+
+    /** Short pauses come in series. */
+    private static final long PAUSE_SERIES_NANOS = SECONDS.toNanos(3);
+
+    private final NodeContext context;
+    private long impairedNanos = ProtocolClock.NEVER;
+
+    public LocalFitness(NodeContext context) {
+        this.context = context;
+    }
+
+    public int computeFitness(boolean primary, boolean caughtUp, boolean leaving) {
+        ProtocolClock clock = context.clock();
+        Membership membership = context.replica().getMembership();
+        boolean healthy = !clock.isStarved() && !context.replica().getDurability().isStalled(context.timeouts().handoverNanos());
+        if (!healthy || !caughtUp) {
+            impairedNanos = clock.getNowNanos();
+        }
+        boolean steady = primary && clock.hasElapsed(impairedNanos, RECOVERY_NANOS) && !clock.hasPausedSince(clock.getNowNanos() - PAUSE_SERIES_NANOS);
+        boolean wellConnected = 2 * (context.messenger().countDirectLinks() + 1) > membership.members().size();
+        return (context.messenger().isCentral() ? Fitness.CENTRAL : 0)
+                | (wellConnected ? Fitness.WELL_CONNECTED : 0)
+                | (steady ? Fitness.STEADY : 0)
+                | (healthy ? Fitness.HEALTHY : 0)
+                | (caughtUp ? Fitness.CAUGHT_UP : 0)
+                | (!leaving && membership.isConfigured(context.config().localId()) ? Fitness.STAYING : 0)
+                | (context.peers().isVoter(context.peers().getLocal()) ? Fitness.VOTING : 0);
+    }
+}
