@@ -37,7 +37,7 @@ final class ApplyLagMonitor {
     /** Returns whether {@code peer} lags by an amount that waiting for it can remove. */
     boolean isLagging(Peer peer) {
         long appliedSeqno = peer.getStatus().appliedSeqno();
-        return  appliedSeqno < committedSeqnos[LAGGING_SAMPLE_COUNT]
+        return appliedSeqno < committedSeqnos[LAGGING_SAMPLE_COUNT]
                 && appliedSeqno >= committedSeqnos[SAMPLE_COUNT - 1];
     }
 }

@@ -1,24 +1,25 @@
 package io.blipdb.group.order;
 
-import io.blipdb.group.format.Membership;
-import io.blipdb.group.state.NodeContext;
-import io.blipdb.group.state.Replica;
-
 /** The bits of {@link Status#fitness}. A more important property has a higher bit, so the values compare as numbers. */
 public final class Fitness {
     static final int CENTRAL = 1;
-static final int WELL_CONNECTED = 2;
+    static final int WELL_CONNECTED = 2;
 
-/** Primary, and not recently behind or paused. Whatever its position, this bit only breaks ties in an election. */
-static final int STEADY = 4;
+    /** Primary, and not recently behind or paused. Whatever its position, this bit only breaks ties in an election. */
+    static final int STEADY = 4;
 
-static final int HEALTHY = 8; static final int CAUGHT_UP = 16; static final int STAYING = 32; static final int VOTING = 64;
+    static final int HEALTHY = 8;
+    static final int CAUGHT_UP = 16;
+    static final int STAYING = 32;
+    static final int VOTING = 64;
     private static final int SENDER_REQUIREMENTS = WELL_CONNECTED | HEALTHY | CAUGHT_UP;
     private static final int SUCCESSOR_REQUIREMENTS = HEALTHY | CAUGHT_UP | STAYING | VOTING;
 
     private Fitness() {}
 
-    static int computeElectionPriority(int fitness) { return 2 * (fitness | STEADY) + ((fitness & STEADY) == 0 ? 0 : 1); }
+    static int computeElectionPriority(int fitness) {
+        return 2 * (fitness | STEADY) + ((fitness & STEADY) == 0 ? 0 : 1);
+    }
 
     static boolean isReliableSender(int fitness) {
         return (fitness & SENDER_REQUIREMENTS) == SENDER_REQUIREMENTS;
@@ -27,8 +28,6 @@ static final int HEALTHY = 8; static final int CAUGHT_UP = 16; static final int 
     static boolean isKeepingUp(int fitness) {
         return isHealthy(fitness) && (fitness & CAUGHT_UP) != 0;
     }
-
-    
 
     static boolean isHealthy(int fitness) {
         return (fitness & HEALTHY) != 0;

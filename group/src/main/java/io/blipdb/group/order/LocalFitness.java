@@ -24,12 +24,18 @@ public final class LocalFitness {
     public int computeFitness(boolean primary, boolean caughtUp, boolean leaving) {
         ProtocolClock clock = context.clock();
         Membership membership = context.replica().getMembership();
-        boolean healthy = !clock.isStarved() && !context.replica().getDurability().isStalled(context.timeouts().handoverNanos());
+        boolean healthy = !clock.isStarved()
+                && !context.replica()
+                        .getDurability()
+                        .isStalled(context.timeouts().handoverNanos());
         if (!healthy || !caughtUp) {
             impairedNanos = clock.getNowNanos();
         }
-        boolean steady = primary && clock.hasElapsed(impairedNanos, RECOVERY_NANOS) && !clock.hasPausedSince(clock.getNowNanos() - PAUSE_SERIES_NANOS);
-        boolean wellConnected = 2 * (context.messenger().countDirectLinks() + 1) > membership.members().size();
+        boolean steady = primary
+                && clock.hasElapsed(impairedNanos, RECOVERY_NANOS)
+                && !clock.hasPausedSince(clock.getNowNanos() - PAUSE_SERIES_NANOS);
+        boolean wellConnected = 2 * (context.messenger().countDirectLinks() + 1)
+                > membership.members().size();
         return (context.messenger().isCentral() ? Fitness.CENTRAL : 0)
                 | (wellConnected ? Fitness.WELL_CONNECTED : 0)
                 | (steady ? Fitness.STEADY : 0)

@@ -16,7 +16,8 @@ final class HeartbeatSender {
     private final NodeContext context;
     private final Replica replica;
     private final IntervalTimer timer;
-    private final LocalFitness fitness; private final long processId;
+    private final LocalFitness fitness;
+    private final long processId;
     private long sequenceNumber;
 
     HeartbeatSender(Components components) {
@@ -24,7 +25,8 @@ final class HeartbeatSender {
         this.context = components.context;
         this.replica = context.replica();
         this.timer = new IntervalTimer(context.clock(), context.timeouts().heartbeatNanos());
-        this.fitness = new LocalFitness(context); this.processId = context.generateId();
+        this.fitness = new LocalFitness(context);
+        this.processId = context.generateId();
     }
 
     void requestHeartbeat() {
@@ -59,9 +61,7 @@ final class HeartbeatSender {
         return new Status(
                 replica.getRole(),
                 fitness.computeFitness(
-                        primaryTracker.isPrimary(),
-                        components.catchUp.isCaughtUp(),
-                        components.departure.isLeaving()),
+                        primaryTracker.isPrimary(), components.catchUp.isCaughtUp(), components.departure.isLeaving()),
                 components.election.isSuspecting(),
                 components.catchUp.isAcceptingStream(),
                 replica.getPromisedEpoch(),

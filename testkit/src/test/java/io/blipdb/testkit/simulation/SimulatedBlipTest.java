@@ -189,19 +189,21 @@ class SimulatedBlipTest {
     }
 
     @Test
-void memberThatHasJustReturnedIsNotTheNextSequencer() {
- try (var test = new ScriptedCluster(5)) {
-  SimulatedNode returned = test.getSequencer();
+    void memberThatHasJustReturnedIsNotTheNextSequencer() {
+        try (var test = new ScriptedCluster(5)) {
+            SimulatedNode returned = test.getSequencer();
 
-  assertThat(countHandovers(test, ProcessFaults.pauseNode(returned), 1000)).isOne();
-  test.startLoad();
-  assertThat(countHandovers(test, ProcessFaults.pauseNode(test.getSequencer()), 1000)).isOne();
+            assertThat(countHandovers(test, ProcessFaults.pauseNode(returned), 1000))
+                    .isOne();
+            test.startLoad();
+            assertThat(countHandovers(test, ProcessFaults.pauseNode(test.getSequencer()), 1000))
+                    .isOne();
 
-  assertThat(test.getSequencer()).isNotEqualTo(returned);
- }
-}
+            assertThat(test.getSequencer()).isNotEqualTo(returned);
+        }
+    }
 
-private static long countHandovers(ScriptedCluster test, Runnable repair) {
+    private static long countHandovers(ScriptedCluster test, Runnable repair) {
         return countHandovers(test, repair, BLIP_MILLIS);
     }
 

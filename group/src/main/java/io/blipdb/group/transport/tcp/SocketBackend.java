@@ -67,9 +67,14 @@ public final class SocketBackend {
 
     /** Returns how many segments TCP has retransmitted on {@code channel}, or 0 if that is unknown. */
     static long countRetransmissions(Channel channel) {
-        return channel instanceof EpollSocketChannel socket && socket.isActive()
-                ? socket.tcpInfo().totalRetrans()
-                : 0;
+        try {
+            return channel instanceof EpollSocketChannel socket && socket.isActive()
+                    ? socket.tcpInfo().totalRetrans()
+                    : 0;
+        } catch (ChannelException e) {
+            LOGGER.debug("TCP_INFO is unavailable", e);
+            return 0;
+        }
     }
 
     static DatagramChannel createDatagramChannel() {
