@@ -29,9 +29,9 @@ SELECT v FROM t, JSON_TABLE(j, '$' COLUMNS (v INT PATH '$.c' ERROR ON EMPTY)) x
 UPDATE t SET j = JSON_ARRAY(ts, u, k)
 SELECT JSON_TYPE(j->'$[0]'), JSON_TYPE(j->'$[1]'), JSON_TYPE(j->'$[2]'), j->'$[1]' = j->'$[2]', JSON_TYPE('4294967295'), JSON_TYPE('4294967296') FROM t
 
-# InnoDB checks an added index last, although SHOW CREATE TABLE lists it first.
+# Keys are checked in the order of SHOW CREATE TABLE.
 CREATE TABLE child (id INT PRIMARY KEY, parent_id INT, a INT, b INT NOT NULL, hits INT DEFAULT 0, UNIQUE (a), FOREIGN KEY (parent_id) REFERENCES t (id))
-ALTER TABLE child ADD UNIQUE (b)
+ALTER TABLE child ADD UNIQUE (b), ALGORITHM = COPY
 INSERT INTO child VALUES (1, 1, 1, 1, 0), (2, 1, 2, 2, 0)
 INSERT INTO child VALUES (3, 9, 3, 1, 0) ON DUPLICATE KEY UPDATE hits = hits + 1
 INSERT INTO child VALUES (3, 1, 1, 2, 0) ON DUPLICATE KEY UPDATE hits = hits + 1

@@ -93,4 +93,10 @@ class PlanChoiceTest extends SeatFixture {
         assertThat(first.queryRow("EXPLAIN FORMAT=JSON SELECT * FROM events WHERE id = 1"))
                 .contains("\"key\" : \"PRIMARY\"");
     }
+
+    @Test
+    void explainAnalyzeReportsThePlanAndTheNumberOfReturnedRows() {
+        assertThat(first.queryRow("EXPLAIN ANALYZE SELECT * FROM events WHERE id < 3"))
+                .contains("key=PRIMARY", "rows=3 loops=1");
+    }
 }

@@ -3,6 +3,7 @@ package io.blipdb.sql.executor.write;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.Savepoint;
+import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.write.constraint.KeyConflict;
@@ -12,6 +13,7 @@ import io.blipdb.sql.executor.write.table.WriteContext;
 import io.blipdb.sql.executor.write.table.WriteContext.RowOrigin;
 import io.blipdb.sql.parser.tree.WriteStatement.DuplicateHandling;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of an {@link InsertStatement}: resolves duplicates and counts rows as MySQL does. */
@@ -98,7 +100,10 @@ final class InsertExecution {
      * it updates in place if no other unique index can conflict and no foreign key would notice a deletion.
      */
     private boolean replaceDuplicate(KeyConflict conflict, StoredRow existing, @Nullable Object[] row) {
-        if (writer.isReferenced() || writer.hasLaterUniqueIndex(conflict.index().getIndex())) {
+        List<Index> indexes = writer.getTable().getIndexes();
+        int nextIndex = indexes.indexOf(conflict.index().getIndex()) + 1;
+        if (writer.isReferenced()
+                || (nextIndex < indexes.size() && indexes.get(nextIndex).unique())) {
             writer.deleteRow(existing, context);
             deletedCount++;
             return false;

@@ -2,6 +2,7 @@ package io.blipdb.sql.expression.operator;
 
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Constant;
+import io.blipdb.sql.expression.ConstantFolding;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
@@ -47,7 +48,7 @@ public final class Arithmetic {
                     .apply(Operand.asDouble(operand), (value, _) -> -value);
         }
         if (type.kind() == TypeKind.DECIMAL
-                || operand instanceof Constant(Long _, SqlType _)
+                || (ConstantFolding.foldIfConstant(operand) instanceof Constant(Long folded, SqlType _) && folded < 0)
                 || (type.length() > SqlType.BIGINT.length() && operand instanceof ParameterValue)) {
             return Derivation.of(SqlType.ofDecimal((int) type.length(), type.scale()))
                     .withInheritedNullability()

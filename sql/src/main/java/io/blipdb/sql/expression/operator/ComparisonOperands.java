@@ -69,7 +69,7 @@ public final class ComparisonOperands {
     /**
      * Prepares an operand of BETWEEN, IN or CASE. Unlike {@code =}, they take an invalid date for the zero date, compare a TIME column with the whole of a date, and do not round to the scale of a FLOAT.
      */
-    public static Expression tolerateInvalidDate(Expression operand, Expression other) {
+    public static Expression prepareListedOperand(Expression operand, Expression other) {
         if (operand.type().isNumeric()
                 && (operand.type().isScaledFloat() || other.type().isScaledFloat())) {
             return Coercions.coerceTo(operand, SqlType.DOUBLE);

@@ -64,7 +64,7 @@ public final class Comparisons {
 
     private static Expression toLenientOperand(Expression operand, Expression other) {
         if (operand.type().kind() != TypeKind.JSON) {
-            return ComparisonOperands.tolerateInvalidDate(operand, other);
+            return ComparisonOperands.prepareListedOperand(operand, other);
         }
         return Coercions.coerceTo(operand, other.type().isNumeric() ? SqlType.DOUBLE : SqlType.JSON_TEXT);
     }

@@ -8,6 +8,7 @@ import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.Variability;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
 import java.util.HashSet;
 import java.util.List;
@@ -47,15 +48,22 @@ public final class InLists {
         return values.size() == 1
                 ? values
                 : values.stream()
-                        .map(value -> ComparisonOperands.tolerateInvalidDate(value, operand))
-                        .map(value -> ColumnConstants.isConverted(value, operand)
-                                ? value
-                                : ComparisonOperands.convertTextToTime(value, operand))
+                        .map(value -> ComparisonOperands.prepareListedOperand(value, operand))
+                        .map(value -> prepareValue(value, operand))
                         .toList();
     }
 
+    private static Expression prepareValue(Expression value, Expression tested) {
+        if (!ColumnConstants.isConverted(value, tested)) {
+            return ComparisonOperands.convertTextToTime(value, tested);
+        }
+        boolean isIntegerYear =
+                tested.type().kind() == TypeKind.YEAR && value.type().isInteger();
+        return isIntegerYear ? ComparisonOperands.keepOwnType(value, tested) : value;
+    }
+
     private static Expression prepareOperand(Expression operand, Expression value) {
-        return ComparisonOperands.keepOwnType(ComparisonOperands.tolerateInvalidDate(operand, value), value);
+        return ComparisonOperands.keepOwnType(ComparisonOperands.prepareListedOperand(operand, value), value);
     }
 
     private static Expression createHashLookup(Expression operand, List<Expression> values, SqlType type) {

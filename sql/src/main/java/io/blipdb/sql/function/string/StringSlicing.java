@@ -1,5 +1,7 @@
 package io.blipdb.sql.function.string;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
@@ -51,7 +53,14 @@ public final class StringSlicing {
                                 asSubject(call, 0),
                                 asSubject(call, 1),
                                 call.asLong(2),
-                                (text, delimiter, count, _) -> cutAtDelimiter(text, delimiter, count)));
+                                (text, delimiter, count, _) -> count < 0
+                                                && call.getType(0)
+                                                        .collation()
+                                                        .getCharacterSet()
+                                                        .isUnicode()
+                                                && delimiter.length() > 1
+                                        ? keepLastParts(text, delimiter, count)
+                                        : cutAtDelimiter(text, delimiter, count)));
         defineTrim(registry, "ltrim", StringSlicing::trimLeading);
         defineTrim(registry, "rtrim", StringSlicing::trimTrailing);
         defineTrim(registry, "trim", (text, affix) -> trimTrailing(trimLeading(text, affix), affix));
@@ -121,6 +130,14 @@ public final class StringSlicing {
             }
         }
         return count > 0 ? text.substring(0, index) : text.substring(index + delimiter.length());
+    }
+
+    /** In a multi-byte character set MySQL finds delimiters from the left, which matters if they overlap. */
+    private static String keepLastParts(String text, String delimiter, long negativeCount) {
+        long skippedCount = Iterables.size(Splitter.on(delimiter).split(text)) + negativeCount;
+        return skippedCount <= 0
+                ? text
+                : text.substring(cutAtDelimiter(text, delimiter, skippedCount).length() + delimiter.length());
     }
 
     private static String trimLeading(String text, String affix) {

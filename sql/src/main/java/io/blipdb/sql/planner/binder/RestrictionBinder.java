@@ -181,7 +181,7 @@ final class RestrictionBinder {
     }
 
     private Expression bindLimit(ExpressionNode limit, SqlType columnType) {
-        return ComparisonOperands.tolerateInvalidDate(scope.bindExpression(limit), new RowValue(0, columnType, true));
+        return ComparisonOperands.prepareListedOperand(scope.bindExpression(limit), new RowValue(0, columnType, true));
     }
 
     private static Optional<KeyCondition> createBound(

@@ -121,6 +121,10 @@ final class NumericAssignment {
     }
 
     private static BigDecimal readNumber(AssignedValue assigned, String typeName) {
+        if (assigned.source().isBinaryLiteral() && ((byte[]) assigned.value()).length > Long.BYTES) {
+            assigned.reportCondition(ErrorCode.WARN_DATA_OUT_OF_RANGE);
+            return NumericRange.BIGINT_UNSIGNED.maximum();
+        }
         if (!NumericConversions.isText(assigned.value(), assigned.source())) {
             return NumericConversions.toDecimal(assigned.value(), assigned.source(), assigned.context());
         }

@@ -1,9 +1,9 @@
 package io.blipdb.sql.executor.write.constraint;
 
+import com.google.common.collect.Iterables;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
-import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.catalog.IndexLayout;
 import io.blipdb.sql.catalog.ResolvedForeignKey;
 import io.blipdb.sql.catalog.ResolvedForeignKey.Side;
@@ -19,15 +19,13 @@ import org.jspecify.annotations.Nullable;
 public final class ParentCheck {
     private final ResolvedForeignKey foreignKey;
     private final long columnMask;
-    private final int firstKeyspaceId;
+    private final int firstIndexPosition;
 
     public ParentCheck(ResolvedForeignKey foreignKey) {
         this.foreignKey = foreignKey;
-        this.firstKeyspaceId = foreignKey.child().table().getIndexes().stream()
-                .filter(index -> index.startsWithColumns(foreignKey.child().columnPositions()))
-                .mapToInt(Index::keyspaceId)
-                .min()
-                .orElse(Integer.MAX_VALUE);
+        this.firstIndexPosition = Iterables.indexOf(
+                foreignKey.child().table().getIndexes(),
+                index -> index.startsWithColumns(foreignKey.child().columnPositions()));
         this.columnMask = foreignKey
                 .child()
                 .table()
@@ -50,9 +48,9 @@ public final class ParentCheck {
         return (changedMask & columnMask) != 0 && !foreignKey.definition().equals(path.lastKey());
     }
 
-    /** Returns whether {@code index} or an older one starts with the key's columns. */
-    public boolean precedesIndex(Index index) {
-        return firstKeyspaceId <= index.keyspaceId();
+    /** Returns whether an index at or before {@code indexPosition} starts with the key's columns. */
+    public boolean precedesIndex(int indexPosition) {
+        return firstIndexPosition <= indexPosition;
     }
 
     public static @Nullable Object[] extractKey(Side side, @Nullable Object[] row) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
-import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.catalog.IndexEntry;
 import io.blipdb.sql.catalog.IndexLayout;
 import io.blipdb.sql.catalog.Table;
@@ -19,7 +18,6 @@ import io.blipdb.sql.executor.write.constraint.KeyConflict;
 import io.blipdb.sql.executor.write.constraint.ParentCheck;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +46,6 @@ public final class TableWriter {
         this.primaryKeyMask =
                 table.getLayout().getColumnMask(table.getPrimaryIndex().getColumnPositions());
         this.secondaryIndexes = layout.getSecondaryLayouts().stream()
-                // InnoDB checks the indexes in the order of their creation, which decides the reported duplicate.
-                .sorted(Comparator.comparingInt(index -> index.getIndex().keyspaceId()))
                 .map(index -> new SecondaryIndex(
                         index, table.getLayout().getColumnMask(index.getIndex().getColumnPositions())))
                 .toList();
@@ -68,11 +64,6 @@ public final class TableWriter {
 
     public RowRules getRules() {
         return rules;
-    }
-
-    /** Returns whether an insertion checks another unique index after {@code index}. */
-    public boolean hasLaterUniqueIndex(Index index) {
-        return table.getIndexes().stream().anyMatch(other -> other.unique() && other.keyspaceId() > index.keyspaceId());
     }
 
     /** Returns whether a foreign key refers to this table. */
@@ -197,7 +188,7 @@ public final class TableWriter {
     /** InnoDB checks a foreign key on reaching its index, so a missing parent can precede a duplicate key. */
     private KeyConflict reportConflict(IndexLayout index, byte[] key, @Nullable Object[] row, WriteContext context) {
         for (ParentCheck check : parentChecks) {
-            if (check.precedesIndex(index.getIndex()) && context.checksForeignKeys()) {
+            if (check.precedesIndex(layout.getIndexLayouts().indexOf(index)) && context.checksForeignKeys()) {
                 check.requireParent(row, context.getTransaction());
             }
         }
