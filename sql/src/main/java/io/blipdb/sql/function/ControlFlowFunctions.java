@@ -5,13 +5,13 @@ import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.FractionScales;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.ParameterValue;
 import io.blipdb.sql.expression.TemporalText;
 import io.blipdb.sql.expression.operator.Comparisons;
 import io.blipdb.sql.expression.operator.Conditionals;
 import io.blipdb.sql.expression.operator.Logic;
-import io.blipdb.sql.function.temporal.TemporalOperands;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.SqlType;
@@ -97,7 +97,7 @@ public final class ControlFlowFunctions {
                 .mapToInt(argument ->
                         argument instanceof ParameterValue && argument.type().isString()
                                 ? 0
-                                : TemporalOperands.getDateScale(argument))
+                                : FractionScales.getDateScale(argument))
                 .max()
                 .orElseThrow();
     }

@@ -17,21 +17,22 @@ enum Protocol {
      */
     BINARY;
 
-    private static final Pattern OPERAND =
-            Pattern.compile("(?<=[=<>] |LIKE )('[^'\\\\]*'|-?\\d+(\\.\\d+)?(e\\d+)?|NULL)(?=[ ,)]|$)");
-
-    /** Omits an invalid time: in a write it fails as a parameter, but only if the plan evaluates its condition. */
-    private static final Pattern WRITE_OPERAND = Pattern.compile("(?!(?<=tm = )'')" + OPERAND);
+    /**
+     * Omits an invalid time, and a negative number for the column that can be unsigned. MySQL converts such a parameter
+     * unlike a literal, but only in some statements.
+     */
+    private static final Pattern OPERAND = Pattern.compile("(?!(?<=tm = )''|(?<=\\bi [=<>!]{1,3} )-)"
+            + "(?<=[=<>] |LIKE )('[^'\\\\]*'|-?\\d+(\\.\\d+)?(e\\d+)?|NULL)(?=[ ,)]|$)");
 
     /** Returns the executed statement, which the caller closes. MySQL cannot prepare BEGIN or savepoints. */
     Statement executeStatement(Connection connection, String sql) throws SQLException {
-        Pattern operand = sql.matches("(INSERT|REPLACE|UPDATE|DELETE).*") ? WRITE_OPERAND : OPERAND;
+
         Statement statement = this == TEXT || sql.matches("BEGIN|.*SAVEPOINT.*")
                 ? connection.createStatement()
-                : connection.prepareStatement(operand.matcher(sql).replaceAll("?"));
+                : connection.prepareStatement(OPERAND.matcher(sql).replaceAll("?"));
         try {
             if (statement instanceof PreparedStatement prepared) {
-                Matcher literal = operand.matcher(sql);
+                Matcher literal = OPERAND.matcher(sql);
                 for (int number = 1; literal.find(); number++) {
                     prepared.setObject(number, parseLiteral(literal.group()));
                 }

@@ -5,6 +5,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.FractionScales;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.Variability;
 import io.blipdb.sql.function.Call;
@@ -51,7 +52,7 @@ public final class ClockFunctions {
         registry.define(
                 "convert_tz",
                 3,
-                call -> Derivation.of(SqlType.ofDateTime(TemporalOperands.getScale(call.get(0))))
+                call -> Derivation.of(SqlType.ofDateTime(FractionScales.getScale(call.get(0))))
                         .apply(call.asDateTime(0), asZone(call, 1), asZone(call, 2), (value, source, target, _) -> {
                             Instant instant = Temporals.toInstant(value, source);
                             return isConvertible(instant) ? LocalDateTime.ofInstant(instant, target) : value;
@@ -91,7 +92,7 @@ public final class ClockFunctions {
                     .build(List.of(), (_, context) -> context.getStatementTime().getEpochSecond());
         }
         SqlType source = call.getType(0);
-        int scale = TemporalOperands.getDateScale(call.get(0));
+        int scale = FractionScales.getDateScale(call.get(0));
         return Derivation.of(scale == 0 ? SqlType.BIGINT : SqlType.ofDecimalDigits(12, scale))
                 .apply(Operand.asValue(call.get(0)), (value, context) -> {
                     long micros =

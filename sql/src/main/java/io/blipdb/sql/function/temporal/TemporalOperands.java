@@ -1,13 +1,10 @@
 package io.blipdb.sql.function.temporal;
 
-import io.blipdb.sql.expression.Constant;
-import io.blipdb.sql.expression.ConstantFolding;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
-import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.ZeroDates;
 import io.blipdb.sql.type.convert.Conversions;
@@ -18,33 +15,13 @@ import io.blipdb.sql.type.convert.TemporalParser;
 import io.blipdb.sql.type.convert.TextFormat;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
 /** Properties and conversions of the arguments of temporal functions. */
-public final class TemporalOperands {
+final class TemporalOperands {
     private TemporalOperands() {}
-
-    /** Returns the fractional second digits of {@code operand}. Those of a constant string are read from its text. */
-    static int getScale(Expression operand) {
-        if (ConstantFolding.foldIfConstant(operand) instanceof Constant(String text, SqlType _)) {
-            TemporalParser.Result<Duration> parsed = TemporalParser.parseTime(text, ZoneOffset.UTC);
-            if (parsed != null || TemporalParser.parseDateTime(text) != null) {
-                return parsed == null ? 0 : parsed.scale();
-            }
-        }
-        return Temporals.getFractionScale(operand.type());
-    }
-
-    /** Like {@link #getScale} for an argument that must have a date. */
-    public static int getDateScale(Expression operand) {
-        return ConstantFolding.foldIfConstant(operand) instanceof Constant(String text, SqlType _)
-                        && TemporalParser.parseDateTime(text) == null
-                ? SqlType.MAX_TEMPORAL_SCALE
-                : getScale(operand);
-    }
 
     /** Converts for a function that only reads fields, for which MySQL accepts the number 0 and zero parts under any SQL mode. */
     static Operand<LocalDateTime> asDateFields(Expression operand) {

@@ -3,6 +3,7 @@ package io.blipdb.sql.function.temporal;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.FractionScales;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.expression.operator.Casts;
@@ -126,7 +127,7 @@ public final class TimeFunctions {
 
     private static int getMaxScale(Call call) {
         return call.arguments().stream()
-                .mapToInt(TemporalOperands::getScale)
+                .mapToInt(FractionScales::getScale)
                 .max()
                 .orElse(0);
     }
