@@ -5,28 +5,39 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**
- * Decides which misses load a page. It counts the loads that no reuse of a page has matched yet, so a workload without
- * locality soon stops loading, except for a sample that detects when locality returns. Keys are counted separately by
- * their first four bytes, which name an index. Thread-safe; concurrent callers may pass the bounds slightly.
+ * Decides which misses load pages. Each index has a deficit: the cost of its loads, in hits, minus the hits on the loaded
+ * pages. As it grows, first isolated misses stop loading, and then those near other misses. A sample still loads, and
+ * detects when locality returns. Thread-safe; concurrent callers may pass the bounds slightly.
  */
 final class AdmissionPolicy {
-    private static final int MAX_UNMATCHED_LOAD_COUNT = 16_384;
+    /** Later hits on a page do not count, or a few hot pages would cover any number of useless loads. */
+    static final int MAX_COUNTED_HITS_PER_PAGE = 8;
+
+    /** A seek searches every sorted run, whereas a point read is filtered. Each page adds one more hit. */
+    private static final int SEEK_COST_HITS = 3;
+
+    private static final int MAX_ISOLATED_DEFICIT_HITS = 16_384;
+    private static final int MAX_DEFICIT_HITS = 2 * MAX_ISOLATED_DEFICIT_HITS;
     private static final int SAMPLING_INTERVAL = 16;
     private static final int COUNTER_COUNT = 256;
 
-    private final AtomicIntegerArray unmatchedLoadCounts = new AtomicIntegerArray(COUNTER_COUNT);
+    /** By the first four bytes of a key, which name an index. */
+    private final AtomicIntegerArray deficits = new AtomicIntegerArray(COUNTER_COUNT);
 
-    void recordReuse(SearchKey key) {
-        if (unmatchedLoadCounts.get(getCounterIndex(key)) > 0) {
-            unmatchedLoadCounts.decrementAndGet(getCounterIndex(key));
+    private final MissHistory missHistory = new MissHistory();
+
+    void recordHit(SearchKey key) {
+        if (deficits.get(getCounterIndex(key)) > 0) {
+            deficits.decrementAndGet(getCounterIndex(key));
         }
     }
 
     int admitPages(SearchKey key, int maxPageCount) {
-        if (unmatchedLoadCounts.get(getCounterIndex(key)) >= MAX_UNMATCHED_LOAD_COUNT) {
+        int maxDeficit = missHistory.recordMiss(key.bytes()) ? MAX_DEFICIT_HITS : MAX_ISOLATED_DEFICIT_HITS;
+        if (deficits.get(getCounterIndex(key)) >= maxDeficit) {
             return isSampled() ? 1 : 0;
         }
-        unmatchedLoadCounts.addAndGet(getCounterIndex(key), maxPageCount);
+        deficits.addAndGet(getCounterIndex(key), SEEK_COST_HITS + maxPageCount);
         return maxPageCount;
     }
 
@@ -35,6 +46,6 @@ final class AdmissionPolicy {
     }
 
     private static int getCounterIndex(SearchKey key) {
-        return (int) (key.high() >>> Integer.SIZE) & (COUNTER_COUNT - 1);
+        return (int) SearchKey.readFragment(key.bytes(), 0) & (COUNTER_COUNT - 1);
     }
 }

@@ -31,6 +31,9 @@ final class Page {
     /** Updated without synchronization, because a lost update affects only the order of eviction. */
     private int lastUsedEpoch;
 
+    /** Counted only as far as admission needs, and likewise without synchronization. */
+    private int hitCount;
+
     Page(SearchKey start, SearchKey end, long[] slots, byte[] data) {
         this.start = start;
         this.end = end;
@@ -87,6 +90,20 @@ final class Page {
 
     void setLastUsedEpoch(int epoch) {
         lastUsedEpoch = epoch;
+    }
+
+    /** Returns whether the hit is one of the first {@code maxCount} since the page was loaded. */
+    boolean countHit(int maxCount) {
+        if (hitCount >= maxCount) {
+            return false;
+        }
+        hitCount++;
+        return true;
+    }
+
+    void inheritUsage(Page previousVersion) {
+        lastUsedEpoch = previousVersion.lastUsedEpoch;
+        hitCount = previousVersion.hitCount;
     }
 
     /** Returns the index of the first row at or after {@code key}, which must lie in the page's range. */

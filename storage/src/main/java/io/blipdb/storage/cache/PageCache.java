@@ -64,7 +64,9 @@ final class PageCache {
     private Page recordUse(Page page, SearchKey key) {
         if (page.getLastUsedEpoch() != epoch) {
             page.setLastUsedEpoch(epoch);
-            admissionPolicy.recordReuse(key);
+        }
+        if (page.countHit(AdmissionPolicy.MAX_COUNTED_HITS_PER_PAGE)) {
+            admissionPolicy.recordHit(key);
         }
         return page;
     }
@@ -142,7 +144,7 @@ final class PageCache {
             return null;
         }
         Page updated = builder.buildPage(page.getStart(), page.getEnd());
-        updated.setLastUsedEpoch(page.getLastUsedEpoch());
+        updated.inheritUsage(page);
         return updated;
     }
 

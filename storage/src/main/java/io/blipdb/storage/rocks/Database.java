@@ -41,6 +41,7 @@ final class Database {
     private final RocksDB rocks;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
     private final Queue<Long> flushingSeqnos = new ArrayDeque<>();
+    private final SeekPredictor seekPredictor = new SeekPredictor();
     private long durableSeqno;
     private volatile boolean obsolete;
 
@@ -88,6 +89,10 @@ final class Database {
                 new String(Directories.executeUnchecked(() -> Files.readAllBytes(current)), UTF_8).strip();
         return Directories.listEntries(directory).stream()
                 .anyMatch(file -> file.getFileName().toString().equals(manifestName));
+    }
+
+    SeekPredictor getSeekPredictor() {
+        return seekPredictor;
     }
 
     /** Returns the handle, which stays valid until the matching {@link #release()}. */

@@ -2,6 +2,7 @@ package io.blipdb.storage.rocks;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.StoreCursor;
 import io.blipdb.storage.ValuePrefixes;
 import java.util.Arrays;
@@ -141,7 +142,11 @@ final class RocksCursor implements StoreCursor {
         try {
             iterator.status();
         } catch (RocksDBException failure) {
-            throw database.translateFailure(failure);
+            RuntimeException translated = database.translateFailure(failure);
+            if (translated instanceof CacheMissException) {
+                database.getSeekPredictor().recordMiss(lowerBound.data());
+            }
+            throw translated;
         }
     }
 

@@ -45,6 +45,9 @@ final class RocksSnapshot implements StoreSnapshot {
 
     @Override
     public StoreCursor scan(byte[] from, byte[] to, boolean reverse, boolean cacheOnly) {
+        if (cacheOnly && !database.getSeekPredictor().tryStartScan(from)) {
+            throw new CacheMissException();
+        }
         return new RocksCursor(
                 database, rocks, cacheOnly ? cacheOnlyOptions : blockingOptions, from, to, reverse, maxCachedScanBytes);
     }
