@@ -41,9 +41,9 @@ public interface Store extends AutoCloseable {
 
     /**
      * Writes and flushes {@code batches}, which together hold at most one point mutation per key, in key order. Nothing
-     * may have been written since the last flush.
+     * may have been written since the last flush. {@code pacer} is called between the steps that follow the last batch, and may pause.
      */
-    default void flushSortedBatches(Iterator<List<Mutation>> batches, RecoveryPoint recoveryPoint) {
+    default void flushSortedBatches(Iterator<List<Mutation>> batches, RecoveryPoint recoveryPoint, Runnable pacer) {
         batches.forEachRemaining(this::write);
         flush(recoveryPoint);
     }

@@ -25,8 +25,7 @@ import org.jspecify.annotations.Nullable;
  * range deletion, and holds the last mutation of each key in key order. Usually there is only one.
  */
 final class BufferDrain {
-    /** Updating a cached page takes about as long as draining this many bytes. */
-    private static final int PAGE_UPDATE_COST_BYTES = 256;
+    private static final int KEYS_PER_STEP = 4096;
 
     private final WriteBuffer buffer;
     private final Store backingStore;
@@ -34,6 +33,7 @@ final class BufferDrain {
     private final Map<Long, Mutation> rangeDeletionByAddress = new HashMap<>();
     private final long[] stageEnds;
     private final DrainPacer pacer;
+    private int keyCount;
 
     /** {@code snapshotVersions} includes the final version of {@code buffer}. */
     BufferDrain(WriteBuffer buffer, Store backingStore, Set<Long> snapshotVersions, DrainPacer pacer) {
@@ -59,7 +59,7 @@ final class BufferDrain {
             for (int index = 0; index < stageEnds.length; index++) {
                 var batches = new EntryBatches(buffer.getArena(), stages.get(index), pacer);
                 if (stageEnds.length == 1) {
-                    backingStore.flushSortedBatches(batches, recoveryPoint);
+                    backingStore.flushSortedBatches(batches, recoveryPoint, pacer::finishStep);
                 } else {
                     batches.forEachRemaining(backingStore::write);
                 }
@@ -90,6 +90,9 @@ final class BufferDrain {
     }
 
     private void addVersions(long latestAddress, List<AddressList> stages) {
+        if (++keyCount % KEYS_PER_STEP == 0) {
+            pacer.finishStep();
+        }
         long address = latestAddress;
         while (address != NO_ADDRESS) {
             int searchResult = Arrays.binarySearch(stageEnds, address);
@@ -100,7 +103,7 @@ final class BufferDrain {
     }
 
     private @Nullable List<Mutation> listMutations(SearchKey from, SearchKey to, int maxCount) {
-        pacer.addDrainedBytes(PAGE_UPDATE_COST_BYTES);
+        pacer.finishStep();
         for (WriteBuffer.RangeTombstone tombstone : buffer.getRangeTombstones()) {
             if (tombstone.overlapsRange(from.bytes(), to.bytes())) {
                 return null;

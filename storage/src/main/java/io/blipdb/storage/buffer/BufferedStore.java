@@ -45,7 +45,7 @@ public final class BufferedStore implements Store {
     private final WriteQueue writeQueue = new WriteQueue(this::writeToBuffer, writeExecutor);
     private WriteBuffer buffer;
     private long flushThresholdBytes;
-    private DrainPacer latestPacer = new DrainPacer();
+    private DrainPacer latestPacer = new DrainPacer(0);
     private SnapshotRegistry registry;
     private volatile long drainedSeqno;
     private CompletableFuture<?> previousDrain = CompletableFuture.allOf();
@@ -97,7 +97,8 @@ public final class BufferedStore implements Store {
     public void flush(RecoveryPoint recoveryPoint) {
         latestPacer.disablePacing();
         awaitDrain(previousDrain);
-        var pacer = new DrainPacer();
+        DrainPacer previousPacer = latestPacer;
+        var pacer = new DrainPacer(buffer.getSizeBytes());
         latestPacer = pacer;
         flushThresholdBytes = chooseFlushThresholdBytes();
         WriteBuffer sealed = buffer;
@@ -109,7 +110,10 @@ public final class BufferedStore implements Store {
         registry.addBuffer(buffer);
         previousDrain = latestDrain;
         // After a failed drain no later one runs, because its recovery point would cover the lost writes.
-        latestDrain = previousDrain.thenRunAsync(() -> drainBuffer(sealed, recoveryPoint, pacer), drainExecutor);
+        latestDrain = previousDrain.thenRunAsync(() -> {
+pacer.inheritCost(previousPacer);
+drainBuffer(sealed, recoveryPoint, pacer);
+}, drainExecutor);
     }
 
     @Override

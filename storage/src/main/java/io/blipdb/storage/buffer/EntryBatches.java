@@ -37,7 +37,7 @@ final class EntryBatches implements Iterator<List<Mutation>> {
         for (int index = startIndex; index < nextIndex; index++) {
             batch.add(arena.getEntry(addresses.getAddress(index)).toMutation());
         }
-        pacer.addDrainedBytes(sizeBytes);
+        pacer.finishStep();
         return batch;
     }
 }

@@ -145,7 +145,7 @@ public final class RocksStore implements Store {
 
     /** Bypasses the memtable. */
     @Override
-    public void flushSortedBatches(Iterator<List<Mutation>> batches, RecoveryPoint recoveryPoint) {
+    public void flushSortedBatches(Iterator<List<Mutation>> batches, RecoveryPoint recoveryPoint, Runnable pacer) {
         Path staging = directory.prepareStagingDirectory();
         Directories.createDirectories(staging);
         Path file = staging.resolve("flush.sst");
@@ -157,7 +157,7 @@ public final class RocksStore implements Store {
                     writer.addMutations(batches.next());
                 }
                 writer.addMutations(RecoveryRecord.encode(recoveryPoint));
-                writer.finishFile();
+                writer.finishFile(pacer);
                 rateLimit.recordFlush(rocks, writer.getWrittenBytes());
                 return file;
             }

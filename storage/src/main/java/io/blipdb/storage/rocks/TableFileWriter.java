@@ -50,9 +50,9 @@ final class TableFileWriter implements AutoCloseable {
     }
 
     /** Syncs the file and reads it back, because RocksDB drops it from the page cache although it is read the most. */
-    void finishFile() throws RocksDBException {
+    void finishFile(Runnable pacer) throws RocksDBException {
         writer.finish();
-        Directories.executeUnchecked(this::readFileBackward);
+        Directories.executeUnchecked(() -> readFileBackward(pacer));
     }
 
     @Override
@@ -78,10 +78,11 @@ final class TableFileWriter implements AutoCloseable {
      * A forward read would start the kernel's readahead, whose large requests delay the fsync of the group log. A mapping
      * would delay safepoints during each page fault.
      */
-    private Path readFileBackward() throws IOException {
+    private Path readFileBackward(Runnable pacer) throws IOException {
         try (FileChannel channel = FileChannel.open(file)) {
             for (long index = channel.size() / BUFFER_BYTES; index >= 0; index--) {
                 channel.read(valueBuffer.clear(), index * BUFFER_BYTES);
+                pacer.run();
             }
             return file;
         }

@@ -2,36 +2,82 @@ package io.blipdb.storage.buffer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeEach;
+import com.google.common.base.Ticker;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
+/** Runs drains on a simulated clock, on which each step and each pause takes a millisecond. */
 class DrainPacerTest {
-    /** Takes about a day at the minimum rate. */
-    private static final long DRAINED_BYTES = 1L << 40;
+    private static final long BUFFER_BYTES = 100_000_000;
+    private static final int FILL_MILLIS = 5000;
 
-    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private long nowMillis;
+    private long writeBytesPerMillisecond;
+    private long nextBufferBytes;
+    private DrainPacer pacer = createPacer();
 
-    private final DrainPacer pacer = new DrainPacer();
-    private final CompletableFuture<?> drain = CompletableFuture.runAsync(() -> pacer.addDrainedBytes(DRAINED_BYTES));
-
-    @BeforeEach
-    void assertDrainIsPaused() {
-        assertThat(drain).failsWithin(Duration.ofMillis(50));
+    @Test
+    void drainWithoutWritesEndsOnASmallShareOfACore() {
+        assertThat(runSteps(800)).isBetween(9_900L, 10_000L);
     }
 
     @Test
-    void drainContinuesAsTheNextBufferFills() {
-        pacer.setNextBufferBytes(DRAINED_BYTES);
+    void drainOfAKnownCostTakesMostOfTheTimeInWhichTheNextBufferFills() {
+        assertThat(runSteps(2000)).isGreaterThan(FILL_MILLIS);
+        DrainPacer previous = pacer;
+        pacer = createPacer();
+        pacer.inheritCost(previous);
+        writeBytesPerMillisecond = BUFFER_BYTES / FILL_MILLIS;
 
-        assertThat(drain).succeedsWithin(TIMEOUT);
+        assertThat(runSteps(2000)).isBetween(3_000L, 4_000L);
     }
 
     @Test
-    void drainContinuesOncePacingIsDisabled() {
+    void earlierWritesAllowNoBurst() {
+        nextBufferBytes = BUFFER_BYTES;
+
+        assertThat(runSteps(100)).isGreaterThan(1000);
+    }
+
+    @Test
+    void drainNeverPausesWhileABacklogIsApplied() {
+        writeBytesPerMillisecond = 150_000;
+
+        assertThat(runSteps(500)).isEqualTo(500);
+    }
+
+    @Test
+    void disabledPacerNeverPauses() {
         pacer.disablePacing();
+        pacer.delayStartUntil(() -> false);
 
-        assertThat(drain).succeedsWithin(TIMEOUT);
+        assertThat(nowMillis).isZero();
+        assertThat(runSteps(500)).isEqualTo(500);
+    }
+
+    private DrainPacer createPacer() {
+        Ticker ticker = new Ticker() {
+            @Override
+            public long read() {
+                return TimeUnit.MILLISECONDS.toNanos(nowMillis);
+            }
+        };
+        return new DrainPacer(BUFFER_BYTES, ticker, this::advanceClock);
+    }
+
+    /** Returns the elapsed milliseconds. */
+    private long runSteps(int stepCount) {
+        long startMillis = nowMillis;
+        for (int step = 0; step < stepCount; step++) {
+            advanceClock();
+            pacer.finishStep();
+        }
+        return nowMillis - startMillis;
+    }
+
+    private void advanceClock() {
+        nowMillis++;
+        nextBufferBytes += writeBytesPerMillisecond;
+        pacer.setNextBufferBytes(nextBufferBytes);
     }
 }
