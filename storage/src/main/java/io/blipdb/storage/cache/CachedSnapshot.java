@@ -18,6 +18,7 @@ public final class CachedSnapshot {
 
     private final StoreSnapshot source;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
+    private final RecentRows recentRows = new RecentRows();
     private volatile @Nullable PageCache cache;
 
     /** Takes ownership of {@code source}, and starts with one reference and no cache. */
@@ -57,7 +58,7 @@ public final class CachedSnapshot {
         Page page = findPage(key);
         if (page == null) {
             recordPointMiss(key);
-            return source.get(key.bytes(), cacheOnly);
+            return readFromSource(key.bytes(), cacheOnly);
         }
         int index = page.findCeilingIndex(key.bytes());
         return page.hasKeyAt(index, key.bytes()) ? page.readValue(index, source, cacheOnly) : null;
@@ -140,6 +141,18 @@ public final class CachedSnapshot {
         return pages != null && pageCount > SCAN_PAGE_COUNT
                 ? new PageLoader(pages, key).loadPages(source, pageCount, false)
                 : null;
+    }
+
+    private byte @Nullable [] readFromSource(byte[] key, boolean cacheOnly) {
+        byte[] recentValue = recentRows.findValue(key);
+        if (recentValue != null) {
+            return recentValue;
+        }
+        byte[] value = source.get(key, cacheOnly);
+        if (value != null) {
+            recentRows.addRow(key, value);
+        }
+        return value;
     }
 
     /** Loads in the background, because the read itself may need no block at all, whereas the page needs several. */

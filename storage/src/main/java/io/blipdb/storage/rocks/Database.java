@@ -41,7 +41,11 @@ final class Database {
     private final RocksDB rocks;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
     private final Queue<Long> flushingSeqnos = new ArrayDeque<>();
-    private final SeekPredictor seekPredictor = new SeekPredictor();
+    private final MissPredictor pointReadPredictor = new MissPredictor(1);
+
+    /** No filter spares a scan any sorted run, so its failure costs twice as much. */
+    private final MissPredictor scanPredictor = new MissPredictor(2);
+
     private long durableSeqno;
     private volatile boolean obsolete;
 
@@ -91,8 +95,12 @@ final class Database {
                 .anyMatch(file -> file.getFileName().toString().equals(manifestName));
     }
 
-    SeekPredictor getSeekPredictor() {
-        return seekPredictor;
+    MissPredictor getPointReadPredictor() {
+        return pointReadPredictor;
+    }
+
+    MissPredictor getScanPredictor() {
+        return scanPredictor;
     }
 
     /** Returns the handle, which stays valid until the matching {@link #release()}. */

@@ -144,7 +144,7 @@ final class RocksCursor implements StoreCursor {
         } catch (RocksDBException failure) {
             RuntimeException translated = database.translateFailure(failure);
             if (translated instanceof CacheMissException) {
-                database.getSeekPredictor().recordMiss(lowerBound.data());
+                database.getScanPredictor().recordMiss(lowerBound.data());
             }
             throw translated;
         }
