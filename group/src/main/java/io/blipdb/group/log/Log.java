@@ -55,6 +55,9 @@ public interface Log {
     @Nullable
     LogEntry getCached(long seqno);
 
+    /** Lets the memory tail drop its synced entries up to {@code seqno}, even while it is within its budget. */
+    void releaseCached(long seqno);
+
     /**
      * Reads consecutive entries from {@code fromSeqno}: at least one, and no more once {@code maxBytes} is reached. The
      * result matches the log at the time of the callback. It is empty only if {@code fromSeqno} is then outside the

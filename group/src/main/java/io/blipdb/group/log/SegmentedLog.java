@@ -34,6 +34,7 @@ public final class SegmentedLog implements Log, Closeable {
     private long retentionBytes;
     private long firstSeqno;
     private long retainedSeqno;
+    private long releasedSeqno;
 
     /** The highest {@link #retainedSeqno} so far. Lower values are pins for peers, which this member can do without. */
     private long requiredSeqno;
@@ -150,6 +151,11 @@ public final class SegmentedLog implements Log, Closeable {
     }
 
     @Override
+    public void releaseCached(long seqno) {
+        releasedSeqno = seqno;
+    }
+
+    @Override
     public void read(long fromSeqno, int maxBytes, Consumer<List<LogEntry>> onRead) {
         executors.owner().execute(() -> {
             if (isOnlyOnDisk(fromSeqno)) {
@@ -256,6 +262,7 @@ public final class SegmentedLog implements Log, Closeable {
             syncedBytes = sync.appendedBytes();
             if (sync.truncationCount() == truncationCount) {
                 tail.evictEntries(sync.lastSeqno(), options.memoryTailBytes());
+                tail.evictEntries(Math.min(sync.lastSeqno(), releasedSeqno), 0);
                 enforceRetention();
             }
             sync.onDurable().run();

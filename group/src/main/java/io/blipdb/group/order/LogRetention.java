@@ -3,6 +3,7 @@ package io.blipdb.group.order;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.format.ResumePoint;
 import io.blipdb.group.state.NodeContext;
+import io.blipdb.group.state.Peer;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -32,6 +33,15 @@ public final class LogRetention {
     public void removePin(Object pin) {
         pinnedSeqnos.remove(pin);
         updateLog();
+    }
+
+    /** No member asks again for entries that it has applied and synced, and they would survive young collections. */
+    public void releaseAppliedEntries(long localAppliedSeqno) {
+        long seqno = localAppliedSeqno;
+        for (Peer peer : context.peers().getRemotes()) {
+            seqno = Math.min(seqno, Math.min(peer.getStatus().appliedSeqno(), peer.getAcknowledged().seqno()));
+        }
+        context.replica().getLog().releaseCached(seqno);
     }
 
     private void updateLog() {

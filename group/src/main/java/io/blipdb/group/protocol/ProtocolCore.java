@@ -71,6 +71,7 @@ final class ProtocolCore implements HostedProtocol {
         components.planner.onTick();
         components.reconfigurer.onTick();
         components.departure.onTick();
+        components.retention.releaseAppliedEntries(components.deliverer.getAppliedSeqno());
     }
 
     @Override

@@ -86,6 +86,11 @@ public class ForwardingLog implements Log {
     }
 
     @Override
+    public void releaseCached(long seqno) {
+        delegate.releaseCached(seqno);
+    }
+
+    @Override
     public void retainFrom(long seqno) {
         delegate.retainFrom(seqno);
     }
