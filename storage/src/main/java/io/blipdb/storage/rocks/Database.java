@@ -41,11 +41,6 @@ final class Database {
     private final RocksDB rocks;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
     private final Queue<Long> flushingSeqnos = new ArrayDeque<>();
-    private final MissPredictor pointReadPredictor = new MissPredictor(1);
-
-    /** No filter spares a scan any sorted run, so its failure costs twice as much. */
-    private final MissPredictor scanPredictor = new MissPredictor(2);
-
     private long durableSeqno;
     private volatile boolean obsolete;
 
@@ -93,14 +88,6 @@ final class Database {
                 new String(Directories.executeUnchecked(() -> Files.readAllBytes(current)), UTF_8).strip();
         return Directories.listEntries(directory).stream()
                 .anyMatch(file -> file.getFileName().toString().equals(manifestName));
-    }
-
-    MissPredictor getPointReadPredictor() {
-        return pointReadPredictor;
-    }
-
-    MissPredictor getScanPredictor() {
-        return scanPredictor;
     }
 
     /** Returns the handle, which stays valid until the matching {@link #release()}. */

@@ -2,7 +2,6 @@ package io.blipdb.storage.rocks;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.StoreCursor;
 import io.blipdb.storage.ValuePrefixes;
 import java.util.Arrays;
@@ -142,11 +141,7 @@ final class RocksCursor implements StoreCursor {
         try {
             iterator.status();
         } catch (RocksDBException failure) {
-            RuntimeException translated = database.translateFailure(failure);
-            if (translated instanceof CacheMissException) {
-                database.getScanPredictor().recordMiss(lowerBound.data());
-            }
-            throw translated;
+            throw database.translateFailure(failure);
         }
     }
 

@@ -34,16 +34,10 @@ final class RocksSnapshot implements StoreSnapshot {
 
     @Override
     public byte @Nullable [] get(byte[] key, boolean cacheOnly) {
-        if (cacheOnly) {
-            database.getPointReadPredictor().startRead(key);
-        }
         try {
             return cacheOnly
                     ? CacheOnlyReader.getThreadReader().readValue(rocks, cacheOnlyOptions, key)
                     : rocks.get(blockingOptions, key);
-        } catch (CacheMissException miss) {
-            database.getPointReadPredictor().recordMiss(key);
-            throw miss;
         } catch (RocksDBException failure) {
             throw database.translateFailure(failure);
         }
@@ -51,9 +45,6 @@ final class RocksSnapshot implements StoreSnapshot {
 
     @Override
     public StoreCursor scan(byte[] from, byte[] to, boolean reverse, boolean cacheOnly) {
-        if (cacheOnly) {
-            database.getScanPredictor().startRead(from);
-        }
         return new RocksCursor(
                 database, rocks, cacheOnly ? cacheOnlyOptions : blockingOptions, from, to, reverse, maxCachedScanBytes);
     }
