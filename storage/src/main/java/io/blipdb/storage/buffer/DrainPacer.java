@@ -25,7 +25,7 @@ final class DrainPacer {
     /** Bounds the length of a burst, and the charge for a step that waited for the disk or for a core. */
     private static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
     private static final long MAX_START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     private final Ticker ticker;

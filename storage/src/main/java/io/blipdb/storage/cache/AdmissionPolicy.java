@@ -11,13 +11,13 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  */
 final class AdmissionPolicy {
     /** Later hits on a page do not count, or a few hot pages would cover any number of useless loads. */
-    static final int MAX_COUNTED_HITS_PER_PAGE = 8;
+    static final int MAX_COUNTED_HITS_PER_PAGE = 24;
 
     /** A seek searches every sorted run, whereas a point read is filtered. Each page adds one more hit. */
-    private static final int SEEK_COST_HITS = 3;
+    private static final int SEEK_COST_HITS = 9;
 
-    private static final int MAX_ISOLATED_DEFICIT_HITS = 16_384;
-    private static final int MAX_DEFICIT_HITS = 2 * MAX_ISOLATED_DEFICIT_HITS;
+    private static final int MAX_ISOLATED_DEFICIT_HITS = 8192;
+    private static final int MAX_DEFICIT_HITS = 8 * MAX_ISOLATED_DEFICIT_HITS;
     private static final int SAMPLING_INTERVAL = 16;
     private static final int COUNTER_COUNT = 256;
 

@@ -57,8 +57,7 @@ public final class CachedSnapshot {
     public byte @Nullable [] findValue(SearchKey key, boolean cacheOnly) {
         Page page = findPage(key);
         if (page == null) {
-            recordPointMiss(key);
-            return readFromSource(key.bytes(), cacheOnly);
+            return readFromSource(key, cacheOnly);
         }
         int index = page.findCeilingIndex(key.bytes());
         return page.hasKeyAt(index, key.bytes()) ? page.readValue(index, source, cacheOnly) : null;
@@ -143,14 +142,15 @@ public final class CachedSnapshot {
                 : null;
     }
 
-    private byte @Nullable [] readFromSource(byte[] key, boolean cacheOnly) {
-        byte[] recentValue = recentRows.findValue(key);
+    private byte @Nullable [] readFromSource(SearchKey key, boolean cacheOnly) {
+        byte[] recentValue = recentRows.findValue(key.bytes());
         if (recentValue != null) {
             return recentValue;
         }
-        byte[] value = source.get(key, cacheOnly);
+        recordPointMiss(key);
+        byte[] value = source.get(key.bytes(), cacheOnly);
         if (value != null) {
-            recentRows.addRow(key, value);
+            recentRows.addRow(key.bytes(), value);
         }
         return value;
     }
