@@ -39,7 +39,11 @@ public final class LogRetention {
     public void releaseAppliedEntries(long localAppliedSeqno) {
         long seqno = localAppliedSeqno;
         for (Peer peer : context.peers().getRemotes()) {
-            seqno = Math.min(seqno, Math.min(peer.getStatus().appliedSeqno(), peer.getAcknowledged().seqno()));
+            seqno = Math.min(
+                    seqno,
+                    Math.min(
+                            peer.getStatus().appliedSeqno(),
+                            peer.getAcknowledged().seqno()));
         }
         context.replica().getLog().releaseCached(seqno);
     }

@@ -65,6 +65,23 @@ class SegmentedLogTest {
     }
 
     @Test
+    void releasedEntriesLeaveMemoryOnlyOnceSyncedAndStayReadable() throws IOException {
+        LogFixture fixture = new LogFixture(directory, new LogOptions(4096, Long.MAX_VALUE, 1 << 20));
+        fixture.log.releaseCached(7);
+        fixture.appendEntries(5, 1);
+        fixture.log.sync(() -> {});
+        fixture.appendEntries(5, 1);
+        fixture.runTasks();
+        assertThat(fixture.log.getCached(5)).isNull();
+        assertThat(fixture.log.getCached(6)).isNotNull();
+
+        fixture.syncLog();
+        assertThat(fixture.log.getCached(7)).isNull();
+        assertThat(fixture.log.getCached(8)).isNotNull();
+        assertThat(fixture.readEpochs()).hasSize(10);
+    }
+
+    @Test
     void entryLargerThanASegmentSurvivesARestart(@TempDir Path path) throws IOException {
         byte[] payload = new byte[1_000_001];
         new Random(1).nextBytes(payload);

@@ -110,10 +110,12 @@ public final class BufferedStore implements Store {
         registry.addBuffer(buffer);
         previousDrain = latestDrain;
         // After a failed drain no later one runs, because its recovery point would cover the lost writes.
-        latestDrain = previousDrain.thenRunAsync(() -> {
-pacer.inheritCost(previousPacer);
-drainBuffer(sealed, recoveryPoint, pacer);
-}, drainExecutor);
+        latestDrain = previousDrain.thenRunAsync(
+                () -> {
+                    pacer.inheritCost(previousPacer);
+                    drainBuffer(sealed, recoveryPoint, pacer);
+                },
+                drainExecutor);
     }
 
     @Override
