@@ -41,6 +41,20 @@ class StatementProtocolTest {
     }
 
     @Test
+    void queriesThatShareAPlanKeepTheirOwnColumnLabels() throws Exception {
+        try (JdbcClient textClient = server.connect("")) {
+            for (long value : new long[] {0, 1}) {
+                String item = "EXISTS(SELECT 1 FROM DUAL WHERE 1 = " + value + ")";
+                try (var statement = textClient.prepare("SELECT " + item + " /* trace */");
+                        var rows = statement.executeQuery()) {
+                    assertThat(rows.next()).isTrue();
+                    assertThat(rows.getLong(item)).isEqualTo(value);
+                }
+            }
+        }
+    }
+
+    @Test
     void decimalKeepsItsDigitsAndScale() throws Exception {
         List<String> decimals = List.of(
                 "0.00",

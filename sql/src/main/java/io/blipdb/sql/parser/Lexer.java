@@ -52,6 +52,11 @@ final class Lexer {
         return false;
     }
 
+    /** Returns whether the current token, which has {@code tokenType}, ends a statement. */
+    boolean isTerminator(TokenType tokenType) {
+        return tokenType == TokenType.END || sql.charAt(start) == ';';
+    }
+
     /** Moves to the next token and returns its type. */
     TokenType scanToken() {
         int previousEnd = position;

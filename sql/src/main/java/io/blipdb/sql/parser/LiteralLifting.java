@@ -1,5 +1,7 @@
 package io.blipdb.sql.parser;
 
+import java.util.Set;
+import java.util.EnumSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class LiteralLifting {
     private enum Role {
         /** Starts a clause whose literals stay. */
-        FIXED_CLAUSE("GROUP HAVING WINDOW ORDER"),
+        FIXED_CLAUSE("GROUP HAVING WINDOW"),
+        /** The same, except within a RANKING. */
+        ORDER_CLAUSE("ORDER"),
+        /** Applications sort by this function to keep the order of an IN list. */
+        RANKING("FIELD"),
+        DEDUPLICATION("DISTINCT DISTINCTROW"),
         /** The same, unless nothing depends on the text of the list. */
         SELECT_LIST("SELECT"),
         /** Ends such a clause. */
@@ -38,6 +45,7 @@ final class LiteralLifting {
 
     private record Entry(String word, Role role, @Nullable Entry next) {}
 
+    private static final Set<Role> NAME_ROLES = EnumSet.of(Role.OTHER, Role.CONVERSION, Role.RANKING, Role.DEDUPLICATION);
     private static final int NOT_FIXED = Integer.MAX_VALUE;
     private static final int BUCKET_COUNT = 512;
 
@@ -45,28 +53,30 @@ final class LiteralLifting {
     private static final @Nullable Entry[] BUCKETS = createBuckets();
 
     private final @Nullable SelectListLookahead lookahead;
-    private final boolean isInsert;
+    private final boolean ignoresLabels;
 
-    /** Decides within a subquery of the top-level select list. */
-    private @Nullable LiteralLifting subquery;
+    /** Decides within a subquery of the top-level select list, or within ORDER BY FIELD(...). */
+    private @Nullable LiteralLifting nested;
 
     private boolean isInTopSelectList;
     private boolean isAtFirstArgument;
+    private boolean isInTopOrderClause;
+    private boolean mayMatchOrderItems;
     private int depth;
     private int fixedDepth = NOT_FIXED;
     private boolean fixedByClause;
     private Role previousRole = Role.OTHER;
 
-    /** {@code lookahead} is null for a subquery. */
-    LiteralLifting(@Nullable SelectListLookahead lookahead, boolean isInsert) {
+    /** {@code lookahead} is null for a nested instance. With {@code ignoresLabels}, the plan need not name its columns. */
+    LiteralLifting(@Nullable SelectListLookahead lookahead, boolean ignoresLabels) {
         this.lookahead = lookahead;
-        this.isInsert = isInsert;
+        this.ignoresLabels = ignoresLabels;
     }
 
     /** Returns whether a literal that follows the tokens seen so far can be lifted. */
     boolean canLiftNext() {
-        if (subquery != null) {
-            return subquery.canLiftNext();
+        if (nested != null) {
+            return nested.canLiftNext();
         }
         return isAtFirstArgument || (fixedDepth == NOT_FIXED && !isAfterName() && previousRole != Role.TRANSPARENT);
     }
@@ -76,6 +86,7 @@ final class LiteralLifting {
     }
 
     void observeToken(TokenType type, String sql, int start, int end) {
+        boolean startsRanking = previousRole == Role.RANKING && sql.charAt(start) == '(' && depth == 0;
         isAtFirstArgument = false;
         if (type == TokenType.WORD) {
             previousRole = findRole(sql, start, end);
@@ -88,20 +99,24 @@ final class LiteralLifting {
         } else {
             previousRole = Role.OTHER;
         }
-        if (subquery != null) {
-            subquery.observeToken(type, sql, start, end);
-            subquery = subquery.depth < 0 ? null : subquery;
+        if (nested != null) {
+            nested.observeToken(type, sql, start, end);
+            nested = nested.depth < 0 ? null : nested;
+        } else if (startsRanking && isInTopOrderClause && !mayMatchOrderItems) {
+            nested = new LiteralLifting(null, false);
         }
     }
 
     private boolean isAfterName() {
-        return previousRole == Role.OTHER || previousRole == Role.CONVERSION;
+        return NAME_ROLES.contains(previousRole);
     }
 
     private void observeWord(Role role, int end) {
+        mayMatchOrderItems |= role == Role.FIXED_CLAUSE || role == Role.DEDUPLICATION;
         if (role == Role.SELECT_LIST) {
             observeSelect(end);
-        } else if (role == Role.FIXED_CLAUSE) {
+        } else if (role == Role.FIXED_CLAUSE || role == Role.ORDER_CLAUSE) {
+            isInTopOrderClause |= role == Role.ORDER_CLAUSE && depth == 0;
             isInTopSelectList &= depth > 0;
             startFixedClause();
         } else if (role == Role.LIFTED_CLAUSE && fixedByClause && fixedDepth == depth) {
@@ -112,12 +127,12 @@ final class LiteralLifting {
 
     private void observeSelect(int end) {
         if (depth == 0 && fixedDepth == NOT_FIXED) {
-            if (isInsert && isTextIrrelevant(end)) {
+            if (ignoresLabels && isTextIrrelevant(end)) {
                 return;
             }
             isInTopSelectList = true;
-        } else if (depth > 0 && isInTopSelectList && subquery == null && isTextIrrelevant(end)) {
-            subquery = new LiteralLifting(null, false);
+        } else if (depth > 0 && isInTopSelectList && nested == null && isTextIrrelevant(end)) {
+            nested = new LiteralLifting(null, false);
         }
         startFixedClause();
     }

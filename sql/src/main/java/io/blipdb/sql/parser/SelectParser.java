@@ -24,7 +24,7 @@ import java.util.regex.Pattern;
 
 /** Parses one query block, from SELECT through WINDOW. */
 final class SelectParser {
-    private static final int MAX_LABEL_LENGTH = 255;
+    static final int MAX_LABEL_LENGTH = 255;
     private static final ImmutableSet<String> OPTIONS = Keywords.splitWords(
             "ALL DISTINCT DISTINCTROW HIGH_PRIORITY STRAIGHT_JOIN SQL_SMALL_RESULT SQL_BIG_RESULT SQL_BUFFER_RESULT SQL_NO_CACHE SQL_CALC_FOUND_ROWS");
 

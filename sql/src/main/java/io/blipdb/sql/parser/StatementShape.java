@@ -27,6 +27,7 @@ public final class StatementShape {
     private final ParserOptions options;
     private final List<LiftedLiteral> literals;
     private @Nullable String key;
+    private @Nullable String soleColumnLabel;
     private int endOffset;
     private int skippedTokenCount;
     private boolean hasNextStatement;
@@ -87,6 +88,11 @@ public final class StatementShape {
         return Lists.transform(literals, LiftedLiteral::literal);
     }
 
+    /** Returns the name of the only result column if it contains lifted literals, so that a shared plan lacks it. */
+    public @Nullable String getSoleColumnLabel() {
+        return soleColumnLabel;
+    }
+
     List<LiftedLiteral> getLiftedLiterals() {
         return literals;
     }
@@ -122,13 +128,14 @@ public final class StatementShape {
                         + (options.realAsFloat() ? 8 : 0),
                 16));
         TokenType type = lexer.scanToken();
-        LiteralLifting lifting =
-                new LiteralLifting(new SelectListLookahead(sql, options), lexer.isKeyword("INSERT", "REPLACE"));
+        var lookahead = new SelectListLookahead(sql, options);
+        soleColumnLabel = lexer.isKeyword("SELECT") ? lookahead.findSoleExistsLabel(lexer.getEnd()) : null;
+        var lifting = new LiteralLifting(lookahead, soleColumnLabel != null || lexer.isKeyword("INSERT", "REPLACE"));
         boolean liftable = lexer.isKeyword(LIFTED_STATEMENTS);
         boolean previousLifted = false;
         int copiedOffset = liftable && isOmissible(offset, lexer.getStart()) ? lexer.getStart() : offset;
         int end = copiedOffset;
-        for (; !isTerminator(type, lexer); type = lexer.scanToken()) {
+        for (; !lexer.isTerminator(type); type = lexer.scanToken()) {
             int start = lexer.getStart();
             end = lexer.getEnd();
             // A placeholder could imitate a marker in the key, and adjacent strings form a single literal.
@@ -161,23 +168,19 @@ public final class StatementShape {
         return fromOffset == toOffset || sql.indexOf("/*!", offset, toOffset) < 0;
     }
 
-    private boolean isTerminator(TokenType type, Lexer lexer) {
-        return type == TokenType.END || sql.charAt(lexer.getStart()) == ';';
-    }
-
     private void skipToTerminator(Lexer lexer) {
         TokenType type;
         do {
             type = lexer.scanToken();
             skippedTokenCount++;
-        } while (!isTerminator(type, lexer));
+        } while (!lexer.isTerminator(type));
     }
 
     private void scanTrailingTerminators(Lexer lexer) {
         endOffset = lexer.getEnd();
         try {
             while (!hasNextStatement && lexer.getEnd() < sql.length()) {
-                hasNextStatement = !isTerminator(lexer.scanToken(), lexer);
+                hasNextStatement = !lexer.isTerminator(lexer.scanToken());
             }
         } catch (SqlException malformedToken) {
             // The error belongs to the next statement, and recurs when that is scanned after this one has run.

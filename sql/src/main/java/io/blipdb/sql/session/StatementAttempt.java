@@ -123,7 +123,7 @@ final class StatementAttempt implements ResultSink {
         updateResult = UpdateResult.EMPTY;
         try {
             if (plan.hasResultSet()) {
-                client.startResultSet(plan.description());
+                client.startResultSet(request.getResultDescription());
             }
             context.executePlan(plan, request.getParameters(), transaction, this);
         } catch (Throwable failure) {

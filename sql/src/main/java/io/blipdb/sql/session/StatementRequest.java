@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.session.plan.ResultDescription;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.catalog.Catalog;
@@ -35,6 +36,7 @@ final class StatementRequest {
     private boolean hasNextStatement;
     private @Nullable StatementSource source;
     private @Nullable Plan plan;
+    private @Nullable String soleColumnLabel;
     private @Nullable MemoryAccount planMemory;
 
     private StatementRequest(String sql, int offset, @Nullable StatementSource source) {
@@ -70,6 +72,11 @@ final class StatementRequest {
     @Nullable
     Object[] getParameters() {
         return requireNonNull(source).getParameters();
+    }
+
+    ResultDescription getResultDescription() {
+        ResultDescription planned = getPlan().description();
+        return soleColumnLabel == null ? planned : planned.renameSoleColumn(soleColumnLabel);
     }
 
     long getStartNanos() {
@@ -109,6 +116,7 @@ final class StatementRequest {
         PlanningSettings settings = request.state().getPlanningSettings();
         StatementShape shape = cache.getShapes().getShape(sql, offset, settings.parserOptions());
         endOffset = shape.getEndOffset();
+        soleColumnLabel = shape.getSoleColumnLabel();
         hasNextStatement = shape.hasNextStatement();
         if (hasNextStatement && !session.isMultiStatementsAllowed()) {
             String excerpt = sql.substring(endOffset, Math.min(sql.length(), endOffset + ERROR_EXCERPT_LENGTH));

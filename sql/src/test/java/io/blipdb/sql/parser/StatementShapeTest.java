@@ -60,6 +60,9 @@ class StatementShapeTest {
                 "SELECT a FROM t WHERE ROUND(a, 2) = CAST(b AS DECIMAL(5, 2)) AND c < NOW(3)",
                 "SELECT a FROM t WHERE d = DATE '2020-01-01' AND j->'$.a' = _latin1'x'",
                 "SELECT DISTINCT (SELECT a FROM t WHERE b = 2) AS c FROM t ORDER BY (SELECT a FROM t WHERE b = 2)",
+                "SELECT DISTINCT FIELD(a, 1, 2) FROM t ORDER BY FIELD(a, 1, 2)",
+                "SELECT a, b FROM t ORDER BY FIELD(a, b), 2",
+                "SELECT EXISTS(SELECT a FROM t WHERE b = 2) + 1",
                 "INSERT INTO t SELECT a + 1 FROM t GROUP BY a + 1",
                 "CREATE VIEW v AS SELECT a FROM t WHERE a = 1"
             })
@@ -73,6 +76,8 @@ class StatementShapeTest {
                 "/* trace=% */ SELECT a FROM t WHERE b = % /* span=% */",
                 "INSERT INTO t VALUES (CAST('[%]' AS JSON), FROM_UNIXTIME(%), UNHEX(REPLACE('%-0', '-', '')))",
                 "INSERT INTO t SELECT %, '%' FROM DUAL WHERE NOT EXISTS (SELECT 1 FROM t WHERE a = % ORDER BY a)",
+                "SELECT EXISTS(SELECT 1 FROM t WHERE a = %)",
+                "SELECT a FROM t WHERE a IN (%, 7) ORDER BY FIELD(a, %, 7), 1 LIMIT %",
                 "SELECT EXISTS(SELECT 1 FROM t WHERE a = %) AS found, 7 FROM u WHERE b = %"
             })
     void requestsOfAnApplicationShareKey(String pattern) {

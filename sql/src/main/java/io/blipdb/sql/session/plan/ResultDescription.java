@@ -17,6 +17,11 @@ public final class ResultDescription {
         return columns;
     }
 
+    public ResultDescription renameSoleColumn(String name) {
+        ResultColumn column = columns.getFirst();
+        return new ResultDescription(List.of(new ResultColumn(name, column.type(), column.nullable(), column.origin())));
+    }
+
     public @Nullable Object getEncoding() {
         return encoding;
     }
