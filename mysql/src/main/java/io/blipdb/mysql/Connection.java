@@ -34,7 +34,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements LoginQueu
     private static final int MAX_LOGIN_PAYLOAD_BYTES = 64 * 1024;
     private static final int LINGER_SECONDS = 2;
 
+    /** Later requests of a transaction queue too, or sessions that never commit would starve the others. */
+    private static final int MAX_PRIORITY_REQUEST_COUNT = 64;
+
     private final SocketChannel channel;
+    private final RequestQueue requestQueue;
     private final InputBudget inputBudget;
     private final PacketAssembler assembler;
     private final ConnectionOutput output;
@@ -48,12 +52,14 @@ final class Connection extends ChannelInboundHandlerAdapter implements LoginQueu
     /** Receives the next payload; null while a request is in progress. */
     private @Nullable Consumer<byte[]> payloadHandler;
 
+    private long transactionRequestCount;
     private boolean isIdle;
     private boolean isProcessingInput;
     private boolean isDraining;
     private boolean isClosing;
 
-    Connection(SocketChannel channel, ServerResources resources) {
+    Connection(SocketChannel channel, ServerResources resources, RequestQueue requestQueue) {
+        this.requestQueue = requestQueue;
         this.channel = channel;
         inputBudget = new InputBudget(resources.availableInputBytes());
         assembler = new PacketAssembler(inputBudget);
@@ -63,7 +69,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements LoginQueu
         dispatcher = new CommandDispatcher(
                 output, authenticator, resources.engine(), new StatementHandles(resources.availableInputBytes()));
         timeouts = new ConnectionTimeouts(this, channel, session);
-        commandHandler = dispatcher::dispatchCommand;
+        commandHandler = this::admitCommand;
     }
 
     @Override
@@ -218,6 +224,26 @@ final class Connection extends ChannelInboundHandlerAdapter implements LoginQueu
             isIdle = false;
             output.getPackets().setSequenceId(getResponseSequenceId());
             handler.accept(payload);
+        }
+    }
+
+    private void admitCommand(byte[] payload) {
+        transactionRequestCount = session.getState().getTransaction().isOpen() ? transactionRequestCount + 1 : 0;
+        boolean hasPriority = transactionRequestCount > 0 && transactionRequestCount <= MAX_PRIORITY_REQUEST_COUNT;
+        if (hasPriority || requestQueue.tryStartRequest()) {
+            dispatcher.dispatchCommand(payload);
+        } else {
+            requestQueue.addRequest(() -> dispatchQueuedCommand(payload));
+        }
+    }
+
+    private void dispatchQueuedCommand(byte[] payload) {
+        try {
+            if (!isClosing) {
+                dispatcher.dispatchCommand(payload);
+            }
+        } catch (RuntimeException | Error failure) {
+            channel.pipeline().fireExceptionCaught(failure);
         }
     }
 

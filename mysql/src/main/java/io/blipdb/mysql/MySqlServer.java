@@ -46,6 +46,7 @@ public final class MySqlServer implements AutoCloseable {
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final Map<EventExecutor, Set<Connection>> connectionsByEventLoop = new HashMap<>();
     private final Map<EventExecutor, LoginQueue> loginQueueByEventLoop = new HashMap<>();
+    private final Map<EventExecutor, RequestQueue> requestQueueByEventLoop = new HashMap<>();
     private final ServerResources resources;
     private final EventLoopGroup eventLoops;
     private final Channel listener;
@@ -60,6 +61,7 @@ public final class MySqlServer implements AutoCloseable {
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
         eventLoops.forEach(this::scheduleTimeoutChecks);
         eventLoops.forEach(eventLoop -> loginQueueByEventLoop.put(eventLoop, new LoginQueue(eventLoop)));
+        eventLoops.forEach(this::createRequestQueue);
         ChannelFuture binding = createBootstrap().bind(options.address()).awaitUninterruptibly();
         if (!binding.isSuccess()) {
             stopThreads();
@@ -124,7 +126,8 @@ public final class MySqlServer implements AutoCloseable {
     private void acceptConnection(SocketChannel channel) {
         boolean isAdmitted =
                 connectionCount.incrementAndGet() <= resources.options().maxConnections();
-        Connection connection = new Connection(channel, resources);
+        Connection connection =
+                new Connection(channel, resources, requireNonNull(requestQueueByEventLoop.get(channel.eventLoop())));
         Set<Connection> connections = requireNonNull(connectionsByEventLoop.get(channel.eventLoop()));
         LoginQueue loginQueue = requireNonNull(loginQueueByEventLoop.get(channel.eventLoop()));
         connections.add(connection);
@@ -140,6 +143,12 @@ public final class MySqlServer implements AutoCloseable {
         } else {
             connection.closeWithError(new SqlException(ErrorCode.CON_COUNT_ERROR));
         }
+    }
+
+    /** Unlike a submitted task, a task that another task schedules does not run before the next poll. */
+    private void createRequestQueue(EventExecutor eventLoop) {
+        requestQueueByEventLoop.put(
+                eventLoop, new RequestQueue(task -> eventLoop.schedule(task, 0, TimeUnit.NANOSECONDS)));
     }
 
     /** With a fixed delay, the time for which the process itself is paused does not count against its clients. */

@@ -1,7 +1,7 @@
 package io.blipdb.sql.parser;
 
-import java.util.Set;
 import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +45,8 @@ final class LiteralLifting {
 
     private record Entry(String word, Role role, @Nullable Entry next) {}
 
-    private static final Set<Role> NAME_ROLES = EnumSet.of(Role.OTHER, Role.CONVERSION, Role.RANKING, Role.DEDUPLICATION);
+    private static final Set<Role> NAME_ROLES =
+            EnumSet.of(Role.OTHER, Role.CONVERSION, Role.RANKING, Role.DEDUPLICATION);
     private static final int NOT_FIXED = Integer.MAX_VALUE;
     private static final int BUCKET_COUNT = 512;
 

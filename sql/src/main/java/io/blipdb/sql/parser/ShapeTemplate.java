@@ -22,7 +22,10 @@ record ShapeTemplate(int hash, ParserOptions options, String key, List<Slot> slo
     static @Nullable ShapeTemplate of(int hash, StatementShape shape, String sql, ParserOptions options) {
         String key = shape.getKey();
         // The digits of a literal could become part of a comment's version number.
-        if (key == null || shape.getEndOffset() < sql.length() || key.contains("/*!") || shape.getSoleColumnLabel() != null) {
+        if (key == null
+                || shape.getEndOffset() < sql.length()
+                || key.contains("/*!")
+                || shape.getSoleColumnLabel() != null) {
             return null;
         }
         List<Slot> slots = new ArrayList<>();

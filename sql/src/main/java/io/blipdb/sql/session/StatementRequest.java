@@ -1,6 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.session.plan.ResultDescription;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.catalog.Catalog;
@@ -14,6 +13,7 @@ import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.PlanCache;
 import io.blipdb.sql.session.plan.PlanRequest;
 import io.blipdb.sql.session.plan.PreparedStatement;
+import io.blipdb.sql.session.plan.ResultDescription;
 import io.blipdb.sql.session.plan.StatementSource;
 import io.blipdb.sql.session.plan.TextStatement;
 import io.blipdb.sql.session.state.PlanningSettings;

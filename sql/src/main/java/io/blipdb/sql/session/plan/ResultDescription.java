@@ -19,7 +19,8 @@ public final class ResultDescription {
 
     public ResultDescription renameSoleColumn(String name) {
         ResultColumn column = columns.getFirst();
-        return new ResultDescription(List.of(new ResultColumn(name, column.type(), column.nullable(), column.origin())));
+        return new ResultDescription(
+                List.of(new ResultColumn(name, column.type(), column.nullable(), column.origin())));
     }
 
     public @Nullable Object getEncoding() {

@@ -1,0 +1,54 @@
+package io.blipdb.mysql;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+
+/**
+ * Limits how many requests outside a transaction an event loop starts between two polls of its sockets. In an overload
+ * the backlog then waits here, while open transactions stay short. Otherwise each of their statements would wait behind
+ * all connections, and they would conflict far more often. It holds at most one request per connection.
+ */
+final class RequestQueue {
+    /** A smaller batch costs capacity; see journal/application-workloads.md. */
+    static final int MAX_STARTS_PER_POLL = 128;
+
+    private final Executor afterNextPoll;
+    private final Queue<Runnable> requests = new ArrayDeque<>();
+    private int remainingStartCount = MAX_STARTS_PER_POLL;
+    private boolean isScheduled;
+
+    RequestQueue(Executor afterNextPoll) {
+        this.afterNextPoll = afterNextPoll;
+    }
+
+    /** Returns whether a request may start now. If not, the caller passes it to {@link #addRequest}. */
+    boolean tryStartRequest() {
+        if (isScheduled || remainingStartCount == 0) {
+            return false;
+        }
+        remainingStartCount--;
+        return true;
+    }
+
+    /** {@code request} must not throw. */
+    void addRequest(Runnable request) {
+        requests.add(request);
+        if (!isScheduled) {
+            isScheduled = true;
+            afterNextPoll.execute(this::startRequests);
+        }
+    }
+
+    private void startRequests() {
+        for (remainingStartCount = MAX_STARTS_PER_POLL;
+                remainingStartCount > 0 && !requests.isEmpty();
+                remainingStartCount--) {
+            requests.remove().run();
+        }
+        isScheduled = !requests.isEmpty();
+        if (isScheduled) {
+            afterNextPoll.execute(this::startRequests);
+        }
+    }
+}
