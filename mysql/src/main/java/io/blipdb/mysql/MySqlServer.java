@@ -14,6 +14,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategy;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -22,6 +23,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.IntSupplier;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
@@ -58,7 +60,9 @@ public final class MySqlServer implements AutoCloseable {
         eventLoops = new MultiThreadIoEventLoopGroup(
                 options.eventLoopThreadCount(),
                 new DefaultThreadFactory("sql-event-loop"),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                Epoll.isAvailable()
+                        ? EpollIoHandler.newFactory(0, () -> MySqlServer::selectEvents)
+                        : NioIoHandler.newFactory());
         eventLoops.forEach(this::scheduleTimeoutChecks);
         eventLoops.forEach(eventLoop -> loginQueueByEventLoop.put(eventLoop, new LoginQueue(eventLoop)));
         eventLoops.forEach(this::createRequestQueue);
@@ -103,6 +107,11 @@ public final class MySqlServer implements AutoCloseable {
             resources.engine().awaitIdleWorkers(Duration.ofSeconds(SHUTDOWN_TIMEOUT_SECONDS));
             stopThreads();
         }
+    }
+
+    /** Netty's default {@link SelectStrategy}, with polling around a lock handoff. */
+    private static int selectEvents(IntSupplier readyEventCount, boolean hasTasks) throws Exception {
+        return hasTasks || SqlEngine.continuePolling() ? readyEventCount.get() : SelectStrategy.SELECT;
     }
 
     private ServerBootstrap createBootstrap() {

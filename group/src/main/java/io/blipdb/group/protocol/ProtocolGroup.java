@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.group.BarrierCallback;
+import io.blipdb.group.BusyPolling;
 import io.blipdb.group.Channel;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.Group;
@@ -98,6 +99,11 @@ public final class ProtocolGroup implements Group, HostedProtocol {
                 callback.onNonPrimary();
             }
         });
+    }
+
+    @Override
+    public void requestPolling(long durationNanos) {
+        coreThread.execute(() -> BusyPolling.startPolling(durationNanos));
     }
 
     @Override

@@ -32,6 +32,9 @@ public final class LockManager {
      */
     private static final long MIXED_CYCLE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Longer than a round trip to the lock server. */
+    private static final long LONG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     /** A queue of this length shows that its key is hot, even if all waiters are on one node. */
     private static final int HOT_QUEUE_LENGTH = 4;
 
@@ -51,6 +54,7 @@ public final class LockManager {
 
     private final LockClient client;
     private final ContentionTracker contention;
+    private final HandoffPolling polling;
     private final AppliedState appliedState;
     private final Counters counters;
     private final Ticker ticker;
@@ -58,11 +62,13 @@ public final class LockManager {
     LockManager(
             LockClient client,
             ContentionTracker contention,
+            HandoffPolling polling,
             AppliedState appliedState,
             Counters counters,
             Ticker ticker) {
         this.client = client;
         this.contention = contention;
+        this.polling = polling;
         this.appliedState = appliedState;
         this.counters = counters;
         this.ticker = ticker;
@@ -176,6 +182,10 @@ public final class LockManager {
     synchronized void handleConditionalGrant(int senderId, LockMessage.ConditionalGrant message) {
         if (client.recordContact(senderId, ticker.read())) {
             conditionalGrants.put(message.predecessorId(), message.grant());
+            ClusterLease lease = client.findAwaitingLease(message.grant());
+            if (lease != null) {
+                polling.prepareHandoff(lease.getOwner().getWaiter().executor());
+            }
         }
     }
 
@@ -242,6 +252,7 @@ public final class LockManager {
         client.onTick(nowNanos).forEach(owner -> endWait(owner, null, completions));
         permits.onTick(nowNanos, granted -> endWait(granted, null, completions));
         conditionalGrants.values().removeIf(grant -> client.findAwaitingLease(grant) == null);
+        polling.onTick(countLongClusterWaits(nowNanos), appliedState.getAppliedSeqno());
         for (LockOwner owner : List.copyOf(waitingOwners)) {
             if (!appliedState.isPrimary()) {
                 failWait(owner, AppliedState.createNotPrimaryException(), completions);
@@ -251,6 +262,12 @@ public final class LockManager {
                 client.releaseLease(owner, 0);
             }
         }
+    }
+
+    private int countLongClusterWaits(long nowNanos) {
+        return (int) waitingOwners.stream()
+                .filter(owner -> !owner.isQueued() && owner.getWaitNanos(nowNanos) > LONG_WAIT_NANOS)
+                .count();
     }
 
     private RestartStatementException sendRequest(LockOwner owner, LongFunction<LockMessage.Request> requestFactory) {

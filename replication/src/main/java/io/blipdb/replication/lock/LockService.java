@@ -19,10 +19,21 @@ public final class LockService {
 
     /** {@code controlExecutor} is the serial executor that also calls {@link #handleFrame} and {@link #onTick}. */
     public LockService(
-            Group group, AppliedState appliedState, Counters counters, Executor controlExecutor, Ticker ticker) {
+            Group group,
+            AppliedState appliedState,
+            Counters counters,
+            Executor controlExecutor,
+            Executor applyExecutor,
+            Ticker ticker) {
         var outbox = new LockOutbox(group, appliedState, controlExecutor);
         this.contention = new ContentionTracker(outbox, ticker);
-        this.manager = new LockManager(new LockClient(outbox), contention, appliedState, counters, ticker);
+        this.manager = new LockManager(
+                new LockClient(outbox),
+                contention,
+                new HandoffPolling(group, applyExecutor),
+                appliedState,
+                counters,
+                ticker);
         this.reserver = new RowReserver(manager, appliedState);
         this.server = new LockServer(outbox, appliedState);
         this.ticker = ticker;

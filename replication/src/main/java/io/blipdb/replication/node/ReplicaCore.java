@@ -85,7 +85,7 @@ public final class ReplicaCore {
 
         applier = new Applier(store, group, evaluator, options.windowCapacityBytes(), counters, ticker);
         appliedState = applier.getAppliedState();
-        var locks = new LockService(group, appliedState, counters, controlExecutor, ticker);
+        var locks = new LockService(group, appliedState, counters, controlExecutor, applyExecutor, ticker);
         var validator = new Validator(appliedState, evaluator, locks.getContention(), workers, counters);
         services = new TransactionServices(
                 appliedState,
