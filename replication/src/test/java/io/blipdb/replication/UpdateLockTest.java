@@ -86,6 +86,17 @@ class UpdateLockTest extends ClusterFixture {
         assertThat(cluster.awaitFailure(statement)).isNull();
     }
 
+    @Test
+    void idleReaderDelaysTheWritersOnlyBriefly() {
+        trainPredictor(this::readCounter, this::writeCounter);
+        cluster.executeStatement(createBuyer(1), this::readCounter);
+        CompletableFuture<Void> write = cluster.startStatement(createBuyer(1), writer -> writeCounter(writer, 0));
+        cluster.getScheduler().runUntilIdle();
+        assertThat(write).isNotDone();
+        cluster.advanceTime(Duration.ofMillis(120));
+        assertThat(write).isCompleted();
+    }
+
     private long readCounter(Transaction transaction) {
         return readValue(transaction, 1);
     }

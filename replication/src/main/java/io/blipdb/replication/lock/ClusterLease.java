@@ -17,6 +17,9 @@ final class ClusterLease {
     /** A client that stalls inside its transaction keeps a contended key from the other nodes for this long. */
     private static final long MAX_CONTENDED_HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** The same for a transaction that has only read the key, and may never write it. */
+    private static final long MAX_UPDATE_LOCK_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final LockOwner owner;
     private final Map<RowKey, RowLockMode> heldLocks = new HashMap<>();
     private final Set<RowKey> deniedKeys = new HashSet<>();
@@ -58,7 +61,10 @@ final class ClusterLease {
     }
 
     boolean isHeldTooLong(long nowNanos) {
-        return pendingRequest == null && nowNanos - contendedGrantNanos.orElse(nowNanos) > MAX_CONTENDED_HOLD_NANOS;
+        long maxHoldNanos = owner.hasRequestedUpdateLock() && !owner.holdsContendedLock()
+                ? MAX_UPDATE_LOCK_HOLD_NANOS
+                : MAX_CONTENDED_HOLD_NANOS;
+        return pendingRequest == null && nowNanos - contendedGrantNanos.orElse(nowNanos) > maxHoldNanos;
     }
 
     void recordReply(LockMessage.Reply reply, long nowNanos) {

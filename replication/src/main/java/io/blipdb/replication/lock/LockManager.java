@@ -102,6 +102,20 @@ public final class LockManager {
         }
     }
 
+    /**
+     * Requests {@code key} for a read, and restarts the statement, unless {@code owner} has already passed a queue. The
+     * lock exists only at the server, where it expires, so a reader that stays idle cannot block the writers.
+     */
+    public synchronized void requestUpdateLock(LockOwner owner, byte[] key) {
+        if (client.isAvailable() && !owner.holdsContendedLock() && !owner.hasRequestedUpdateLock()) {
+            owner.recordUpdateLockRequest();
+            throw sendRequest(
+                    owner,
+                    requestId ->
+                            new LockMessage.Acquire(owner.getId(), requestId, RowLockMode.EXCLUSIVE, new RowKey(key)));
+        }
+    }
+
     /** Takes the lock if no transaction of any node holds it. Asking the server restarts the statement. */
     public synchronized boolean tryAcquireLock(LockOwner owner, byte[] key, RowLockMode mode) {
         var rowKey = new RowKey(key);

@@ -19,6 +19,7 @@ public final class LockOwner extends LockTable.Owner<LockOwner> {
     private long waitStartNanos;
     private long waitTimeoutNanos;
     private boolean holdsContendedLock;
+    private boolean hasRequestedUpdateLock;
 
     /** {@code timeoutNanos} is read at the start of each wait, on the transaction's thread. */
     public LockOwner(long id, Executor executor, LongSupplier timeoutNanos) {
@@ -37,8 +38,16 @@ public final class LockOwner extends LockTable.Owner<LockOwner> {
     }
 
     /** Returns whether the transaction has locked a contended key exclusively. */
-    public boolean holdsContendedLock() {
+    boolean holdsContendedLock() {
         return holdsContendedLock;
+    }
+
+    boolean hasRequestedUpdateLock() {
+        return hasRequestedUpdateLock;
+    }
+
+    void recordUpdateLockRequest() {
+        hasRequestedUpdateLock = true;
     }
 
     void recordContendedLock() {

@@ -99,15 +99,15 @@ final class TransactionLocks {
         return false;
     }
 
-    /** See {@link UpdateLocks}. A transaction that holds a contended lock has already passed a queue, and takes none. */
+    /** See {@link UpdateLocks}. */
     void acquireUpdateLock(byte[] key) {
-        if (!restartAllowed || getOwner().holdsContendedLock()) {
+        if (!restartAllowed) {
             return;
         }
         restarted = true;
         maxWaitNanos = MAX_UPDATE_LOCK_WAIT_NANOS;
         try {
-            getManager().acquireLock(getOwner(), key, RowLockMode.EXCLUSIVE);
+            getManager().requestUpdateLock(getOwner(), key);
         } finally {
             maxWaitNanos = Long.MAX_VALUE;
         }

@@ -2,7 +2,6 @@ package io.blipdb.replication.transaction;
 
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.RestartStatementException;
-import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.ContentionTracker;
@@ -100,8 +99,6 @@ final class UpdateLocks {
                 enabled &= failure == null;
                 return null;
             }));
-        } catch (TransactionException deadlock) {
-            enabled = false;
         }
     }
 }
