@@ -33,7 +33,7 @@ final class BatchPacer {
     private final Ticker ticker;
     private double dutyCycle = 1;
     private long previousStatementCount;
-    private long previousAppliedSeqno;
+    private long previousWritesetCount;
     private long lastClientActivityNanos;
     private long minWaitNanos = Long.MAX_VALUE;
 
@@ -46,7 +46,7 @@ final class BatchPacer {
         this.probe = probe;
         this.ticker = ticker;
         previousStatementCount = probe.getStatementCount();
-        previousAppliedSeqno = probe.getAppliedSeqno();
+        previousWritesetCount = probe.getWritesetCount();
         lastClientActivityNanos = ticker.read() - INTERVAL_NANOS;
         startInterval();
     }
@@ -73,15 +73,15 @@ final class BatchPacer {
         return Math.min((long) (elapsedNanos * (1 / dutyCycle - 1)), MAX_PAUSE_NANOS);
     }
 
-    /** The batch itself takes one seqno, so any further one is the write of a client on some node. */
+    /** The batch itself is one writeset, so any further one is the write of a client on some node. */
     private void detectClientActivity() {
         long statementCount = probe.getStatementCount();
-        long appliedSeqno = probe.getAppliedSeqno();
-        if (statementCount > previousStatementCount || appliedSeqno > previousAppliedSeqno + 1) {
+        long writesetCount = probe.getWritesetCount();
+        if (statementCount > previousStatementCount || writesetCount > previousWritesetCount + 1) {
             lastClientActivityNanos = ticker.read();
         }
         previousStatementCount = statementCount;
-        previousAppliedSeqno = appliedSeqno;
+        previousWritesetCount = writesetCount;
     }
 
     private boolean hasActiveClients() {
@@ -100,7 +100,7 @@ final class BatchPacer {
 
     private void startInterval() {
         intervalStartNanos = ticker.read();
-        intervalStartSeqno = previousAppliedSeqno;
+        intervalStartSeqno = probe.getAppliedSeqno();
         intervalWaitNanos = 0;
         intervalBatchCount = 0;
     }

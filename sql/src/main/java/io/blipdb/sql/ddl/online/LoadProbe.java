@@ -5,6 +5,9 @@ public interface LoadProbe {
     /** Returns the number of statements that clients have sent to this node. */
     long getStatementCount();
 
+    /** Returns the number of write transactions, from all nodes, that this node has certified. */
+    long getWritesetCount();
+
     /** Returns the seqno of this node's latest snapshot. */
     long getAppliedSeqno();
 

@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl.online;
 
+import static java.util.Objects.requireNonNull;
 import com.sun.management.OperatingSystemMXBean;
 import io.blipdb.replication.TransactionManager;
 import java.lang.management.ManagementFactory;
@@ -10,6 +11,11 @@ public record NodeLoadProbe(TransactionManager manager, LongSupplier statementCo
     @Override
     public long getStatementCount() {
         return statementCounter.getAsLong();
+    }
+
+    @Override
+    public long getWritesetCount() {
+        return requireNonNull(manager.getStatus().counters().get("applied_writesets"));
     }
 
     @Override

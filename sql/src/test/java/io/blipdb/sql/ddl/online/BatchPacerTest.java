@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class BatchPacerTest {
     private static final Duration EXECUTION_TIME = Duration.ofMillis(2);
+private static final int FRAGMENTS_PER_BATCH = 3;
 
     private long nowNanos;
     private final FakeLoadProbe probe = new FakeLoadProbe();
@@ -62,7 +63,7 @@ class BatchPacerTest {
 
     @Test
     void changeYieldsToALaggingMemberEvenWithoutClients() {
-        probe.applyLagSeqnoCount = 100;
+        probe.applyLagSeqnoCount = 300;
         assertThat(executeBatches(100)).isGreaterThan(Duration.ofMillis(200));
         assertThat(pacer.getMaxRowCount()).isEqualTo(BatchPacer.BUSY_ROW_COUNT);
     }
@@ -75,7 +76,8 @@ class BatchPacerTest {
         for (int index = 0; index < batchCount; index++) {
             nowNanos += pauseNanos + elapsedNanos;
             probe.statementCount += statementsPerBatch;
-            probe.appliedSeqno += 1 + remoteWritesPerBatch;
+            probe.writesetCount += 1 + remoteWritesPerBatch;
+probe.appliedSeqno += FRAGMENTS_PER_BATCH + remoteWritesPerBatch;
             pauseNanos = pacer.recordBatch(elapsedNanos, waitTime.toNanos());
         }
         return Duration.ofNanos(pauseNanos);

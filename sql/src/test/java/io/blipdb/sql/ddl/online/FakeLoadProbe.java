@@ -3,6 +3,7 @@ package io.blipdb.sql.ddl.online;
 /** Reports an idle cluster until a test sets its fields. */
 final class FakeLoadProbe implements LoadProbe {
     long statementCount;
+    long writesetCount;
     long appliedSeqno;
     long applyLagSeqnoCount;
     double cpuLoad;
@@ -10,6 +11,11 @@ final class FakeLoadProbe implements LoadProbe {
     @Override
     public long getStatementCount() {
         return statementCount;
+    }
+
+    @Override
+    public long getWritesetCount() {
+        return writesetCount;
     }
 
     @Override
