@@ -44,7 +44,9 @@ class SpillTest {
                 "SELECT s, SUM(d), GROUP_CONCAT(id) FROM t GROUP BY s ORDER BY MIN(id)",
                 "SELECT SUM(id * n) FROM (SELECT MAX(id) AS id, COUNT(*) AS n FROM t GROUP BY j) g",
                 "SELECT a.id, b.id, b.ts FROM t a LEFT JOIN t b ON b.s = a.s AND b.id != a.id",
-                "SELECT id, SUM(d) OVER (PARTITION BY id % 100 ORDER BY s) FROM t"
+                "SELECT id, SUM(d) OVER (PARTITION BY id % 100 ORDER BY s) FROM t",
+                "SELECT id, RANK() OVER w, LAG(j, 900) OVER w, FIRST_VALUE(b) OVER w, SUM(d) OVER (w ROWS 500 PRECEDING)"
+                        + " FROM t WINDOW w AS (PARTITION BY id > 20000, id = 7 ORDER BY s, id)"
             })
     void queryHasTheSameResultOnDiskAsInMemory(String sql) {
         List<String> expected = connection.query(sql);

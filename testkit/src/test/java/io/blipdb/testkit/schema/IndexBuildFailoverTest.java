@@ -21,7 +21,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class IndexBuildFailoverTest {
-    private static final int ROW_COUNT = 1 << 17;
+    /** The build must take seconds, so that it is still running when its node is killed. */
+    private static final int ROW_COUNT = 1 << 19;
+
     private static final String INDEX_COUNT_QUERY =
             "SELECT COUNT(*) FROM information_schema.statistics WHERE index_name = 'by_sales'";
 

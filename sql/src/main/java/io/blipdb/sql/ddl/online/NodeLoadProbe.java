@@ -1,6 +1,7 @@
 package io.blipdb.sql.ddl.online;
 
 import static java.util.Objects.requireNonNull;
+
 import com.sun.management.OperatingSystemMXBean;
 import io.blipdb.replication.TransactionManager;
 import java.lang.management.ManagementFactory;

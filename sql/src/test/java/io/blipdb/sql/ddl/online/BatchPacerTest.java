@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class BatchPacerTest {
     private static final Duration EXECUTION_TIME = Duration.ofMillis(2);
-private static final int FRAGMENTS_PER_BATCH = 3;
+    private static final int FRAGMENTS_PER_BATCH = 3;
 
     private long nowNanos;
     private final FakeLoadProbe probe = new FakeLoadProbe();
@@ -77,7 +77,7 @@ private static final int FRAGMENTS_PER_BATCH = 3;
             nowNanos += pauseNanos + elapsedNanos;
             probe.statementCount += statementsPerBatch;
             probe.writesetCount += 1 + remoteWritesPerBatch;
-probe.appliedSeqno += FRAGMENTS_PER_BATCH + remoteWritesPerBatch;
+            probe.appliedSeqno += FRAGMENTS_PER_BATCH + remoteWritesPerBatch;
             pauseNanos = pacer.recordBatch(elapsedNanos, waitTime.toNanos());
         }
         return Duration.ofNanos(pauseNanos);
