@@ -105,6 +105,45 @@ are now bound as parameters. On 100 unseen short seeds (50 each from 31000 and 3
 text writes, temporary tables and most prepared writes were not reached. One differed, and is not fixed: in seed 31048, `JSON_TYPE` of a
 TIMESTAMP value is `DATETIME` instead of `TIMESTAMP`.
 
+## The operand matrix
+
+The enumeration of operand types is now `operands.grammar`: 49,400 expressions over six rows, and 1,530 filters that BlipDB answers through
+indexes. Sixteen expressions share a query, and are sent singly only if it fails or differs, so the test takes 15 s.
+A first version of 43,990 cases had 1,134 differences. A few rules explain most:
+
+- A constant that is compared with a YEAR or temporal column is first stored in the column's type. If it does not fit, MySQL compares the column's
+  number or text. Literals are parameters of shared plans, so the choice is known only at run time. Two comparisons with a run-time switch would have
+  lost the index; instead a binary search finds the constant's position, and represents it as a value one nanosecond off the microsecond grid.
+  Dates such as `2024-02-31` and `2024-03-00` use the same representation.
+- `CASE`, `FIELD`, and the tested operand of `IN` and `BETWEEN`, convert no constants.
+- A comparison rounds to the larger scale if both operands have one. `price = 19.99` was false for a FLOAT(10,2), the worst wrong answer found,
+  and no grammar had such a column.
+
+408 expressions are excluded by template, and 138 of them differ. In 55, MySQL's `NULLIF(constant, column)` returns the converted constant, such as
+719407022080 for `'10:30:00'`. Most others are cases in which MySQL contradicts itself, or differ only in the type of a NULL. They are listed in
+`docs/compatibility.md` and not refused: the same forms are right for other values.
+
+### Replaying regression scripts
+
+The statements of MariaDB's regression scripts (Debian's `mariadb-test-data`, 277 files, 37,748 statements) were sent to MySQL 8.4 and BlipDB by a script
+that is not in the repository. People had chosen these cases, and they found what the grammars could not: the FLOAT comparison,
+`true` instead of 1 for `JSON_ARRAY(IF(c, TRUE, FALSE))`, a `UNION` of two ENUM types that kept the members of the first, and an `ALTER TABLE` that
+renumbered the id 0 under `NO_AUTO_VALUE_ON_ZERO`, as in every export of phpMyAdmin that has such a row. Several hundred statements still differ, mostly
+through extreme literals, defects of MySQL or an earlier refused statement. A sample of each file's differences was read, not all.
+
+### Wrong guesses
+
+- **That InnoDB checks keys in the order of their creation.** It does so after `ADD UNIQUE`, and that order was implemented. Seed 43030 then differed:
+  the next `ALTER TABLE`, or a restart, reloads the indexes in the order of `SHOW CREATE TABLE`, which BlipDB had used all along. The change was reverted.
+  The grammar now adds the index with `ALGORITHM = COPY`, and the four key errors are no longer equal.
+- **That an invalid TIME parameter is always NULL**, and that a negative parameter for an unsigned column is always taken as the literal. Each
+  holds in most statements, but 200 seeds gave two and three exceptions. Both stay literals in the test.
+- **That the parser can look ahead freely.** A scan for the comma of `INTERVAL(a, b)` overran the eight-token ring buffer. Only the replay noticed.
+
+### Not done
+
+Further collations and character sets are the most frequent refusal in the replay. They change index keys and the catalog, so they need a second cluster version.
+
 ## Real applications
 
 Applications found what no grammar did, because they parse the server's metadata: Rails, for example, depends on the parentheses of a CHECK clause.
@@ -114,7 +153,7 @@ These were run by hand against both servers, and are not part of the suite.
 |---|---|
 | SQLAlchemy's and Alembic's dialect suites | 788 tests passed at first. Now 1,428 pass and 95 fail, as on MySQL. |
 | Rails (218 migrations of Redmine), WordPress, Laravel, Knex, Sequelize, TypeORM, MikroORM, Liquibase, jOOQ | Work. |
-| Django | Works, except `Chr`, which needs utf16, and EXPLAIN ANALYZE. |
+| Django | Worked, except `Chr` and EXPLAIN ANALYZE. Both were added later, without running Django again. |
 | Schemas of Icinga, Roundcube, Zabbix and MediaWiki | Load, except triggers and full-text indexes. |
 | 23 variants of a dump and 68 of a CSV file | As on MySQL, except dates such as `22.01.2020`. |
 

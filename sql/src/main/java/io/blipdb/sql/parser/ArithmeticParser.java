@@ -31,7 +31,12 @@ final class ArithmeticParser {
     }
 
     private static ExpressionNode parseBinary(TokenCursor tokens, int minimumPrecedence) {
-        ExpressionNode left = parseConcatenation(tokens);
+        return parseOperators(tokens, parseConcatenation(tokens), minimumPrecedence);
+    }
+
+    /** Parses the operators and operands that follow {@code firstOperand}. */
+    static ExpressionNode parseOperators(TokenCursor tokens, ExpressionNode firstOperand, int minimumPrecedence) {
+        ExpressionNode left = firstOperand;
         while (true) {
             ArithmeticOperator operator = findOperator(tokens.peekKeyword());
             if (operator == null || getPrecedence(operator) < minimumPrecedence) {

@@ -6,12 +6,11 @@ import io.blipdb.sql.parser.tree.ExpressionNode.FunctionCall;
 import io.blipdb.sql.parser.tree.ExpressionNode.TimestampDifference;
 import io.blipdb.sql.parser.tree.IntervalUnit;
 import java.util.EnumSet;
+import java.util.List;
 
 /** Parses intervals, and the arguments of the date and time functions that take a keyword. */
 final class TemporalParser {
     private static final String ODBC_UNIT_PREFIX = "SQL_TSI_";
-
-    private static final int MAX_LOOKAHEAD_TOKENS = 1000;
 
     private TemporalParser() {}
 
@@ -28,10 +27,11 @@ final class TemporalParser {
     /** Parses {@code INTERVAL amount unit + date}, or the unrelated function {@code INTERVAL(n, n1, ...)}. */
     static ExpressionNode parseLeadingInterval(TokenCursor tokens) {
         tokens.expect("INTERVAL");
-        if (isAtArgumentList(tokens)) {
-            return new FunctionCall("INTERVAL", tokens.parseParenthesizedList(ExpressionParser::parseExpression));
+        ExpressionNode first = tokens.parseNested(ArithmeticParser::parseConcatenation);
+        if (first instanceof ExpressionNode.RowConstructor(List<ExpressionNode> arguments)) {
+            return new FunctionCall("INTERVAL", arguments);
         }
-        ExpressionNode amount = tokens.parseNested(ArithmeticParser::parseArithmetic);
+        ExpressionNode amount = tokens.parseNested(_ -> ArithmeticParser.parseOperators(tokens, first, 0));
         IntervalUnit unit = parseUnit(tokens);
         tokens.expect("+");
         return new DateArithmetic(tokens.parseNested(ArithmeticParser::parseArithmetic), amount, unit, false);
@@ -53,22 +53,6 @@ final class TemporalParser {
         return difference
                 ? new TimestampDifference(unit, first, second)
                 : new DateArithmetic(second, first, unit, false);
-    }
-
-    /** Returns whether the current token opens parentheses that directly contain a comma. */
-    private static boolean isAtArgumentList(TokenCursor tokens) {
-        int depth = tokens.isAt("(") && !tokens.isAt(1, "SELECT") && !tokens.isAt(1, "WITH") ? 1 : 0;
-        for (int offset = 1;
-                depth > 0
-                        && offset < MAX_LOOKAHEAD_TOKENS
-                        && tokens.peek(offset).type() != TokenType.END;
-                offset++) {
-            if (depth == 1 && tokens.isAt(offset, ",")) {
-                return true;
-            }
-            depth += tokens.peek(offset).getNestingChange();
-        }
-        return false;
     }
 
     private static IntervalUnit parseSimpleUnit(TokenCursor tokens) {
