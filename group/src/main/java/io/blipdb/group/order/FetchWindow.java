@@ -10,13 +10,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** The outstanding fetches. Their replies share links and threads with live traffic, so only as many are in flight as keep those busy. Timeouts shrink the window further and lengthen the next timeout. */
+/** The outstanding fetches. Timeouts shrink the window and lengthen the next timeout, so a slow link is not flooded. */
 final class FetchWindow {
     private static final int MAX_REQUEST_COUNT = 24;
     private static final int MAX_TIMEOUT_SHIFT = 4;
-
-    private static final int REPLY_BYTES = Message.Entries.TARGET_SIZE_BYTES / 2;
-    private static final int MIN_WINDOW_BYTES = 4 * REPLY_BYTES;
 
     private record Request(int sourceId, long fromSeqno, long toSeqno, long sentNanos) {}
 
@@ -24,14 +21,12 @@ final class FetchWindow {
     private final List<Request> requests = new ArrayList<>();
     private final long[] replyNanos = new long[Member.ID_LIMIT];
     private final long[] timedOutNanos = new long[Member.ID_LIMIT];
-    private final DelayWindow delayWindow;
     private int limit = MAX_REQUEST_COUNT;
     private int timeoutShift;
     private int averageEntryBytes = 1024;
 
     FetchWindow(NodeContext context) {
         this.context = context;
-        this.delayWindow = new DelayWindow(MIN_WINDOW_BYTES, MAX_REQUEST_COUNT * REPLY_BYTES);
         Arrays.fill(timedOutNanos, ProtocolClock.NEVER);
     }
 
@@ -40,12 +35,12 @@ final class FetchWindow {
     }
 
     boolean isFull() {
-        return requests.size() >= Math.min(limit, delayWindow.getLimitBytes() / REPLY_BYTES);
+        return requests.size() >= limit;
     }
 
     /** Requests a prefix of the range that should fit one reply, and returns the seqno after that prefix. */
     long sendRequest(Peer source, long fromSeqno, long toSeqno) {
-        int entryCount = Math.max(1, REPLY_BYTES / averageEntryBytes);
+        int entryCount = Math.max(1, Message.Entries.TARGET_SIZE_BYTES * 3 / 4 / averageEntryBytes);
         long lastSeqno = Math.min(toSeqno, fromSeqno + entryCount - 1);
         requests.add(new Request(
                 source.getId(), fromSeqno, lastSeqno, context.clock().getNowNanos()));
@@ -55,16 +50,12 @@ final class FetchWindow {
 
     void onReply(Peer source, Message.Entries reply) {
         replyNanos[source.getId()] = context.clock().getNowNanos();
-        int sizeBytes = reply.computeSizeBytes();
-        averageEntryBytes = (averageEntryBytes + sizeBytes / reply.entries().size()) / 2;
-        for (Request request : requests) {
-            if (request.sourceId() == source.getId() && request.fromSeqno() == reply.getFirstSeqno()) {
-                requests.remove(request);
-                delayWindow.recordCompletion(sizeBytes, context.clock().getNowNanos() - request.sentNanos(), 0);
-                limit = Math.min(MAX_REQUEST_COUNT, limit + 1);
-                timeoutShift = limit == MAX_REQUEST_COUNT ? 0 : timeoutShift;
-                return;
-            }
+        averageEntryBytes =
+                (averageEntryBytes + reply.computeSizeBytes() / reply.entries().size()) / 2;
+        if (requests.removeIf(
+                request -> request.sourceId() == source.getId() && request.fromSeqno() == reply.getFirstSeqno())) {
+            limit = Math.min(MAX_REQUEST_COUNT, limit + 1);
+            timeoutShift = limit == MAX_REQUEST_COUNT ? 0 : timeoutShift;
         }
     }
 
