@@ -13,8 +13,8 @@ final class ApplyLagMonitor {
     /** Half a second. */
     private static final int LAGGING_SAMPLE_COUNT = 5;
 
-    /** Five seconds. A member that falls further behind although the origins wait for it is not waited for. */
-    private static final int SAMPLE_COUNT = 50;
+    /** Fifteen seconds, which covers a blip. A member that is further behind is too slow to wait for. */
+    private static final int SAMPLE_COUNT = 150;
 
     private final NodeContext context;
     private final IntervalTimer sampleTimer;

@@ -25,8 +25,8 @@ public final class Fitness {
         return (fitness & SENDER_REQUIREMENTS) == SENDER_REQUIREMENTS;
     }
 
-    static boolean isKeepingUp(int fitness) {
-        return isHealthy(fitness) && (fitness & CAUGHT_UP) != 0;
+    static boolean isCaughtUp(int fitness) {
+        return (fitness & CAUGHT_UP) != 0;
     }
 
     static boolean isHealthy(int fitness) {

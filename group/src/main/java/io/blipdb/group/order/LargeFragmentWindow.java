@@ -72,8 +72,9 @@ final class LargeFragmentWindow {
     }
 
     private boolean isBehind(Peer peer, long seqno) {
-        return peer.isHeard()
-                && Fitness.isKeepingUp(peer.getStatus().fitness())
-                && (peer.getAcknowledged().seqno() < seqno || applyLag.isLagging(peer));
+        int fitness = peer.getStatus().fitness();
+        boolean lacksFragment =
+                Fitness.isCaughtUp(fitness) && peer.getAcknowledged().seqno() < seqno;
+        return peer.isHeard() && Fitness.isHealthy(fitness) && (lacksFragment || applyLag.isLagging(peer));
     }
 }

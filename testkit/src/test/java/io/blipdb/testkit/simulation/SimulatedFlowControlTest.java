@@ -109,7 +109,7 @@ class SimulatedFlowControlTest {
 
             test.runForMillis(1000);
             TransactionRecord duringShortLag = submitInsert(test, origin, 4_000_000);
-            test.runForMillis(6000);
+            test.runForMillis(16_000);
             TransactionRecord duringLongLag = submitInsert(test, origin, 4_000_000);
             test.runForMillis(1000);
 
