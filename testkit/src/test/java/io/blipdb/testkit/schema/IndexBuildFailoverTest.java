@@ -21,9 +21,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class IndexBuildFailoverTest {
-    /** The build must take seconds, so that it is still running when its node is killed. */
-    private static final int ROW_COUNT = 1 << 19;
-
+    private static final int ROW_COUNT = 1 << 17;
+    private static final String PROGRESS_QUERY =
+            "SELECT SUM(rows_completed) FROM performance_schema.blipdb_schema_changes";
     private static final String INDEX_COUNT_QUERY =
             "SELECT COUNT(*) FROM information_schema.statistics WHERE index_name = 'by_sales'";
 
@@ -41,10 +41,14 @@ class IndexBuildFailoverTest {
                 List<Future<Long>> writers = List.of(
                         executor.submit(() -> writeUntilIndexed(target, 1, Connection.TRANSACTION_READ_COMMITTED)),
                         executor.submit(() -> writeUntilIndexed(target, 2, Connection.TRANSACTION_SERIALIZABLE)));
+                // Without active writers the build would use large batches, and could end before its node is killed.
+                while (executeSql(observer, "SELECT sales FROM seat WHERE id = " + ROW_COUNT / 2) < 10) {
+                    Thread.sleep(1);
+                }
+                assertThat(executeSql(observer, PROGRESS_QUERY)).isZero();
                 Future<Long> build =
                         executor.submit(() -> executeSql(starter, "CREATE INDEX by_sales ON seat (sales)"));
-                while (executeSql(observer, "SELECT SUM(rows_completed) FROM performance_schema.blipdb_schema_changes")
-                        == 0) {
+                while (executeSql(observer, PROGRESS_QUERY) == 0) {
                     assertThat(build).isNotDone();
                     Thread.sleep(1);
                 }

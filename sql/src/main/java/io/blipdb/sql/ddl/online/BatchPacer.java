@@ -25,7 +25,7 @@ final class BatchPacer {
     private static final double MAX_CPU_LOAD = 0.8;
 
     /** A change ends even if the overload does not. */
-    private static final double MIN_DUTY_CYCLE = 1.0 / 32;
+    private static final double MIN_DUTY_CYCLE = 1.0 / 16;
 
     private static final double DUTY_CYCLE_INCREMENT = 1.0 / 32;
 

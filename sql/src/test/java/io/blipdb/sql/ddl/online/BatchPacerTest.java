@@ -41,7 +41,7 @@ class BatchPacerTest {
     void changeYieldsWhileClientsLackCpuAndRecoversAfterwards() {
         statementsPerBatch = 10;
         probe.cpuLoad = 0.95;
-        assertThat(executeBatches(100)).isGreaterThan(Duration.ofMillis(200));
+        assertThat(executeBatches(100)).isGreaterThan(Duration.ofMillis(100));
         probe.cpuLoad = 0.5;
         assertThat(executeBatches(1000)).isZero();
     }
@@ -64,7 +64,7 @@ class BatchPacerTest {
     @Test
     void changeYieldsToALaggingMemberEvenWithoutClients() {
         probe.applyLagSeqnoCount = 300;
-        assertThat(executeBatches(100)).isGreaterThan(Duration.ofMillis(200));
+        assertThat(executeBatches(100)).isGreaterThan(Duration.ofMillis(100));
         assertThat(pacer.getMaxRowCount()).isEqualTo(BatchPacer.BUSY_ROW_COUNT);
     }
 
