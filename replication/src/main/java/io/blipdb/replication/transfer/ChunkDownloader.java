@@ -4,13 +4,15 @@ import io.blipdb.replication.transfer.TransferMessage.Chunk;
 import io.blipdb.replication.transfer.TransferMessage.ChunkRequest;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
 /** Requests the missing chunks of one checkpoint through a sliding window, within a rate limit. */
 final class ChunkDownloader {
+    /** Bounds the queue that a copy builds in the network, behind which the protocol's messages may have to wait. */
+    private static final int MAX_OUTSTANDING_CHUNK_COUNT = 16;
+
     /** Includes chunks that have overtaken others, so that one slow connection does not idle the rest. */
     private static final int WINDOW_CHUNK_COUNT = 96;
 
@@ -25,11 +27,6 @@ final class ChunkDownloader {
     private final Queue<Integer> unrequestedFileIndexes = new ArrayDeque<>();
     private final Queue<ChunkRequest> window = new ArrayDeque<>();
     private final Map<ChunkRequest, Chunk> earlyChunks = new HashMap<>();
-    private final CongestionWindow congestionWindow = new CongestionWindow();
-
-    /** When each unanswered request was first sent. */
-    private final Map<ChunkRequest, Long> requestTimesNanos = new LinkedHashMap<>();
-
     private long nextOffset;
     private long nextRequestNanos;
     private long lastActivityNanos;
@@ -70,13 +67,10 @@ final class ChunkDownloader {
     /** Returns false for a duplicate, stale or damaged chunk, which is dropped. */
     boolean acceptChunk(Chunk chunk) {
         ChunkRequest request = chunk.request();
-        Long requestNanos = requestTimesNanos.get(request);
-        if (requestNanos == null || chunk.bytes().length != getChunkBytes(request) || !chunk.isIntact()) {
+        if (!window.contains(request) || chunk.bytes().length != getChunkBytes(request) || !chunk.isIntact()) {
             return false;
         }
         lastActivityNanos = context.ticker().read();
-        congestionWindow.recordRoundTrip(lastActivityNanos - requestNanos, requestTimesNanos.size());
-        requestTimesNanos.remove(request);
         earlyChunks.put(request, chunk);
         Chunk next;
         while ((next = earlyChunks.remove(window.peek())) != null) {
@@ -92,18 +86,17 @@ final class ChunkDownloader {
         long nowNanos = context.ticker().read();
         if (nowNanos - lastActivityNanos > RESEND_TIMEOUT_NANOS) {
             lastActivityNanos = nowNanos;
-            requestTimesNanos.keySet().forEach(this::sendRequest);
+            window.stream().filter(request -> !earlyChunks.containsKey(request)).forEach(this::sendRequest);
         }
         nextRequestNanos = nowNanos - Math.min(nowNanos - nextRequestNanos, MAX_BURST_NANOS);
         while (window.size() < WINDOW_CHUNK_COUNT
-                && requestTimesNanos.size() < congestionWindow.getChunkCount()
+                && window.size() - earlyChunks.size() < MAX_OUTSTANDING_CHUNK_COUNT
                 && !unrequestedFileIndexes.isEmpty()
                 && !checkpoint.isWriteQueueFull()
                 && nowNanos - nextRequestNanos >= 0) {
             ChunkRequest request = takeNextRequest();
             nextRequestNanos += TimeUnit.SECONDS.toNanos(getChunkBytes(request)) / context.maxBytesPerSecond();
             window.add(request);
-            requestTimesNanos.put(request, nowNanos);
             sendRequest(request);
         }
     }
