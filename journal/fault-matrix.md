@@ -66,3 +66,9 @@ Open questions:
 - Six of 640 blips on five nodes and two of 128 on nine had a commit gap of 300 to 479 ms. Their cause was not determined.
 - A `warm-up` thread used 0.4 cores on a cut-off node in the last second of its blip. Presumably a young node takes a blip for
   idle time. Its cost in recovery time was not measured.
+
+## What CI asserts
+
+The customer's cases name a rate of 95% and at most two handovers. `BlipTest` was run on two cores that other work also used, to see
+whether it could assert them: the partial cuts gave 82 to 99%, and a plain isolation took two handovers. Both figures measure the test
+machine there, so `SimulatedCustomerFailureTest` asserts them in virtual time, and `BlipTest` keeps the claims that hold at any speed.

@@ -87,6 +87,10 @@ whichever reader finds it.
 - The intact directory of a single-node cluster became ready inside a three-node configuration, since it is a quorum by itself. The
   first fix also refused a founder's restored backup, which a simulator test caught.
 
+A second pass ran the page's own code blocks, SQL included, on five such systemd instances without a system Java, and then the member,
+verify, backup and recovery commands. The first two fixes held, and `ServiceEnvironmentTest` now covers them. It found one more trap: a
+backup to `/home` failed with "already exists", because `Files.notExists` is also false for an inaccessible path.
+
 ## Open
 
 Bulk loading on these VMs caused needless elections: 31 in the seven minutes of the 20 GB load, and 42 in the six minutes of the second
