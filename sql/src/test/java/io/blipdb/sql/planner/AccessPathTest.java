@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
@@ -47,4 +48,27 @@ class AccessPathTest extends SeatFixture {
         assertThat(first.getErrorNumber("COMMIT")).isEqualTo(1213);
         assertThat(first.queryRow("SELECT " + query)).isNotEqualTo(expectedValue);
     }
+
+@ParameterizedTest
+@CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        UPDATE sales SET amount = 2 WHERE id = 3003     | 0
+        UPDATE sales SET state = 'void' WHERE id = 3003 | 1213
+        DELETE FROM sales WHERE id = 3003               | 1213
+        """)
+void countPerGroupCertifiesEveryEntry(String write, int expectedError) {
+ String query = "SELECT state, COUNT(*) FROM sales GROUP BY state";
+ assertThat(first.queryRow("EXPLAIN " + query)).contains("Using index for group-by");
+ first.execute("BEGIN; INSERT INTO audit VALUES (1); " + query);
+ second.execute(write);
+ assertThat(first.getErrorNumber("COMMIT")).isEqualTo(expectedError);
+}
+
+@ParameterizedTest
+@ValueSource(strings = {"moment = 100", "state <> 'paid'", "shop BETWEEN 1 AND 2 AND moment < 200"})
+void lockingReadCertifiesPhantomsAtRepeatableRead(String condition) {
+ first.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; BEGIN; INSERT INTO audit VALUES (1)");
+ first.execute("SELECT amount FROM sales WHERE " + condition + " FOR UPDATE");
+ second.execute("INSERT INTO sales VALUES (9000, 2, 100, 'new', 0, 1)");
+ assertThat(first.getErrorNumber("COMMIT")).isEqualTo(1213);
+}
 }

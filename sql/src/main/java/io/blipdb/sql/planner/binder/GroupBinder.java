@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.binder;
 
+import io.blipdb.sql.planner.optimizer.StoredRelation;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.aggregation.GroupingFunction;
@@ -211,7 +212,7 @@ final class GroupBinder {
                     : null;
             index = calls.size();
             calls.add(call);
-            boolean isRowCount = call.name().equalsIgnoreCase("COUNT") && arguments.isEmpty();
+            boolean isRowCount = call.name().equalsIgnoreCase("COUNT") && (arguments.isEmpty() || countsEveryRow(call));
             results.add(new Grouping.Result(
                     aggregate,
                     scope.getState().allocateSlot(),
@@ -223,4 +224,11 @@ final class GroupBinder {
         return scope.markComputed(new RowValue(
                 result.slot(), result.aggregate().type(), result.aggregate().nullable()));
     }
+
+/** Returns whether the argument is a NOT NULL column of the only table, and its primary key if {@code call} has DISTINCT. */
+private boolean countsEveryRow(AggregateCall call) {
+ TableColumn column = call.arguments().size() == 1 ? scope.findColumn(call.arguments().getFirst()) : null;
+ return column != null && scope.getNamespace().tables().size() == 1 && column.table().getRelation() instanceof StoredRelation stored
+   && !column.getDescription().nullable() && (!call.distinct() || stored.isPrimaryKey(column.toValue().index()));
+}
 }

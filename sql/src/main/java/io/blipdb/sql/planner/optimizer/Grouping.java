@@ -23,7 +23,7 @@ public record Grouping(
      * One aggregate and the slot of its result.
      *
      * @param extremeOrder for MIN or MAX, the order whose first row that is not NULL has the result; otherwise null
-     * @param isRowCount whether the aggregate is COUNT(*)
+     * @param isRowCount whether the aggregate is equivalent to COUNT(*)
      * @param distinctArguments the arguments of COUNT, SUM or AVG with DISTINCT; otherwise empty
      */
     public record Result(

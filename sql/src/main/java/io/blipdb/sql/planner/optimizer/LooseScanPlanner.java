@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.optimizer;
 
+import io.blipdb.sql.executor.scan.RepeatingIndexScan;
 import com.google.common.collect.Lists;
 import io.blipdb.sql.executor.operator.SortKey;
 import io.blipdb.sql.executor.scan.LooseIndexScan;
@@ -21,38 +22,39 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keySlots the columns of which each combination of values is needed
  * @param extremes the columns of which only the first value in some order is needed for each combination
+ * @param countsRows whether the block also needs the number of duplicates, which a {@link RepeatingIndexScan} keeps
  */
-record LooseScanPlanner(Set<Integer> keySlots, List<ColumnOrder> extremes) {
+record LooseScanPlanner(Set<Integer> keySlots, List<ColumnOrder> extremes, boolean countsRows) {
     /** The cost of stepping over an entry without decoding it. */
     private static final double STEP_COST = 0.5;
 
-    /** Returns null unless the block only groups by plain columns, and takes their MIN, MAX or distinct values. */
+    /** Returns null unless the block only groups by plain columns, and takes their MIN, MAX or distinct values, or counts rows. */
     static @Nullable LooseScanPlanner create(QueryBlock block) {
         Grouping grouping = block.grouping();
         if (grouping == null) {
             return block.distinct()
                             && block.having().isEmpty()
                             && block.windows().isEmpty()
-                    ? create(block.getValues(), List.of())
+                    ? create(block.getValues(), List.of(), false)
                     : null;
         }
         List<Expression> keys = new ArrayList<>(grouping.keys());
-        List<SortKey> extremes = new ArrayList<>();
+        List<SortKey> extremes = new ArrayList<>(); boolean countsRows = false;
         for (Grouping.Result result : grouping.results()) {
             if (result.extremeOrder() != null) {
                 extremes.add(result.extremeOrder());
-            } else if (!keys.addAll(result.distinctArguments())) {
+            } else if (result.isRowCount()) { countsRows = true; } else if (!keys.addAll(result.distinctArguments())) {
                 return null;
             }
         }
-        return create(keys, extremes);
+        return countsRows && (keys.isEmpty() || !extremes.isEmpty()) ? null : create(keys, extremes, countsRows);
     }
 
-    private static @Nullable LooseScanPlanner create(List<? extends Expression> keys, List<SortKey> extremeKeys) {
+    private static @Nullable LooseScanPlanner create(List<? extends Expression> keys, List<SortKey> extremeKeys, boolean countsRows) {
         List<ColumnOrder> extremes = ColumnOrder.fromSortKeys(extremeKeys);
         return extremes != null && keys.stream().allMatch(RowValue.class::isInstance)
                 ? new LooseScanPlanner(
-                        keys.stream().map(key -> ((RowValue) key).index()).collect(Collectors.toSet()), extremes)
+                        keys.stream().map(key -> ((RowValue) key).index()).collect(Collectors.toSet()), extremes, countsRows)
                 : null;
     }
 
@@ -63,7 +65,7 @@ record LooseScanPlanner(Set<Integer> keySlots, List<ColumnOrder> extremes) {
         int lastPartIndex = findLastNeededPart(key);
         boolean reverse = !path.providesOrder(order, false);
         // A condition that rarely holds would make the scan fetch every row.
-        if (lastPartIndex < 0 || !path.providesOrder(order, reverse) || (path.fetchesRow() && !conditions.isEmpty())) {
+        if (lastPartIndex < 0 || !path.providesOrder(order, reverse) || ((countsRows || path.fetchesRow()) && !conditions.isEmpty())) {
             return null;
         }
         int lastSlot = key.slots().get(lastPartIndex);
@@ -72,7 +74,8 @@ record LooseScanPlanner(Set<Integer> keySlots, List<ColumnOrder> extremes) {
         if (IntStream.range(0, groupPartCount).allMatch(path::isFixedPart)) {
             return null;
         }
-        boolean readsBothEnds = extremes.contains(
+        if (countsRows) { return planRepeatingScan(path, groupPartCount, reverse); }
+boolean readsBothEnds = extremes.contains(
                 new ColumnOrder(extremeSlot, key.parts().get(lastPartIndex).descending() == reverse));
         double groupSize = path.getEstimator().estimateGroupSize(groupPartCount);
         double groupCount = Math.max(1, path.getRowCount() / groupSize);
@@ -93,7 +96,13 @@ record LooseScanPlanner(Set<Integer> keySlots, List<ColumnOrder> extremes) {
                         readsBothEnds));
     }
 
-    /** Returns the mask of the {@code tables} of which it only matters whether they have a matching row. */
+    private static Plan planRepeatingScan(IndexPath path, int groupPartCount, boolean reverse) {
+ double entryCost = STEP_COST + (path.fetchesRow() ? Costs.SEEK : 1) / path.getEstimator().estimateGroupSize(groupPartCount);
+ return new Plan(path.getRowCount(), path.getFixedCost() + path.getRowCount() * entryCost, path.getUsedConditions(), null, List.of(),
+   () -> new RepeatingIndexScan(path.buildExplainedScan(reverse), path.getKey().parts().subList(0, groupPartCount)));
+}
+
+/** Returns the mask of the {@code tables} of which it only matters whether they have a matching row. */
     long findUnneededTables(List<SourceTable> tables) {
         Set<Integer> remainingSlots = streamNeededSlots().collect(Collectors.toCollection(HashSet::new));
         long mask = Dependencies.NONE;
@@ -104,7 +113,7 @@ record LooseScanPlanner(Set<Integer> keySlots, List<ColumnOrder> extremes) {
             }
         }
         // A computed value may depend on any table.
-        return remainingSlots.isEmpty() ? mask : Dependencies.NONE;
+        return remainingSlots.isEmpty() && !countsRows ? mask : Dependencies.NONE;
     }
 
     private Stream<Integer> streamNeededSlots() {

@@ -48,10 +48,10 @@ public record Plan(
         return new Plan(rowCount, cost, usedConditions, drivingPath, drivers, Suppliers.memoize(builder::get));
     }
 
-    /** Returns the drivers of unpredictable size whose conditions do not narrow {@code other}. */
+    /** Returns the drivers whose conditions do not narrow {@code other}. */
     List<DrivingRanges> findDriversUnusedBy(Plan other) {
         return drivers.stream()
-                .filter(driver -> driver.hasUnpredictableSize() && !driver.isCoveredBy(other))
+                .filter(driver -> !driver.isCoveredBy(other))
                 .toList();
     }
 

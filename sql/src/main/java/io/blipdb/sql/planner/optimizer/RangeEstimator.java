@@ -28,7 +28,7 @@ record RangeEstimator(TableStatistics statistics, IndexLayout layout, KeyRanges 
 
     /** Returns the number of entries that share the values of the first {@code partCount} parts. */
     double estimateGroupSize(int partCount) {
-        return statistics.estimateRowsPerPrefix(layout, partCount);
+        return partCount == ranges.parts().size() ? 1 : statistics.estimateRowsPerPrefix(layout, partCount);
     }
 
     double estimateRowCount() {

@@ -163,7 +163,7 @@ public final class StoredRelation implements Relation {
     }
 
     /** Returns whether the column in {@code slot} alone is the primary key. */
-    boolean isPrimaryKey(int slot) {
+    public boolean isPrimaryKey(int slot) {
         return table.getPrimaryIndex().getColumnPositions().equals(List.of(slot - frameOffset));
     }
 

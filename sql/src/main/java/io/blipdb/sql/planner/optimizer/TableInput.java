@@ -55,6 +55,9 @@ final class TableInput implements JoinInput {
     }
 
     @Override
+public boolean isConnectedTo(long available) { return ((relevantDependencies | table.getDependencies()) & available) != 0; }
+
+@Override
     public Plan planStep(long available, double runCount) {
         Plan direct = planDirectAccess(available);
         if (available == Dependencies.NONE || !Dependencies.isSubset(table.getDependencies(), Dependencies.VOLATILE)) {
