@@ -1,5 +1,6 @@
 package io.blipdb.sql.binder;
 
+import io.blipdb.sql.expression.operator.RowInLists;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -169,9 +170,7 @@ public final class ExpressionBinder {
         if (operand.size() == 1) {
             return InLists.create(operand.getFirst(), bindAll(in.values()));
         }
-        return Logic.createOr(in.values().stream()
-                .map(value -> Comparisons.createRowComparison(ComparisonOperator.EQUAL, operand, bindRow(value)))
-                .toList());
+        return RowInLists.create(operand, in.values().stream().map(this::bindRow).toList());
     }
 
     private Expression bindLike(ExpressionNode.Like like) {

@@ -30,14 +30,22 @@ public record KeyRanges(
             return points.isEmpty() && intervals.isEmpty();
         }
 
-        public double estimateRangeCount() {
+        /** Like {@link #estimateRangeCount}, after the excluded values have split the ranges. */
+public double estimateSplitRangeCount() { return estimateRangeCount() * (1 + intervals.stream().mapToInt(IntervalCondition::getExcludedValueCount).sum()); }
+
+public double estimateRangeCount() {
             return points.stream()
                     .mapToDouble(PointCondition::estimateValueCount)
                     .reduce(1, (left, right) -> left * right);
         }
     }
 
-    public KeyRanges withoutFilter() {
+    /** Returns the number of ranges, each excluded value adding one. */
+public double estimateRangeCount() {
+ return patterns.stream().mapToDouble(Pattern::estimateSplitRangeCount).sum();
+}
+
+public KeyRanges withoutFilter() {
         return new KeyRanges(keyspaceId, parts, unique, patterns, null);
     }
 

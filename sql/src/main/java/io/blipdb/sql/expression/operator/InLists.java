@@ -17,7 +17,7 @@ import java.util.Set;
 /** {@code operand IN (values)}. */
 public final class InLists {
     /** Below this size, comparing with each value costs less than building a hash set for every execution. */
-    private static final int MIN_HASHED_SIZE = 8;
+    static final int MIN_HASHED_SIZE = 8;
 
     private InLists() {}
 
@@ -87,7 +87,7 @@ public final class InLists {
                 });
     }
 
-    private static Operand<Object> toHashKey(Expression compared, Expression other, SqlType comparisonType) {
+    static Operand<Object> toHashKey(Expression compared, Expression other, SqlType comparisonType) {
         return Operand.asValue(ComparisonOperands.convertOperand(compared, other, comparisonType))
                 .map((value, _) -> Values.toHashKey(comparisonType, value));
     }

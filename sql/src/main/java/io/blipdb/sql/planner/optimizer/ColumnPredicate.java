@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.optimizer;
 
+import io.blipdb.sql.executor.scan.IntervalCondition;
 import io.blipdb.sql.executor.scan.KeyCondition;
 import io.blipdb.sql.executor.scan.PointCondition;
 
@@ -25,7 +26,10 @@ public record ColumnPredicate(int slot, KeyCondition condition, long dependencie
         return condition.rejectsNull();
     }
 
-    boolean hasSubquery() {
+    /** Returns whether computing the predicate's ranges can cost more than reading the rows that they exclude. */
+boolean isCostly() { return hasSubquery() || (condition instanceof IntervalCondition interval && interval.getExcludedValueCount() > 0); }
+
+boolean hasSubquery() {
         return condition instanceof PointCondition.InSubquery;
     }
 }

@@ -106,7 +106,7 @@ final class IndexSelector {
                 .collect(Collectors.toSet());
     }
 
-    /** Returns the conjunction of the restrictions without OR, alone and combined with each of the others, and each also without its subqueries. */
+    /** Returns the conjunction of the restrictions without OR, alone and combined with each of the others, and each also without its costly predicates. */
     private static List<Restriction> combineRestrictions(List<Restriction> restrictions) {
         Restriction common = Restriction.ofAll(restrictions.stream()
                 .filter(restriction -> !restriction.isDisjunction())
@@ -118,8 +118,8 @@ final class IndexSelector {
             }
         }
         for (Restriction candidate : List.copyOf(candidates)) {
-            if (candidate.streamPredicates().anyMatch(ColumnPredicate::hasSubquery)) {
-                candidates.add(candidate.removeSubqueries());
+            if (candidate.streamPredicates().anyMatch(ColumnPredicate::isCostly)) {
+                candidates.add(candidate.removePredicates(ColumnPredicate::isCostly));
             }
         }
         return candidates;

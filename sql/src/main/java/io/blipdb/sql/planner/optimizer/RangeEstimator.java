@@ -19,11 +19,17 @@ record RangeEstimator(TableStatistics statistics, IndexLayout layout, KeyRanges 
         return ranges.unique() && pattern.points().size() == ranges.parts().size() && !matchesNull(pattern);
     }
 
-    /** Returns the filter if the groups that it applies to are large enough to seek in them, and otherwise null. */
+    /** Returns whether the filter exists, and has no more ranges to compute than there are entries to test. */
+boolean hasAffordableFilter() {
+ KeyFilter filter = ranges.filter();
+ return filter != null && filter.suffixRanges().estimateRangeCount() <= estimateRowCount(ranges, 0);
+}
+
+/** Returns the filter if the groups that it applies to are large enough to seek in them, and otherwise null. */
     @Nullable
     KeyFilter findSkippingFilter() {
         KeyFilter filter = ranges.filter();
-        return filter != null && estimateGroupSize(filter.leadingParts().size()) > SKIPPED_GROUP_COST ? filter : null;
+        return filter != null && estimateGroupSize(filter.leadingParts().size()) > SKIPPED_GROUP_COST && hasAffordableFilter() ? filter : null;
     }
 
     /** Returns the number of entries that share the values of the first {@code partCount} parts. */
@@ -50,11 +56,7 @@ record RangeEstimator(TableStatistics statistics, IndexLayout layout, KeyRanges 
                         * estimateRowCount(ranges, 0)
                         / estimateGroupSize(filter.leadingParts().size());
         for (KeyRanges.Pattern pattern : ranges.patterns()) {
-            int excludedCount = pattern.intervals().stream()
-                    .mapToInt(IntervalCondition::getExcludedValueCount)
-                    .sum();
-            cost += pattern.estimateRangeCount()
-                    * (isUniqueLookup(pattern) ? Costs.POINT_READ : Costs.SEEK * (1 + excludedCount));
+            cost += pattern.estimateSplitRangeCount() * (isUniqueLookup(pattern) ? Costs.POINT_READ : Costs.SEEK);
         }
         return cost;
     }

@@ -70,11 +70,7 @@ public record Restriction(List<List<ColumnPredicate>> alternatives) {
                 .map(predicates -> predicates.stream().filter(filter).toList()));
     }
 
-    Restriction removeSubqueries() {
-        return streamPredicates().anyMatch(ColumnPredicate::hasSubquery)
-                ? retainPredicates(predicate -> !predicate.hasSubquery())
-                : this;
-    }
+    Restriction removePredicates(Predicate<ColumnPredicate> filter) { return streamPredicates().anyMatch(filter) ? retainPredicates(filter.negate()) : this; }
 
     /** Returns the restriction of {@code guard OR this}, where {@code guard} is constant during an execution. */
     public Restriction addGuard(Expression guard) {

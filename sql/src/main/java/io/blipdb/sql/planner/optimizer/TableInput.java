@@ -268,7 +268,7 @@ public boolean isConnectedTo(long available) { return ((relevantDependencies | t
         return conjuncts.stream()
                 .map(conjunct -> retainUsablePredicates(conjunct, available))
                 .filter(restriction -> !restriction.isEmpty())
-                .limit(Restriction.MAXIMUM_CONJUNCTION_SIZE)
+                .sorted(Comparator.comparingDouble(restriction -> restriction.estimateSelectivity(_ -> Costs.EQUALITY_SELECTIVITY))).limit(Restriction.MAXIMUM_CONJUNCTION_SIZE)
                 .toList();
     }
 
