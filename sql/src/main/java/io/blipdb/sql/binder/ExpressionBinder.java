@@ -1,6 +1,5 @@
 package io.blipdb.sql.binder;
 
-import io.blipdb.sql.expression.operator.RowInLists;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -19,6 +18,7 @@ import io.blipdb.sql.expression.operator.Conditionals;
 import io.blipdb.sql.expression.operator.InLists;
 import io.blipdb.sql.expression.operator.LikePattern;
 import io.blipdb.sql.expression.operator.Logic;
+import io.blipdb.sql.expression.operator.RowInLists;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.aggregate.Aggregate;
 import io.blipdb.sql.function.aggregate.AggregateFunctions;
@@ -26,7 +26,6 @@ import io.blipdb.sql.function.aggregate.SortKey;
 import io.blipdb.sql.function.temporal.IntervalArithmetic;
 import io.blipdb.sql.function.temporal.TemporalFields;
 import io.blipdb.sql.parser.tree.ArithmeticOperator;
-import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.parser.tree.DataType;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.IntervalUnit;
@@ -170,7 +169,8 @@ public final class ExpressionBinder {
         if (operand.size() == 1) {
             return InLists.create(operand.getFirst(), bindAll(in.values()));
         }
-        return RowInLists.create(operand, in.values().stream().map(this::bindRow).toList());
+        return RowInLists.create(
+                operand, in.values().stream().map(this::bindRow).toList());
     }
 
     private Expression bindLike(ExpressionNode.Like like) {

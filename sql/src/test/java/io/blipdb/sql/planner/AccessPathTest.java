@@ -1,11 +1,14 @@
 package io.blipdb.sql.planner;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each query has a write that a plainer plan would have certified, and a phantom that the chosen plan must certify. */
 class AccessPathTest extends SeatFixture {
@@ -49,26 +52,38 @@ class AccessPathTest extends SeatFixture {
         assertThat(first.queryRow("SELECT " + query)).isNotEqualTo(expectedValue);
     }
 
-@ParameterizedTest
-@CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
         UPDATE sales SET amount = 2 WHERE id = 3003     | 0
         UPDATE sales SET state = 'void' WHERE id = 3003 | 1213
         DELETE FROM sales WHERE id = 3003               | 1213
         """)
-void countPerGroupCertifiesEveryEntry(String write, int expectedError) {
- String query = "SELECT state, COUNT(*) FROM sales GROUP BY state";
- assertThat(first.queryRow("EXPLAIN " + query)).contains("Using index for group-by");
- first.execute("BEGIN; INSERT INTO audit VALUES (1); " + query);
- second.execute(write);
- assertThat(first.getErrorNumber("COMMIT")).isEqualTo(expectedError);
-}
+    void countPerGroupCertifiesEveryEntry(String write, int expectedError) {
+        String query = "SELECT state, COUNT(*) FROM sales GROUP BY state";
+        assertThat(first.queryRow("EXPLAIN " + query)).contains("Using index for group-by");
+        first.execute("BEGIN; INSERT INTO audit VALUES (1); " + query);
+        second.execute(write);
+        assertThat(first.getErrorNumber("COMMIT")).isEqualTo(expectedError);
+    }
 
-@ParameterizedTest
-@ValueSource(strings = {"moment = 100", "state <> 'paid'", "shop BETWEEN 1 AND 2 AND moment < 200"})
-void lockingReadCertifiesPhantomsAtRepeatableRead(String condition) {
- first.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; BEGIN; INSERT INTO audit VALUES (1)");
- first.execute("SELECT amount FROM sales WHERE " + condition + " FOR UPDATE");
- second.execute("INSERT INTO sales VALUES (9000, 2, 100, 'new', 0, 1)");
- assertThat(first.getErrorNumber("COMMIT")).isEqualTo(1213);
-}
+    @ParameterizedTest
+    @ValueSource(strings = {"moment = 100", "state <> 'paid'", "shop BETWEEN 1 AND 2 AND moment < 200"})
+    void lockingReadCertifiesPhantomsAtRepeatableRead(String condition) {
+        first.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; BEGIN; INSERT INTO audit VALUES (1)");
+        first.execute("SELECT amount FROM sales WHERE " + condition + " FOR UPDATE");
+        second.execute("INSERT INTO sales VALUES (9000, 2, 100, 'new', 0, 1)");
+        assertThat(first.getErrorNumber("COMMIT")).isEqualTo(1213);
+    }
+
+    @Test
+    void deeplyNestedSubqueriesOnSeveralColumnsArePlanned() {
+        String subqueries = IntStream.range(0, 25)
+                .mapToObj(depth ->
+                        "EXISTS (SELECT 1 FROM sales t%1$d WHERE t%1$d.id = t%2$d.id AND t%1$d.seat_id = t%2$d.seat_id AND "
+                                .formatted(depth + 1, depth))
+                .collect(Collectors.joining());
+        assertThat(first.queryRow("SELECT COUNT(*) FROM (SELECT * FROM sales) t0 WHERE " + subqueries + "state = 'void'"
+                        + ")".repeat(25)))
+                .isEqualTo("6");
+    }
 }

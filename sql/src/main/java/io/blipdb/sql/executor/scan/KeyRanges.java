@@ -31,9 +31,15 @@ public record KeyRanges(
         }
 
         /** Like {@link #estimateRangeCount}, after the excluded values have split the ranges. */
-public double estimateSplitRangeCount() { return estimateRangeCount() * (1 + intervals.stream().mapToInt(IntervalCondition::getExcludedValueCount).sum()); }
+        public double estimateSplitRangeCount() {
+            return estimateRangeCount()
+                    * (1
+                            + intervals.stream()
+                                    .mapToInt(IntervalCondition::getExcludedValueCount)
+                                    .sum());
+        }
 
-public double estimateRangeCount() {
+        public double estimateRangeCount() {
             return points.stream()
                     .mapToDouble(PointCondition::estimateValueCount)
                     .reduce(1, (left, right) -> left * right);
@@ -41,11 +47,11 @@ public double estimateRangeCount() {
     }
 
     /** Returns the number of ranges, each excluded value adding one. */
-public double estimateRangeCount() {
- return patterns.stream().mapToDouble(Pattern::estimateSplitRangeCount).sum();
-}
+    public double estimateRangeCount() {
+        return patterns.stream().mapToDouble(Pattern::estimateSplitRangeCount).sum();
+    }
 
-public KeyRanges withoutFilter() {
+    public KeyRanges withoutFilter() {
         return new KeyRanges(keyspaceId, parts, unique, patterns, null);
     }
 

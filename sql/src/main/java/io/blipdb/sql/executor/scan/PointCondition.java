@@ -64,10 +64,15 @@ public sealed interface PointCondition extends KeyCondition {
 
     /** IN with an uncorrelated subquery; {@code probe} reads the subquery's column. It is not a record, because hashing nested subqueries would take exponential time. */
     final class InSubquery implements PointCondition {
-private final RowSource source; private final IndexProbe probe; private final double rowCount;
+        private final RowSource source;
+        private final IndexProbe probe;
+        private final double rowCount;
 
-public InSubquery(RowSource source, IndexProbe probe, double rowCount) { this.source = source; this.probe = probe; this.rowCount = rowCount; }
-
+        public InSubquery(RowSource source, IndexProbe probe, double rowCount) {
+            this.source = source;
+            this.probe = probe;
+            this.rowCount = rowCount;
+        }
 
         @Override
         public List<@Nullable Object> computeValues(@Nullable Object[] frame, StatementContext context) {

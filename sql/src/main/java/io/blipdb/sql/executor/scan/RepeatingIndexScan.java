@@ -1,11 +1,12 @@
 package io.blipdb.sql.executor.scan;
 
 import io.blipdb.sql.executor.RowConsumer;
-import org.jspecify.annotations.Nullable;
-import io.blipdb.sql.type.codec.KeyPart;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.type.codec.KeyPart;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Produces the first row of each group of index entries once for each entry, for a consumer that only counts the rows
  * of a group. An index stores no character strings, so this saves a row fetch for each further entry.
@@ -22,7 +23,9 @@ public record RepeatingIndexScan(IndexScan scan, List<KeyPart> groupParts) imple
                 if ((group == null || !group.containsKey(cursor.getKey())) && scan.loadEntry(cursor, frame, context)) {
                     group = cursor.getGroupRange(groupParts);
                 }
-                if (!consumer.acceptRow()) { return false; }
+                if (!consumer.acceptRow()) {
+                    return false;
+                }
             }
         }
         return true;

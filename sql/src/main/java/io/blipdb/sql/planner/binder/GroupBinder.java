@@ -1,6 +1,5 @@
 package io.blipdb.sql.planner.binder;
 
-import io.blipdb.sql.planner.optimizer.StoredRelation;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.aggregation.GroupingFunction;
@@ -17,6 +16,7 @@ import io.blipdb.sql.planner.optimizer.FunctionalDependencies;
 import io.blipdb.sql.planner.optimizer.Grouping;
 import io.blipdb.sql.planner.optimizer.JoinGroup;
 import io.blipdb.sql.planner.optimizer.PlanningState;
+import io.blipdb.sql.planner.optimizer.StoredRelation;
 import io.blipdb.sql.planner.optimizer.TableColumn;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -225,10 +225,14 @@ final class GroupBinder {
                 result.slot(), result.aggregate().type(), result.aggregate().nullable()));
     }
 
-/** Returns whether the argument is a NOT NULL column of the only table, and its primary key if {@code call} has DISTINCT. */
-private boolean countsEveryRow(AggregateCall call) {
- TableColumn column = call.arguments().size() == 1 ? scope.findColumn(call.arguments().getFirst()) : null;
- return column != null && scope.getNamespace().tables().size() == 1 && column.table().getRelation() instanceof StoredRelation stored
-   && !column.getDescription().nullable() && (!call.distinct() || stored.isPrimaryKey(column.toValue().index()));
-}
+    /** Returns whether the argument is a NOT NULL column of the only table, and its primary key if {@code call} has DISTINCT. */
+    private boolean countsEveryRow(AggregateCall call) {
+        TableColumn column =
+                call.arguments().size() == 1 ? scope.findColumn(call.arguments().getFirst()) : null;
+        return column != null
+                && scope.getNamespace().tables().size() == 1
+                && column.table().getRelation() instanceof StoredRelation stored
+                && !column.getDescription().nullable()
+                && (!call.distinct() || stored.isPrimaryKey(column.toValue().index()));
+    }
 }

@@ -27,9 +27,12 @@ public record ColumnPredicate(int slot, KeyCondition condition, long dependencie
     }
 
     /** Returns whether computing the predicate's ranges can cost more than reading the rows that they exclude. */
-boolean isCostly() { return hasSubquery() || (condition instanceof IntervalCondition interval && interval.getExcludedValueCount() > 0); }
+    boolean isCostly() {
+        return hasSubquery()
+                || (condition instanceof IntervalCondition interval && interval.getExcludedValueCount() > 0);
+    }
 
-boolean hasSubquery() {
+    boolean hasSubquery() {
         return condition instanceof PointCondition.InSubquery;
     }
 }

@@ -57,7 +57,8 @@ record IndexKey(Index index, List<KeyPart> parts, List<Integer> slots) {
 
     private @Nullable KeyFilter createFilter(Restriction restriction, int firstPartIndex) {
         for (int partIndex = firstPartIndex; partIndex < parts.size(); partIndex++) {
-            List<KeyRanges.Pattern> patterns = createPatterns(restriction.removePredicates(ColumnPredicate::hasSubquery), partIndex);
+            List<KeyRanges.Pattern> patterns =
+                    createPatterns(restriction.removePredicates(ColumnPredicate::hasSubquery), partIndex);
             if (slots.indexOf(slots.get(partIndex)) == partIndex
                     && patterns.stream().noneMatch(KeyRanges.Pattern::isEmpty)) {
                 return new KeyFilter(

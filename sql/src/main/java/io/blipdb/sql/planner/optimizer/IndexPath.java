@@ -40,7 +40,9 @@ final class IndexPath {
         this.key = IndexKey.of(relation, layout);
         this.estimator = new RangeEstimator(relation.getStatistics(), layout, key.createRanges(restriction));
         // A key filter pays if it saves row fetches or allows seeks.
-        this.ranges = (index.isPrimary() ? isSkipScan() : estimator.hasAffordableFilter()) ? estimator.ranges() : estimator.ranges().withoutFilter();
+        this.ranges = (index.isPrimary() ? isSkipScan() : estimator.hasAffordableFilter())
+                ? estimator.ranges()
+                : estimator.ranges().withoutFilter();
         this.patterns = ranges.patterns();
         this.subqueries = patterns.stream()
                 .flatMap(pattern -> pattern.points().stream())

@@ -10,9 +10,11 @@ interface JoinInput {
     long getPrecedingTables();
 
     /** Returns whether a condition links the input to the values in {@code available}. */
-default boolean isConnectedTo(long available) { return true; }
+    default boolean isConnectedTo(long available) {
+        return true;
+    }
 
-/**
+    /**
      * Plans the input as the inner side of a join, with the conditions that become evaluable there.
      *
      * @param available the {@link Dependencies} whose values are in the frame

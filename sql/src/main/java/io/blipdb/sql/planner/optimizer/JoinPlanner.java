@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** Orders the inputs of one {@link JoinGroup}: it tries several as the first, and adds the others greedily. */
 final class JoinPlanner {
     private static final int MAXIMUM_FIRST_INPUT_COUNT = 8;
-    private static final double MAXIMUM_EARLY_PRODUCT_SIZE = 10; private static final int MAXIMUM_START_COUNT = 24;
+    private static final double MAXIMUM_EARLY_PRODUCT_SIZE = 10;
+    private static final int MAXIMUM_START_COUNT = 24;
 
     /** A plan below this cost runs without counting index entries first. */
     private static final double MINIMUM_ADAPTIVE_COST = 100;
@@ -27,8 +28,10 @@ final class JoinPlanner {
             return plan.cost() + plan.rowCount() * Costs.POINT_READ;
         }
 
-/** Such a step looks cheap, but multiplies the cost of all later ones. */
-boolean isCrossProduct(long available) { return !input.isConnectedTo(available) && plan.rowCount() > MAXIMUM_EARLY_PRODUCT_SIZE; }
+        /** Such a step looks cheap, but multiplies the cost of all later ones. */
+        boolean isCrossProduct(long available) {
+            return !input.isConnectedTo(available) && plan.rowCount() > MAXIMUM_EARLY_PRODUCT_SIZE;
+        }
     }
 
     private final PlanningState state;
@@ -176,18 +179,20 @@ boolean isCrossProduct(long available) { return !input.isConnectedTo(available) 
     }
 
     private Step chooseNextStep(long available, double runCount) {
- List<Step> steps = streamNextSteps(available, runCount).toList();
- return steps.stream().filter(step -> !step.isCrossProduct(available)).findFirst().orElse(steps.getFirst());
-}
+        List<Step> steps = streamNextSteps(available, runCount).toList();
+        return steps.stream()
+                .filter(step -> !step.isCrossProduct(available))
+                .findFirst()
+                .orElse(steps.getFirst());
+    }
 
-private Plan completeJoin(Step first, double runCount) {
+    private Plan completeJoin(Step first, double runCount) {
         Plan joined = first.plan;
         long available = externalDependencies | first.input.getTableMask();
         Plan unneeded = null;
         while (!Dependencies.isSubset(tableMask, available)) {
             double rowCount = joined.rowCount() * (unneeded == null ? 1 : Math.min(1, unneeded.rowCount()));
-            Step next =
-                    chooseNextStep(available, runCount * rowCount);
+            Step next = chooseNextStep(available, runCount * rowCount);
             if (Dependencies.isSubset(tableMask, available | unneededTables)) {
 
                 unneeded = unneeded == null ? next.plan : unneeded.joinWith(next.plan);

@@ -1,9 +1,9 @@
 package io.blipdb.sql.planner.optimizer;
 
-import io.blipdb.sql.executor.scan.RepeatingIndexScan;
 import com.google.common.collect.Lists;
 import io.blipdb.sql.executor.operator.SortKey;
 import io.blipdb.sql.executor.scan.LooseIndexScan;
+import io.blipdb.sql.executor.scan.RepeatingIndexScan;
 import io.blipdb.sql.executor.scan.RowAccess;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
@@ -39,22 +39,28 @@ record LooseScanPlanner(Set<Integer> keySlots, List<ColumnOrder> extremes, boole
                     : null;
         }
         List<Expression> keys = new ArrayList<>(grouping.keys());
-        List<SortKey> extremes = new ArrayList<>(); boolean countsRows = false;
+        List<SortKey> extremes = new ArrayList<>();
+        boolean countsRows = false;
         for (Grouping.Result result : grouping.results()) {
             if (result.extremeOrder() != null) {
                 extremes.add(result.extremeOrder());
-            } else if (result.isRowCount()) { countsRows = true; } else if (!keys.addAll(result.distinctArguments())) {
+            } else if (result.isRowCount()) {
+                countsRows = true;
+            } else if (!keys.addAll(result.distinctArguments())) {
                 return null;
             }
         }
         return countsRows && (keys.isEmpty() || !extremes.isEmpty()) ? null : create(keys, extremes, countsRows);
     }
 
-    private static @Nullable LooseScanPlanner create(List<? extends Expression> keys, List<SortKey> extremeKeys, boolean countsRows) {
+    private static @Nullable LooseScanPlanner create(
+            List<? extends Expression> keys, List<SortKey> extremeKeys, boolean countsRows) {
         List<ColumnOrder> extremes = ColumnOrder.fromSortKeys(extremeKeys);
         return extremes != null && keys.stream().allMatch(RowValue.class::isInstance)
                 ? new LooseScanPlanner(
-                        keys.stream().map(key -> ((RowValue) key).index()).collect(Collectors.toSet()), extremes, countsRows)
+                        keys.stream().map(key -> ((RowValue) key).index()).collect(Collectors.toSet()),
+                        extremes,
+                        countsRows)
                 : null;
     }
 
@@ -65,7 +71,9 @@ record LooseScanPlanner(Set<Integer> keySlots, List<ColumnOrder> extremes, boole
         int lastPartIndex = findLastNeededPart(key);
         boolean reverse = !path.providesOrder(order, false);
         // A condition that rarely holds would make the scan fetch every row.
-        if (lastPartIndex < 0 || !path.providesOrder(order, reverse) || ((countsRows || path.fetchesRow()) && !conditions.isEmpty())) {
+        if (lastPartIndex < 0
+                || !path.providesOrder(order, reverse)
+                || ((countsRows || path.fetchesRow()) && !conditions.isEmpty())) {
             return null;
         }
         int lastSlot = key.slots().get(lastPartIndex);
@@ -74,8 +82,10 @@ record LooseScanPlanner(Set<Integer> keySlots, List<ColumnOrder> extremes, boole
         if (IntStream.range(0, groupPartCount).allMatch(path::isFixedPart)) {
             return null;
         }
-        if (countsRows) { return planRepeatingScan(path, groupPartCount, reverse); }
-boolean readsBothEnds = extremes.contains(
+        if (countsRows) {
+            return planRepeatingScan(path, groupPartCount, reverse);
+        }
+        boolean readsBothEnds = extremes.contains(
                 new ColumnOrder(extremeSlot, key.parts().get(lastPartIndex).descending() == reverse));
         double groupSize = path.getEstimator().estimateGroupSize(groupPartCount);
         double groupCount = Math.max(1, path.getRowCount() / groupSize);
@@ -97,12 +107,19 @@ boolean readsBothEnds = extremes.contains(
     }
 
     private static Plan planRepeatingScan(IndexPath path, int groupPartCount, boolean reverse) {
- double entryCost = STEP_COST + (path.fetchesRow() ? Costs.SEEK : 1) / path.getEstimator().estimateGroupSize(groupPartCount);
- return new Plan(path.getRowCount(), path.getFixedCost() + path.getRowCount() * entryCost, path.getUsedConditions(), null, List.of(),
-   () -> new RepeatingIndexScan(path.buildExplainedScan(reverse), path.getKey().parts().subList(0, groupPartCount)));
-}
+        double entryCost = STEP_COST
+                + (path.fetchesRow() ? Costs.SEEK : 1) / path.getEstimator().estimateGroupSize(groupPartCount);
+        return new Plan(
+                path.getRowCount(),
+                path.getFixedCost() + path.getRowCount() * entryCost,
+                path.getUsedConditions(),
+                null,
+                List.of(),
+                () -> new RepeatingIndexScan(
+                        path.buildExplainedScan(reverse), path.getKey().parts().subList(0, groupPartCount)));
+    }
 
-/** Returns the mask of the {@code tables} of which it only matters whether they have a matching row. */
+    /** Returns the mask of the {@code tables} of which it only matters whether they have a matching row. */
     long findUnneededTables(List<SourceTable> tables) {
         Set<Integer> remainingSlots = streamNeededSlots().collect(Collectors.toCollection(HashSet::new));
         long mask = Dependencies.NONE;

@@ -50,9 +50,7 @@ public record Plan(
 
     /** Returns the drivers whose conditions do not narrow {@code other}. */
     List<DrivingRanges> findDriversUnusedBy(Plan other) {
-        return drivers.stream()
-                .filter(driver -> !driver.isCoveredBy(other))
-                .toList();
+        return drivers.stream().filter(driver -> !driver.isCoveredBy(other)).toList();
     }
 
     Plan withDrivers(List<DrivingRanges> newDrivers) {

@@ -20,16 +20,20 @@ record RangeEstimator(TableStatistics statistics, IndexLayout layout, KeyRanges 
     }
 
     /** Returns whether the filter exists, and has no more ranges to compute than there are entries to test. */
-boolean hasAffordableFilter() {
- KeyFilter filter = ranges.filter();
- return filter != null && filter.suffixRanges().estimateRangeCount() <= estimateRowCount(ranges, 0);
-}
+    boolean hasAffordableFilter() {
+        KeyFilter filter = ranges.filter();
+        return filter != null && filter.suffixRanges().estimateRangeCount() <= estimateRowCount(ranges, 0);
+    }
 
-/** Returns the filter if the groups that it applies to are large enough to seek in them, and otherwise null. */
+    /** Returns the filter if the groups that it applies to are large enough to seek in them, and otherwise null. */
     @Nullable
     KeyFilter findSkippingFilter() {
         KeyFilter filter = ranges.filter();
-        return filter != null && estimateGroupSize(filter.leadingParts().size()) > SKIPPED_GROUP_COST && hasAffordableFilter() ? filter : null;
+        return filter != null
+                        && estimateGroupSize(filter.leadingParts().size()) > SKIPPED_GROUP_COST
+                        && hasAffordableFilter()
+                ? filter
+                : null;
     }
 
     /** Returns the number of entries that share the values of the first {@code partCount} parts. */

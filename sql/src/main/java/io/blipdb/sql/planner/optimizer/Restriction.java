@@ -70,7 +70,9 @@ public record Restriction(List<List<ColumnPredicate>> alternatives) {
                 .map(predicates -> predicates.stream().filter(filter).toList()));
     }
 
-    Restriction removePredicates(Predicate<ColumnPredicate> filter) { return streamPredicates().anyMatch(filter) ? retainPredicates(filter.negate()) : this; }
+    Restriction removePredicates(Predicate<ColumnPredicate> filter) {
+        return streamPredicates().anyMatch(filter) ? retainPredicates(filter.negate()) : this;
+    }
 
     /** Returns the restriction of {@code guard OR this}, where {@code guard} is constant during an execution. */
     public Restriction addGuard(Expression guard) {

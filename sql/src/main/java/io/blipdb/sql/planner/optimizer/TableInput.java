@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.optimizer;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowSource;
@@ -11,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,7 @@ final class TableInput implements JoinInput {
     private final List<Conjunct> conjuncts;
     private final BitSet slots = new BitSet();
     private final long relevantDependencies;
+    private final Supplier<List<Plan>> independentAccesses = Suppliers.memoize(this::planIndependentAccesses);
     private final Map<Long, Plan> directPlans = new HashMap<>();
 
     TableInput(PlanningState state, SourceTable table, JoinGroup group) {
@@ -55,9 +58,11 @@ final class TableInput implements JoinInput {
     }
 
     @Override
-public boolean isConnectedTo(long available) { return ((relevantDependencies | table.getDependencies()) & available) != 0; }
+    public boolean isConnectedTo(long available) {
+        return ((relevantDependencies | table.getDependencies()) & available) != 0;
+    }
 
-@Override
+    @Override
     public Plan planStep(long available, double runCount) {
         Plan direct = planDirectAccess(available);
         if (available == Dependencies.NONE || !Dependencies.isSubset(table.getDependencies(), Dependencies.VOLATILE)) {
@@ -125,15 +130,22 @@ public boolean isConnectedTo(long available) { return ((relevantDependencies | t
     /** Returns the ways to read the table as the first of an uncorrelated join that can be the best for some parameters. */
     List<Plan> planStarts() {
         Plan direct = planDirectAccess(Dependencies.NONE);
-        if (!(relation instanceof StoredRelation stored)) {
+        if (independentAccesses.get().size() == 1) {
             return List.of(direct);
         }
-        return stored.createSelector().planAlternatives(findRestrictions(Dependencies.NONE)).stream()
+        return independentAccesses.get().stream()
                 .map(access -> addFilter(
                         access,
                         Dependencies.NONE,
                         access.drivers().isEmpty() ? direct.rowCount() : estimateMatchCount(access, Dependencies.NONE)))
                 .toList();
+    }
+
+    private List<Plan> planIndependentAccesses() {
+        List<Restriction> restrictions = findRestrictions(Dependencies.NONE);
+        return relation instanceof StoredRelation stored
+                ? stored.createSelector().planAlternatives(restrictions)
+                : List.of(relation.planAccess(restrictions));
     }
 
     /** Plans a loose index scan that produces {@code order}. Returns null if no index allows one. */
@@ -172,7 +184,9 @@ public boolean isConnectedTo(long available) { return ((relevantDependencies | t
 
     private Plan planDirectAccess(long available) {
         return directPlans.computeIfAbsent(available & relevantDependencies, relevant -> {
-            Plan access = limitFanOut(relation.planAccess(findRestrictions(relevant)), relevant);
+            Plan access = relevant == Dependencies.NONE
+                    ? independentAccesses.get().getFirst()
+                    : limitFanOut(relation.planAccess(findRestrictions(relevant)), relevant);
             return addFilter(access, relevant, estimateMatchCount(access, relevant));
         });
     }
@@ -268,7 +282,9 @@ public boolean isConnectedTo(long available) { return ((relevantDependencies | t
         return conjuncts.stream()
                 .map(conjunct -> retainUsablePredicates(conjunct, available))
                 .filter(restriction -> !restriction.isEmpty())
-                .sorted(Comparator.comparingDouble(restriction -> restriction.estimateSelectivity(_ -> Costs.EQUALITY_SELECTIVITY))).limit(Restriction.MAXIMUM_CONJUNCTION_SIZE)
+                .sorted(Comparator.comparingDouble(
+                        restriction -> restriction.estimateSelectivity(_ -> Costs.EQUALITY_SELECTIVITY)))
+                .limit(Restriction.MAXIMUM_CONJUNCTION_SIZE)
                 .toList();
     }
 
