@@ -153,8 +153,14 @@ public interface Transaction extends AutoCloseable {
      */
     void writeIndexEntry(byte[] key, byte @Nullable [] value);
 
-    /** Deletes from {@code from} (inclusive) to {@code to} (exclusive) in constant time; for DROP and TRUNCATE. */
+    /** Deletes from {@code from} (inclusive) to {@code to} (exclusive) in constant time. */
     void deleteRange(byte[] from, byte[] to);
+
+    /**
+     * Like {@link #deleteRange}, in conflict with nothing, so that it also commits while the range is written without a
+     * break. The caller writes a key that every writer and locker of the range certifies.
+     */
+    void deleteRangeUncertified(byte[] from, byte[] to);
 
     /**
      * Adds a guarded delta, which commutes with concurrent writes of the row: the {@link DeltaEvaluator} evaluates it

@@ -258,8 +258,17 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public void deleteRange(byte[] from, byte[] to) {
+        addRangeDeletion(AccessKind.WRITE, from, to);
+    }
+
+    @Override
+    public void deleteRangeUncertified(byte[] from, byte[] to) {
+        addRangeDeletion(AccessKind.UNCERTIFIED_WRITE, from, to);
+    }
+
+    private void addRangeDeletion(AccessKind kind, byte[] from, byte[] to) {
         if (Arrays.compareUnsigned(from, to) < 0) {
-            getData().addWrite(new Access(AccessKind.WRITE, from, to, ColumnMask.ALL), null, null);
+            getData().addWrite(new Access(kind, from, to, ColumnMask.ALL), null, null);
         }
     }
 

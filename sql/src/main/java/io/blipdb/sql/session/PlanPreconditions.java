@@ -40,10 +40,10 @@ final class PlanPreconditions {
         }
     }
 
-    /** RENAME TABLE and ALTER VIEW change what a name denotes without writing any row that was read through it. */
+    /** RENAME TABLE and ALTER VIEW change what a name denotes without writing any row that was read through it. ALTER TABLE moves rows to keys that earlier locks do not cover. */
     private static void certifyDescriptors(Plan plan, SessionState state, Transaction transaction) {
         boolean mayWrite = plan.changesData() || !state.getTransaction().isAutocommitted();
-        if (mayWrite && transaction.getIsolationLevel() == IsolationLevel.SERIALIZABLE) {
+        if (mayWrite && (plan.hasLockingRead() || transaction.getIsolationLevel() == IsolationLevel.SERIALIZABLE)) {
             for (byte[] key : plan.descriptorKeys()) {
                 transaction.requireUnchanged(key);
             }

@@ -55,11 +55,25 @@ final class TableChanges {
         }
         writtenNames.forEach(name -> writeDescriptor(transaction, name));
         for (int keyspaceId : findReleasedIds(TableChanges::getKeyspaceIds)) {
-            transaction.deleteRange(Keys.getKeyspaceStart(keyspaceId), Keys.getKeyspaceEnd(keyspaceId));
+            deleteKeyspace(transaction, keyspaceId);
         }
         for (int counterId : findReleasedIds(table ->
                 getDefinitions(table).map(TableDefinition::autoIncrementId).toList())) {
             transaction.delete(CatalogKeys.encodeAutoIncrementKey(counterId));
+        }
+    }
+
+    /**
+     * A table that stays in use may be written without a break, and a certified deletion would lose every attempt.
+     * Transactions that write or lock its rows certify its descriptor instead.
+     */
+    private void deleteKeyspace(Transaction transaction, int keyspaceId) {
+        byte[] from = Keys.getKeyspaceStart(keyspaceId);
+        byte[] to = Keys.getKeyspaceEnd(keyspaceId);
+        if (newTables.isEmpty()) {
+            transaction.deleteRange(from, to);
+        } else {
+            transaction.deleteRangeUncertified(from, to);
         }
     }
 

@@ -62,6 +62,9 @@ public interface PlanningContext extends BindingContext {
     /** Records that the statement reads the table or view whose definition is stored under {@code descriptorKey}. */
     default void recordDescriptorRead(byte[] descriptorKey) {}
 
+    /** Reports that the statement has a locking clause. */
+    default void recordLockingRead() {}
+
     /** Reports that the statement reads or writes {@code table}. */
     default void recordTableUse(QualifiedName table) {}
 

@@ -33,6 +33,7 @@ final class SessionPlanningContext implements PlanningContext {
     private final List<byte[]> descriptorKeys = new ArrayList<>();
     private final Set<String> tableLockNames = new LinkedHashSet<>();
     private final Set<QualifiedName> tableNames = new LinkedHashSet<>();
+    private boolean hasLockingRead;
     private boolean usesOnlyBaseTables = true;
     private boolean dependsOnUserVariables;
 
@@ -49,6 +50,10 @@ final class SessionPlanningContext implements PlanningContext {
 
     List<RequiredPrivilege> getRequiredPrivileges() {
         return List.copyOf(requiredPrivileges);
+    }
+
+    boolean hasLockingRead() {
+        return hasLockingRead;
     }
 
     List<byte[]> getDescriptorKeys() {
@@ -95,6 +100,11 @@ final class SessionPlanningContext implements PlanningContext {
     @Override
     public void requirePrivilege(RequiredPrivilege privilege) {
         requiredPrivileges.add(privilege);
+    }
+
+    @Override
+    public void recordLockingRead() {
+        hasLockingRead = true;
     }
 
     @Override

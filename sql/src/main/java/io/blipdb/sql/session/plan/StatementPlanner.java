@@ -66,6 +66,7 @@ public final class StatementPlanner {
                 new ResultDescription(executable.getResultColumns()),
                 context.getRequiredPrivileges(),
                 context.getDescriptorKeys(),
+                context.hasLockingRead(),
                 context.getTableLockNames(),
                 settings.sqlMode().isStrict()
                         && (isDefinition

@@ -160,6 +160,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public void deleteRangeUncertified(byte[] from, byte[] to) {
+        replicated.deleteRangeUncertified(from, to);
+    }
+
+    @Override
     public boolean addDelta(byte[] key, byte[] delta, long columnMask) {
         return !isTemporary(key) && replicated.addDelta(key, delta, columnMask);
     }

@@ -8,6 +8,7 @@ import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.CatalogKeys;
+import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.testing.TestConnection;
@@ -47,6 +48,29 @@ class PendingChangeTest {
         database.connect().execute("CREATE INDEX i ON t (a)");
 
         assertThat(client.getErrorNumber("COMMIT")).isEqualTo(1213);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"})
+    void lockOnARowCannotOutliveTheCopyOfItsTable(String isolationLevel) {
+        client.execute("SET TRANSACTION ISOLATION LEVEL " + isolationLevel
+                + "; BEGIN; INSERT INTO parent VALUES (4); SELECT a FROM t WHERE id = 1 FOR UPDATE");
+        database.connect().execute("ALTER TABLE t MODIFY b VARCHAR(9)");
+        assertThat(client.getErrorNumber("COMMIT")).isEqualTo(1213);
+    }
+
+    @Test
+    void cancellationCommitsAlthoughAClientWritesTheIndexDuringEveryAttempt() {
+        PausedChange change = new PausedChange(database, "CREATE INDEX i ON t (a)");
+        change.transactions.executeEdit(editor -> {
+            client.execute("UPDATE t SET a = a + 1");
+            Table table = editor.getOriginalCatalog().getChangingTables().getFirst();
+            editor.endPendingChange(table.getQualifiedName());
+            editor.putTable(new Table(table.getDefinition().withPendingChange(null)));
+            return table;
+        });
+        assertThat(client.query("SELECT * FROM performance_schema.blipdb_schema_changes"))
+                .isEmpty();
     }
 
     @Test
