@@ -86,4 +86,17 @@ class AccessPathTest extends SeatFixture {
                         + ")".repeat(25)))
                 .isEqualTo("6");
     }
+
+    @Test
+    void distinctKeysAreCountedInEachGroup() {
+        assertThat(first.query("SELECT COUNT(DISTINCT id) FROM sales GROUP BY state"))
+                .containsExactly("5994", "6");
+    }
+
+    @Test
+    void constantOperandOfOrDoesNotMakeAnUpdateSafe() {
+        first.execute("SET sql_safe_updates = 1");
+        assertThat(first.getErrorNumber("DELETE FROM sales WHERE 1 = 1 OR id = 5"))
+                .isEqualTo(1175);
+    }
 }

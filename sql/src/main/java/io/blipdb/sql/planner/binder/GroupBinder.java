@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the GROUP BY clause and the aggregates of one SELECT. */
@@ -57,6 +58,15 @@ final class GroupBinder {
 
     boolean isGrouped() {
         return !keys.isEmpty() || !results.isEmpty();
+    }
+
+    /** Returns whether the block is grouped, and has no aggregate that lists its rows in input order. */
+    boolean ignoresRowOrder() {
+        return isGrouped() && calls.stream().noneMatch(GroupBinder::listsRows);
+    }
+
+    private static boolean listsRows(AggregateCall call) {
+        return Stream.of("GROUP_CONCAT", "JSON_ARRAYAGG", "JSON_OBJECTAGG").anyMatch(call.name()::equalsIgnoreCase);
     }
 
     /** Sets the one-based position in its clause of the expression that is bound next, for error messages. */
@@ -218,7 +228,7 @@ final class GroupBinder {
                     scope.getState().allocateSlot(),
                     extremeOrder,
                     isRowCount,
-                    call.distinct() && !call.name().equalsIgnoreCase("GROUP_CONCAT") ? arguments : List.of()));
+                    call.distinct() && !listsRows(call) ? arguments : List.of()));
         }
         Grouping.Result result = results.get(index);
         return scope.markComputed(new RowValue(

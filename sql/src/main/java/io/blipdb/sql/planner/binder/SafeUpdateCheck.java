@@ -24,8 +24,8 @@ record SafeUpdateCheck(RowSource input) implements RowSource {
                 .toList();
         return conjuncts.stream()
                 .anyMatch(conjunct -> conjunct.restriction().alternatives().stream()
-                        .allMatch(predicates ->
-                                predicates.stream().anyMatch(predicate -> keySlots.contains(predicate.slot()))));
+                        .allMatch(predicates -> predicates.stream()
+                                .anyMatch(predicate -> keySlots.contains(predicate.slot()) && !predicate.isGuard())));
     }
 
     @Override

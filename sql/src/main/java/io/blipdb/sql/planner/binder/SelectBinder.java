@@ -83,7 +83,7 @@ final class SelectBinder {
             items.getOutputs().forEach(output -> output.requireValue(OutputColumn.Stage.BEFORE_SORT));
         }
         List<SortKey> order = new ArrayList<>(bindOrder(query.orderBy(), distinct));
-        if (groups.isGrouped()) {
+        if (groups.ignoresRowOrder()) {
             joins.getAllTables().forEach(table -> table.getRelation().discardOrder());
         }
         List<Integer> keyOutputs = groups.getKeyNodes().stream()

@@ -32,6 +32,11 @@ public record ColumnPredicate(int slot, KeyCondition condition, long dependencie
                 || (condition instanceof IntervalCondition interval && interval.getExcludedValueCount() > 0);
     }
 
+    /** Returns whether the predicate stands for a constant operand of OR, and so need not restrict its column. */
+    public boolean isGuard() {
+        return condition instanceof IntervalCondition && !rejectsNull();
+    }
+
     boolean hasSubquery() {
         return condition instanceof PointCondition.InSubquery;
     }

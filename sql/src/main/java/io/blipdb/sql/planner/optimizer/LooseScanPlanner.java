@@ -44,7 +44,7 @@ record LooseScanPlanner(Set<Integer> keySlots, List<ColumnOrder> extremes, boole
         for (Grouping.Result result : grouping.results()) {
             if (result.extremeOrder() != null) {
                 extremes.add(result.extremeOrder());
-            } else if (result.isRowCount()) {
+            } else if (result.isRowCount() && result.distinctArguments().isEmpty()) {
                 countsRows = true;
             } else if (!keys.addAll(result.distinctArguments())) {
                 return null;
