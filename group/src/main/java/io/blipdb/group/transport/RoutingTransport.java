@@ -17,6 +17,9 @@ public final class RoutingTransport implements Transport, LinkListener {
     /** A longer gap between ticks is a pause of this process, which says nothing about the links. */
     private static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(10);
 
+    /** Longer than the pauses of a busy member. */
+    private static final long SETTLE_NANOS = MILLISECONDS.toNanos(200);
+
     private static final byte[] DIRECT_HEADER = PacketType.DIRECT.createHeader();
 
     private final int localId;
@@ -27,6 +30,11 @@ public final class RoutingTransport implements Transport, LinkListener {
     private final LinkMonitor[] monitors = new LinkMonitor[MAX_MEMBER_COUNT];
     private @Nullable TransportListener listener;
     private volatile Topology topology;
+
+    /** The last topology that lasted. It routes to members that have just become unreachable: the cause is mostly a short stall on their route, which delays frames, whereas a direct link that is cut would lose them. */
+    private Topology settledTopology;
+
+    private long topologyAgeNanos;
     private long neighborMask;
     private long heardMask;
     private long changedPathMask;
@@ -38,6 +46,7 @@ public final class RoutingTransport implements Transport, LinkListener {
         database = new LinkStateDatabase(localId);
         probes = new ProbeSender(links);
         topology = database.computeTopology();
+        settledTopology = topology;
         Arrays.setAll(inboundRoutes, _ -> new InboundRoute());
         Arrays.setAll(monitors, _ -> new LinkMonitor());
     }
@@ -59,6 +68,10 @@ public final class RoutingTransport implements Transport, LinkListener {
         }
         long elapsedNanos = Math.clamp(nowNanos - lastTickNanos, 0, MAX_TICK_NANOS);
         lastTickNanos = nowNanos;
+        topologyAgeNanos += elapsedNanos;
+        if (topologyAgeNanos >= SETTLE_NANOS) {
+            settledTopology = topology;
+        }
         probes.advanceTime(elapsedNanos);
         updateLocalReport(elapsedNanos);
         flushOutput();
@@ -88,13 +101,18 @@ public final class RoutingTransport implements Transport, LinkListener {
     @Override
     public void multicast(long memberMask, TrafficClass trafficClass, byte[] frame) {
         checkArgument(frame.length <= MAX_FRAME_BYTES, "frame of %s bytes exceeds %s", frame.length, MAX_FRAME_BYTES);
-        Topology current = topology;
+        long reachableMask = topology.getReachableMask();
+        sendFrame(topology, memberMask & reachableMask, trafficClass, frame);
+        sendFrame(settledTopology, memberMask & ~reachableMask, trafficClass, frame);
+    }
+
+    private void sendFrame(Topology routes, long memberMask, TrafficClass trafficClass, byte[] frame) {
         for (long remaining = memberMask; remaining != 0; ) {
-            int neighborId = current.getFirstHopId(Long.numberOfTrailingZeros(remaining));
-            long branchMask = remaining & current.getBranchMask(neighborId);
+            int neighborId = routes.getFirstHopId(Long.numberOfTrailingZeros(remaining));
+            long branchMask = remaining & routes.getBranchMask(neighborId);
             byte[] header = branchMask == 1L << neighborId
                     ? DIRECT_HEADER
-                    : new RelayTree(trafficClass, current.listHops(branchMask), branchMask).encodeHeader();
+                    : new RelayTree(trafficClass, routes.listHops(branchMask), branchMask).encodeHeader();
             links.send(neighborId, trafficClass, header, frame);
             remaining &= ~branchMask;
         }
@@ -102,7 +120,8 @@ public final class RoutingTransport implements Transport, LinkListener {
 
     @Override
     public boolean isWritable(int memberId) {
-        return links.isWritable(topology.getFirstHopId(memberId));
+        Topology routes = topology.isReachable(memberId) ? topology : settledTopology;
+        return links.isWritable(routes.getFirstHopId(memberId));
     }
 
     @Override
@@ -206,6 +225,7 @@ public final class RoutingTransport implements Transport, LinkListener {
 
     private void updateRoutes() {
         Topology previous = topology;
+        topologyAgeNanos = 0;
         topology = database.computeTopology();
         for (int memberId = 0; memberId < MAX_MEMBER_COUNT; memberId++) {
             long memberMask = 1L << memberId;

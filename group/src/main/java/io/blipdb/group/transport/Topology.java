@@ -21,6 +21,7 @@ public final class Topology {
     private final int[] costs = new int[MAX_MEMBER_COUNT];
     private final int[] predecessors = new int[MAX_MEMBER_COUNT];
     private final long[] branchMasks = new long[MAX_MEMBER_COUNT];
+    private final long reachableMask;
 
     Topology(int localId, LinkReport[] reports) {
         this.localId = localId;
@@ -35,6 +36,8 @@ public final class Topology {
         for (int memberId = 0; memberId < MAX_MEMBER_COUNT; memberId++) {
             branchMasks[getFirstHopId(memberId)] |= 1L << memberId;
         }
+        reachableMask =
+                streamReachableIds().mapToLong(memberId -> 1L << memberId).sum();
     }
 
     /** Returns the receiver's last known report, which is out of date if the receiver is not reachable. */
@@ -44,6 +47,10 @@ public final class Topology {
 
     public boolean isReachable(int memberId) {
         return costs[memberId] != UNREACHABLE;
+    }
+
+    long getReachableMask() {
+        return reachableMask;
     }
 
     /** Returns the neighbor through which frames go to {@code memberId}, which is that member if there is no route. */

@@ -47,6 +47,18 @@ class RoutingTransportTest {
     }
 
     @Test
+    void framesKeepTheirRouteDuringAShortStallOnIt() {
+        mesh.cutLinks((sender, receiver) -> Math.abs(sender - receiver) > 1);
+        mesh.advanceMillis(500);
+
+        mesh.cutLinks((sender, receiver) -> Math.abs(sender - receiver) > 1 || receiver == 0);
+        mesh.advanceMillis(75);
+
+        assertThat(mesh.getTransport(0).isReachable(4)).isFalse();
+        assertThat(mesh.countHops(0, 4)).isEqualTo(4);
+    }
+
+    @Test
     void flappingLinkIsAvoidedUntilItStaysUp() {
         mesh.pathChanges.clear();
         for (int flap = 0; flap < 20; flap++) {
