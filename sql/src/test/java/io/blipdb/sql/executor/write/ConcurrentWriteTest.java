@@ -138,6 +138,12 @@ class ConcurrentWriteTest {
     }
 
     @Test
+    void incrementWithLimitZeroEvaluatesNoGuard() {
+        assertThat(first.getErrorNumber(BUY + " AND remaining + 9223372036854775807 > 0 LIMIT 0"))
+                .isZero();
+    }
+
+    @Test
     void incrementTakesRowLockBelowSerializable() {
         first.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN; " + BUY);
 

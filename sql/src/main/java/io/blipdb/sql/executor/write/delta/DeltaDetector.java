@@ -59,17 +59,13 @@ public final class DeltaDetector {
                 || update.assignments().stream().anyMatch(assignment -> needsStatementScope(assignment.value()))) {
             return null;
         }
-        var detector = new DeltaDetector(writer, context);
-        return detector.addLimit(update.limit())
-                ? detector.createTemplate(splitConjuncts(where), update.assignments(), updateTimeColumns)
-                : null;
-    }
-
-    /** A delta changes one row, so every limit but 0 admits it. */
-    private boolean addLimit(@Nullable Limit limit) {
-        return limit == null
-                || analyzer.addCondition(
-                        new Comparison(ComparisonOperator.GREATER, limit.rowCount(), Literal.ofInteger(0)));
+        List<ExpressionNode> conditions = new ArrayList<>(splitConjuncts(where));
+        Limit limit = update.limit();
+        if (limit != null) {
+            // A delta changes one row, so every limit but 0 admits it.
+            conditions.addFirst(new Comparison(ComparisonOperator.GREATER, limit.rowCount(), Literal.ofInteger(0)));
+        }
+        return new DeltaDetector(writer, context).createTemplate(conditions, update.assignments(), updateTimeColumns);
     }
 
     private @Nullable DeltaTemplate createTemplate(
