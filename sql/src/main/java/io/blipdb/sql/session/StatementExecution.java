@@ -211,19 +211,18 @@ final class StatementExecution {
 
     private Phase begin() {
         Plan plan = request.getPlan();
+        boolean predictsLongExecution = plan.workHistory().predictsLongExecution();
         if (plan.usesTransaction()) {
             ownsTransaction = transaction.isAutocommitted();
             takesFirstSnapshot = !transaction.hasSnapshot();
-            isSpeculative = shouldSpeculate(plan) && transaction.tryBeginSpeculativeStatement();
+            isSpeculative =
+                    !predictsLongExecution && shouldSpeculate(plan) && transaction.tryBeginSpeculativeStatement();
             canSpeculate = false;
             awaitedFuture = isSpeculative ? null : transaction.beginStatement(plan.syntax() instanceof Query);
         } else if (plan.isDefinition() && !isCatalogCurrent) {
             refreshCatalog();
         }
-        needsWorker = plan.isDefinition()
-                || request.isLarge()
-                || executesOnWorker
-                || (!isSpeculative && plan.workHistory().predictsLongExecution());
+        needsWorker = plan.isDefinition() || request.isLarge() || executesOnWorker || predictsLongExecution;
         return Phase.EXECUTE;
     }
 

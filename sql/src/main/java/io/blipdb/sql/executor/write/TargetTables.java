@@ -60,6 +60,7 @@ final class TargetTables {
         if (value == null) {
             // The scan has read only the start of this large row, and has locked and certified it.
             value = requireNonNull(context.getTransaction().getUncertified(key));
+            context.chargeStoredRow(value.length);
         }
         @Nullable Object[] row = requireNonNull(source.getTable()).getLayout().decodeRow(value);
         context.getMemoryAccount().reserve(BUFFERED_ROW_BYTES + value.length + BUFFERED_VALUE_BYTES * row.length);

@@ -89,9 +89,12 @@ public final class RowCodec {
         for (RowField field : fields) {
             if (row[rowOffset + field.rowIndex()] instanceof String text) {
                 sizeBytes += text.length();
+            } else if (row[rowOffset + field.rowIndex()] instanceof byte[] bytes) {
+                sizeBytes += bytes.length;
             }
         }
-        return sizeBytes;
+        // Without a margin, a small document or a few multibyte characters would double the buffer of a large row.
+        return sizeBytes + sizeBytes / 16;
     }
 
     private static void writeInteger(ByteWriter output, long value) {
