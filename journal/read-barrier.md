@@ -1,4 +1,4 @@
-# A plain or a key-aware read barrier
+# The read barrier
 
 ## Problem
 
@@ -29,3 +29,47 @@ to write p50 removes that drift, and is 0.28 to 0.29 in all six runs. A gain of 
 Plain. The variant saves only the store's write of one batch, while the quorum round and the wait for the commit remain.
 Every read path had to know about it, and one that forgot would serve stale data. Checking writesets that are received
 but not yet committed could also save the wait for the commit. That needs a second index fed by the group, and was not built.
+
+## No barrier for an autocommit write
+
+An autocommit write paid a barrier and then a commit. If its writeset contains all of its reads, certification proves that none changed
+before its seqno, which lies between the request and the reply. The barrier adds nothing then. What needed care:
+
+- Below `SERIALIZABLE`, plain reads have to be certified too. The first version forgot that, and its test failed.
+- Privileges and table locks are read from a cached catalog, so the writeset reads the whole catalog as one range.
+- An error, or zero changed rows, has no writeset. It waits for a barrier and validates its reads. Executing it again instead would
+  consume a second `AUTO_INCREMENT` value.
+- A node that is cut off would send every write into an unknown outcome, where a barrier ends in error 1047, and one that is catching up would
+  send doomed writesets. So a node skips the barrier only within 100 ms of the start of a commit that succeeded.
+
+The remaining figures are from five nodes on 4 cores of one VM, with all clients on one node and a switch that changed every few seconds.
+
+| `oltp_update_non_index`, transactions/s | With the barrier | Without |
+|---|---|---|
+| 1 connection | 548 / 629 / 586 / 667 | 766 / 817 / 702 / 801 |
+| 32 connections | 7,651 / 8,586 / 8,672 / 8,529 | 13,339 / 12,926 / 11,711 / 11,731 |
+
+## The cost of rounds in a read-only load
+
+Of the 60 µs of an `oltp_point_select` query with 64 connections, the five group threads took 24 and the event loops 25, of which the store was about 1.
+The load is bound by latency: 64, 128 and 256 connections gave 54,500, 74,000 and 99,900 queries/s (one run each).
+
+| Change, 64 connections | Queries/s, thousands | CPU of group threads relative to event loops |
+|---|---|---|
+| None | 53 / 60 / 80 | 0.88 / 0.92 / 0.93 |
+| Ask the fastest quorum, and all peers every 5 ms | 61 / 68 / 77 | 0.64 / 0.62 / 0.59 |
+| One round in flight | 68 / 66 / 78 | 0.83 / 0.88 / 0.82 |
+| Both | 74 / 89 / 85 | 0.54 / 0.54 / 0.52 |
+| Start a round after the loop's poll | 80 / 94 / 73 | 0.72 / 0.77 / 0.81 |
+| That and the fastest quorum | 61 / 95 / 67 | 0.60 / 0.56 / 0.62 |
+
+The fastest quorum is used, but only while nothing commits: [with writes it gained nothing](group-batching.md), since every peer gets
+packets anyway. Whole builds then gave 73 / 69 / 70 thousand against 71 / 77 / 67, so the saved CPU did not show as throughput there. The later start
+adds nothing to it. One round in flight should lengthen the wait on a real network, was not measured on one, and was not adopted.
+
+## The lowest quorum of replies
+
+The target was the highest position of all replies so far, often an entry that was not committed yet. Any quorum is a proof, so a
+round now waits for the quorum with the lowest positions. The median read of the on-sale took 0.9 ms against 1.0 at 1,500 writes/s, and 4.3
+against 5.1 at 5,000 (ten samples each, in random order). That is within the noise. Four earlier pairs of runs in fixed order had the
+opposite sign, 0.8 to 1.0 against 0.7 to 0.8. It stays because, for the same replies, its target is never later.
