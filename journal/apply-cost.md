@@ -71,3 +71,19 @@ Rows of 200 bytes beyond the range cache take 250 to 290 ns from the block cache
 - Allocation, hashing and decoding were expected to dominate certification. Making them cheaper gained nothing; only overlapping the cache misses did. Hashes from the origin and a zero-copy decoder were therefore not built.
 - The flat tree was expected to halve inserts, and saved a sixth. Its first version let a reader pair a node's old permutation with the left half of a split child. `KeyTreeTest` finds that.
 - RocksDB takes about half of what remains: table building, compaction and cold reads.
+
+## Cold reads
+
+Four minutes into a run through SQL, reads that reach RocksDB took 15% of a node, more than apply and compaction together. A point read costs 50 µs with cold CPU caches, and a page load 430.
+The range cache admitted a load for each reuse of a page in each epoch, so a few hot pages paid for any number of useless loads in their index.
+
+A load is now charged at its cost, a page earns credit only for its first 24 hits, and misses near other misses have priority. `RecentRows` serves the second and third read of a
+row that a transaction updates. Two nodes of one cluster with 2 GiB each, on 1.5 GB at 5,000/s; µs a transaction in four intervals of 45 s. The newer node also released its log entries.
+
+| | Event loops | Workers | Background loads |
+|---|---|---|---|
+| Before | 246 / 264 / 268 / 273 | 33 / 35 / 45 / 50 | 10.4 / 11.6 / 10.1 / 10.1 |
+| After (`23186908`) | 237 / 252 / 261 / 265 | 33 / 35 / 49 / 43 | 4.2 / 4.1 / 4.1 / 3.2 |
+
+Wrong guess: a cache-only read that fails is repeated on a worker, so predicting the failure should save it. With the predictor (`5883a409`, removed in `1b259f85`) the event loops
+saved 9 and 5 µs, and the workers took 6 and 9 more.

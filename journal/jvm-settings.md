@@ -107,3 +107,32 @@ one in idle time [was](warm-up.md).
 
 A cold node that gets a third of its capacity from a cold client still has a p99 of 0.6 to 1.0 s for three to six seconds, and
 on the slowest host up to 2.1 s for nine.
+
+## Traps, measured again
+
+The load generator had since been fixed, and the flags had applied to it too, so their justification was in doubt. `a7a1d82e` gave nodes a
+limit of 1 and left the client at 0; `c95d0e4d` removed it.
+
+| | Limit 0 | With traps |
+|---|---|---|
+| User time of the event loops, µs a transaction; nodes that share all cores at once | 262; 293 | 247 with a limit of 1 or 100; 258 with 100 |
+| First blip p99, ms: the sequencer of three 2-core nodes pauses for 1.9 s, at 1,200/s | 46 / 48 / 40 / 48 | 62 / 45 / 52 / 51 (limit 100) |
+| The same: the sequencer of five nodes on 8 cores is isolated | 179 / 125 / 137 | **877 / 763 / 294** (limit 1) |
+| A bridge, 12 s later | 131 / 126 / 123 | 176 / 92 / 156 |
+
+The pause suggested that traps had become affordable, and the isolation refuted it. In a pause, a node takes 26 to 74 traps and up to 2.5 s of
+compilation. Few are in the executor: most are in the group, and in the Netty and JDK code that it shares with the event loops. So no package can be
+exempted, even if the limit were a per-method option, and a warm-up would have to rehearse each fault over real TLS connections, in idle time that
+a node may never have. The gain would be about 3% of a node's CPU. **Both are not achieved; the flags stay.**
+
+## Huge pages for the heap
+
+ZGC's heap is shared memory, for which distributions turn huge pages off. `MADV_COLLAPSE` lets a process ask for them, so `HeapPrefaulter` now does.
+Writing 64 MiB of prefaulted heap for the first time took 2.3 ms, against 26 ms for untouched small pages. As nodes of one cluster, in three intervals of two runs, µs a transaction:
+
+| | Prefaulter | Event loops, user time | Apply thread |
+|---|---|---|---|
+| Small pages | 21.6 / 21.6 / 20.8 | 87 / 108 / 113 | 26.8 / 30.4 / 29.9 |
+| Huge pages | 12.8 / 12.4 / 11.6 | 91 / 103 / 108 | 25.8 / 27.7 / 26.9 |
+
+Huge pages for malloc and the code cache added nothing measurable, alone or with compact headers and without safepoint polls in counted loops.

@@ -114,3 +114,42 @@ The collector took 0.55 cores. With `memory = "8GiB"`, it reached 3.4 GB in four
 
 The 1 GiB run had 70 safepoints of 40 to 90 ms. The wrong guess was the diagnostic command that trims malloc: calling glibc directly
 (commit `ce8ae05`, removed) gave 99 of them, at 3,114 a second and 891 MiB. Their cause is unknown.
+
+With `memory = "2GiB"` at 1,500 transactions a second, the resident size reached 1.44 GiB in seven minutes, and stayed between 1.38 and 1.50 GiB until the run ended
+after forty. The growth of 45 MiB a minute on larger nodes is therefore most likely the block cache filling, not a leak.
+
+## What a collection costs
+
+The guess was that its cost was fixed. Roots are only 11 of 95 ms; the rest marks and copies survivors, and the log of ZGC's pages showed two causes.
+
+- Arrays above 256 KiB go to medium pages of 32 MiB, and each age has its own. The chunks of the write buffer had been made 500 KiB so that they would not be copied.
+  In fact five young medium pages held 7 MiB, so every collection copied them again, and with the old ones they took over half of a 682 MiB heap.
+  The buffer, its tree and filter, the drain's addresses and the conflict window now use chunks below that limit (`6161cbf5`).
+- The log kept its last 32 MiB, 60,000 objects, in memory. It now drops what every member has applied and synced (`5344e09c`), and so fills only during a blip.
+
+Each pair ran once for 80 s, as nodes of one cluster:
+
+| Change | Young collections, and old | Their CPU, µs a transaction | Heap resident |
+|---|---|---|---|
+| Small chunks, 2 GiB node, 3,000/s | 104 and 18 before, 31 and 6 after | 14.3 + 14.2 before, 6.6 + 4.4 after | 934 MiB before, 676 after |
+| Released log entries, 4 GiB node, 4,800/s | 14 and 3, then 15 and 2 | 3.6 + 1.6, then 2.3 + 1.0 | Equal |
+
+A tenuring threshold of 1, higher fragmentation limits, a lower spike tolerance and no class unloading gained nothing. What still survives is the write buffer and the cached pages that each drain rebuilds.
+
+## Bursts
+
+One node on five cores at 9,000 transactions a second with two reads each, about 75% busy. The table has the p99 of the writes of each 100 ms window, by the threads that took at least 40 ms of it.
+
+| | Windows | Median p99 | 90th percentile |
+|---|--:|--:|--:|
+| None | 833 | 17 | 35 |
+| Drain | 80 | 33 | 85 |
+| Young collection | 40 | 39 | 87 |
+| Old collection | 18 | 63 | 191 |
+| The client's collector or compiler | 22 | 58 | 93 |
+
+The drain was paced by bytes, and its tree walk, read-back and page updates ran at nearly a whole core. It is now paced by its working time (`9f556335`): 1 window of 1,701.
+Its more frequent pauses cost about 1% of a core.
+
+Collector threads at nice 7 or `SCHED_IDLE` halved the writes above 50 ms during collections (2,793 and 2,717 against 5,527, switched within one run) but not the p99 of all writes
+(61 and 57 against 54). Not adopted: every safepoint waits for a running collector thread, which a saturated node would not schedule.

@@ -42,3 +42,25 @@ times, so a node with one core skips it. On eight cores that happened once in th
 
 It never delays readiness, so **a node that restarts under load, or a cluster that is loaded at once, gains only the loading of classes**.
 Holding a node back for 20 s would lengthen every rolling restart and every recovery. The HAProxy example has `slowstart` instead.
+
+## A second attempt at the first seconds
+
+Three single nodes with their clients shared one 8-core VM at once, because its halves differ by more than the options do. The table has
+transactions a second over the first 21 s of a closed loop.
+
+| Option | With | Without |
+|---|---|---|
+| Ahead-of-time cache with method profiles, trained on 12 s of the warm-up | 1,362 | 1,299 |
+| First-tier compiler only | 1,276 | 1,299 |
+| Profiling delayed while the compiler is busy (`Tier3DelayOn=1`) | 1,274 / 1,109 | 1,262 / 1,095 |
+| The same with lower thresholds | 1,450 / 1,241 | 1,276 / 1,354 |
+| No optimization of class loading code | 1,323 / 1,143 | 1,262 / 1,095 |
+| Less inlining | 1,384 / 1,358 | 1,276 / 1,354 |
+
+**None was adopted.** The cache doubles the first three seconds and then gains nothing: it holds profiles but no code, and the optimizing compiler still needs 20 s
+of CPU, against 24. It took 30 s to create. That time is spread over 1,800 methods, none above 3%.
+
+## Blips
+
+A node that is cut off completes nothing, so it looked idle and resumed its warm-up just before its backlog arrived. `ActivityCounter` now counts an
+unreachable member of the view, a waiting reason and an undelivered broadcast as activity.
