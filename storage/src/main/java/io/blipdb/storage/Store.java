@@ -3,6 +3,7 @@ package io.blipdb.storage;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * An ordered key-value store without a write-ahead log. After a crash it holds exactly the writes that preceded one
@@ -41,9 +42,9 @@ public interface Store extends AutoCloseable {
 
     /**
      * Writes and flushes {@code batches}, which together hold at most one point mutation per key, in key order. Nothing
-     * may have been written since the last flush. {@code pacer} is called between the steps that follow the last batch, and may pause.
+     * may have been written since the last flush. {@code pacer} is called between the steps that follow the last batch, and may pause. It returns false once the flush is urgent, which skips optional steps.
      */
-    default void flushSortedBatches(Iterator<List<Mutation>> batches, RecoveryPoint recoveryPoint, Runnable pacer) {
+    default void flushSortedBatches(Iterator<List<Mutation>> batches, RecoveryPoint recoveryPoint, BooleanSupplier pacer) {
         batches.forEachRemaining(this::write);
         flush(recoveryPoint);
     }

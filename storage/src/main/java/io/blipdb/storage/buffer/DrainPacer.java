@@ -1,6 +1,7 @@
 package io.blipdb.storage.buffer;
 
 import com.google.common.base.Ticker;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -70,8 +71,9 @@ final class DrainPacer {
                 : (double) previous.workNanos / previous.bufferBytes;
     }
 
-    /** Charges the time since the last step, and pauses the drain's thread while it has no credit. */
-    void finishStep() {
+    /** Charges the time since the last step, and pauses the drain's thread while it has no credit. Returns whether the drain is still paced. */
+    @CanIgnoreReturnValue
+    boolean finishStep() {
         long stepNanos = Math.min(ticker.read() - lastUpdateNanos, MAX_STEP_NANOS);
         workNanos += stepNanos;
         creditNanos -= stepNanos;
@@ -80,6 +82,7 @@ final class DrainPacer {
             pause.run();
             addCredit();
         }
+        return !disabled;
     }
 
     /** Pauses until {@code condition} holds, but only at the start of the drain and only while it is paced. */

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.Optional;
 import org.rocksdb.Options;
 import org.rocksdb.WriteBatch;
@@ -145,7 +146,7 @@ public final class RocksStore implements Store {
 
     /** Bypasses the memtable. */
     @Override
-    public void flushSortedBatches(Iterator<List<Mutation>> batches, RecoveryPoint recoveryPoint, Runnable pacer) {
+    public void flushSortedBatches(Iterator<List<Mutation>> batches, RecoveryPoint recoveryPoint, BooleanSupplier pacer) {
         Path staging = directory.prepareStagingDirectory();
         Directories.createDirectories(staging);
         Path file = staging.resolve("flush.sst");

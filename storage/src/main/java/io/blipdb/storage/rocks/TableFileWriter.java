@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -50,7 +51,7 @@ final class TableFileWriter implements AutoCloseable {
     }
 
     /** Syncs the file and reads it back, because RocksDB drops it from the page cache although it is read the most. */
-    void finishFile(Runnable pacer) throws RocksDBException {
+    void finishFile(BooleanSupplier pacer) throws RocksDBException {
         writer.finish();
         Directories.executeUnchecked(() -> readFileBackward(pacer));
     }
@@ -78,11 +79,10 @@ final class TableFileWriter implements AutoCloseable {
      * A forward read would start the kernel's readahead, whose large requests delay the fsync of the group log. A mapping
      * would delay safepoints during each page fault.
      */
-    private Path readFileBackward(Runnable pacer) throws IOException {
+    private Path readFileBackward(BooleanSupplier pacer) throws IOException {
         try (FileChannel channel = FileChannel.open(file)) {
-            for (long index = channel.size() / BUFFER_BYTES; index >= 0; index--) {
+            for (long index = channel.size() / BUFFER_BYTES; index >= 0 && pacer.getAsBoolean(); index--) {
                 channel.read(valueBuffer.clear(), index * BUFFER_BYTES);
-                pacer.run();
             }
             return file;
         }
