@@ -87,3 +87,22 @@ row that a transaction updates. Two nodes of one cluster with 2 GiB each, on 1.5
 
 Wrong guess: a cache-only read that fails is repeated on a worker, so predicting the failure should save it. With the predictor (`5883a409`, removed in `1b259f85`) the event loops
 saved 9 and 5 µs, and the workers took 6 and 9 more.
+
+**`ApplyBenchmark` shows no gain from any of this**: 75.6 µs a writeset against 73.9 for `c761dfd`, side by side for 180 s on a slow VM. It reads no row twice and has no log.
+Write buffers of 320 MiB with 8 files in level 0 gave 80.2 against 82.5 in another such run, which is not worth their heap and a replay twice as long.
+
+## Catch-up and bulk load
+
+The guess above, that the drain had slowed both, was at most half right: the apply thread was busy all the time, half of it in the write buffer. It now hands each 512 mutations of a batch to a
+second thread while it certifies the rest (`07fcb405`). A bulk load then waited for the drain, which therefore skips the read-back once the next flush waits. Alternating runs on one slow 8-vCPU VM,
+in thousands a second:
+
+| | Nine backlogs: lowest, median, highest | Bulk load of 2 GB |
+|---|---|---|
+| `c761dfd` | 71, 81, 99 | 228 / 200 / 213 |
+| With the second thread | 94, 115, 134 | 222 / 208 / 214 |
+| `c761dfd`, later | 70, 86, 104 | 199 / 218 / 219 |
+| With both changes | 100, 108, 127 | 240 / 256 / 225 |
+
+The second thread costs up to 2 µs a writeset in catch-up, and gains nothing without a spare core: on four, beside compaction, 81 to 118 against 80 to 138.
+The bulk load regained about a third of what it had lost.

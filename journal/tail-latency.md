@@ -153,3 +153,10 @@ Its more frequent pauses cost about 1% of a core.
 
 Collector threads at nice 7 or `SCHED_IDLE` halved the writes above 50 ms during collections (2,793 and 2,717 against 5,527, switched within one run) but not the p99 of all writes
 (61 and 57 against 54). Not adopted: every safepoint waits for a running collector thread, which a saturated node would not schedule.
+
+Pacing, released log entries and [the cache's admission](apply-cost.md#cold-reads) were timed together, at 8,500 a second in alternating runs of 65 s:
+
+| | p99 | Median of the seconds' p99 | Windows in which the host stole 40 ms or more |
+|---|---|---|---|
+| Before | 60 / 63 / 67 | 34 / 40 / 39 | 1 / 32 / 2 |
+| After | 90 / 49 / 45 | 41 / 31 / 24 | 62 / 0 / 1 |

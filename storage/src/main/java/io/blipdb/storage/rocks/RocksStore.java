@@ -15,8 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.rocksdb.Options;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -146,7 +146,8 @@ public final class RocksStore implements Store {
 
     /** Bypasses the memtable. */
     @Override
-    public void flushSortedBatches(Iterator<List<Mutation>> batches, RecoveryPoint recoveryPoint, BooleanSupplier pacer) {
+    public void flushSortedBatches(
+            Iterator<List<Mutation>> batches, RecoveryPoint recoveryPoint, BooleanSupplier pacer) {
         Path staging = directory.prepareStagingDirectory();
         Directories.createDirectories(staging);
         Path file = staging.resolve("flush.sst");
