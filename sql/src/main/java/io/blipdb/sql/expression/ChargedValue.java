@@ -12,6 +12,7 @@ public record ChargedValue(Expression source, Object producer) implements Evalua
     public static Expression chargeIfLarge(Expression source, Object producer) {
         SqlType type = source.type();
         if (Coercions.isLeaf(source)
+                || source instanceof CaseSelection
                 || source instanceof TemporalText
                 || !(type.isString() || type.kind() == TypeKind.JSON)) {
             return source;

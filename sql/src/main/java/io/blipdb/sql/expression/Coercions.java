@@ -28,8 +28,9 @@ public final class Coercions {
             // on.
             return new UserVariableValue(variable.name(), target);
         }
-        if (operand instanceof CaseSelection selection && source.isNumeric() && target.isString()) {
-            // The text of a number keeps the scale of its branch.
+        if (operand instanceof CaseSelection selection
+                && ((source.isNumeric() && target.isString()) || (source.isString() && target.isNumeric()))) {
+            // MySQL converts the selected branch directly, so a number keeps its scale and all its digits.
             return selection.convertResults(target);
         }
         if (operand instanceof TemporalText temporal && target.isNumeric()) {

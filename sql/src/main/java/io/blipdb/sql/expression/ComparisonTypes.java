@@ -51,7 +51,12 @@ final class ComparisonTypes {
         if (kind == TypeKind.TIME && other.type().isString()) {
             return SqlType.LONGTEXT.withCollation(other.type().collation());
         }
-        return SqlType.ofDateTime(SqlType.MAX_TEMPORAL_SCALE);
+        // Unless one side is a constant, MySQL casts a string to DATE, which drops its time of day.
+        boolean dropsTime = kind == TypeKind.DATE
+                && other.type().isString()
+                && !temporal.variability().isFixedInStatement()
+                && !other.variability().isFixedInStatement();
+        return dropsTime ? SqlType.DATE : SqlType.ofDateTime(SqlType.MAX_TEMPORAL_SCALE);
     }
 
     private static SqlType resolveNumeric(Expression first, Expression second) {

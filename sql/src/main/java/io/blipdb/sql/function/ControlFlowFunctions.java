@@ -53,11 +53,23 @@ public final class ControlFlowFunctions {
         Expression result = CachedValue.shareOperand(
                 call.get(0),
                 value -> Conditionals.createCase(
-                        List.of(Comparisons.create(ComparisonOperator.EQUAL, value, call.get(1))),
+                        List.of(Comparisons.create(
+                                ComparisonOperator.EQUAL,
+                                widenDate(value, call.get(1)),
+                                widenDate(call.get(1), value))),
                         List.of(Constant.NULL, value)));
         return result.type().isTemporal() || result.type().kind() == TypeKind.YEAR
                 ? Coercions.coerceTo(result, SqlType.ofVarchar(call.getDisplayLength(0)))
                 : result;
+    }
+
+    /** Unlike {@code =}, NULLIF keeps the time of day of a varying string that it compares with a DATE. */
+    private static Expression widenDate(Expression operand, Expression other) {
+        boolean isComparedWithText =
+                other.type().isString() && !other.variability().isFixedInStatement();
+        return operand.type().kind() == TypeKind.DATE && isComparedWithText
+                ? Coercions.coerceTo(operand, SqlType.DATETIME)
+                : operand;
     }
 
     private static Expression bindExtreme(Call call, int direction) {

@@ -77,6 +77,9 @@ public final class ComparisonOperands {
         if (other.type().kind() == TypeKind.TIME && operand.type().hasDate()) {
             return keepOwnType(operand, other);
         }
+        if (other.type().kind() == TypeKind.DATE && operand.type().isString()) {
+            return convertToDate(operand, other.type(), SqlType.ofDateTime(SqlType.MAX_TEMPORAL_SCALE), false);
+        }
         return other.type().hasDate() && isStringConstant(operand)
                 ? convertToDate(operand, other.type(), Coercions.getComparisonType(other, operand), false)
                 : operand;
@@ -89,7 +92,9 @@ public final class ComparisonOperands {
                         .apply(
                                 Operand.asValue(candidate),
                                 (value, context) -> Objects.requireNonNullElse(
-                                        TemporalConversions.toTime(value, candidate.type(), context),
+                                        value instanceof String text && TemporalParser.isDateTime(text)
+                                                ? null
+                                                : TemporalConversions.toTime(value, candidate.type(), context),
                                         Temporals.MAX_TIME.plusNanos(1)))
                 : candidate;
     }
