@@ -65,7 +65,7 @@ With the gap this short, the return of a member often costs the others more than
 up to 500 ms between machines, the most at a process's first heal. Stack samples of a stalled group thread showed mostly Netty's allocator zeroing
 new direct memory. A resident 32 MiB pool removed those samples. The worst member's figures were then 149, 222, 262, 49, 154 and 134 ms,
 against 393, 73 and 130 ms, which shows no clear gain. The catch-up and the returning origin's backlog still compete with live
-traffic on each link. This is open.
+traffic on each link. [Pacing the catch-up](overload.md) gained nothing.
 
 ## Not built
 

@@ -42,4 +42,4 @@ network without UDP behaves as before. A connection whose TCP is 4 MiB or 0.5 s 
 ## What remains
 
 With CUBIC at 30,000/s, TCP falls 4 MiB behind every 0.8 s, and each replacement of the connection can stall for 100 to 300 ms,
-because a handshake is not repaired. A heal can still cause the needless handover described above.
+because a handshake is not repaired. Loss has since been [told apart from congestion](overload.md).

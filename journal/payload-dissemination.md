@@ -54,7 +54,7 @@ The same two setups, at commit b0482db. The slowest message on the other members
 | 30% loss on two links from a member | 50, 51, 59, 57 |
 
 Offered 100,000 writesets/s, the five machines delivered about 58,000/s in both runs, with one and four handovers. Links then miss the
-silence timeout constantly, and members fall back to relays and fetches, so one member sent up to 165 MB/s. That overload case is open.
+silence timeout constantly, and members fall back to relays and fetches, so one member sent up to 165 MB/s. See [overload.md](overload.md).
 
 ## Chains and congested links
 
