@@ -116,7 +116,8 @@ The 1 GiB run had 70 safepoints of 40 to 90 ms. The wrong guess was the diagnost
 (commit `ce8ae05`, removed) gave 99 of them, at 3,114 a second and 891 MiB. Their cause is unknown.
 
 With `memory = "2GiB"` at 1,500 transactions a second, the resident size reached 1.44 GiB in seven minutes, and stayed between 1.38 and 1.50 GiB until the run ended
-after forty. The growth of 45 MiB a minute on larger nodes is therefore most likely the block cache filling, not a leak.
+after forty. With the smaller heap described below, native memory grew by 15 MiB a minute until the node reached 75% of its memory in minute 26, and one trim
+returned 277 MiB. The growth is therefore the block cache filling and then malloc's free pages, not a leak.
 
 ## What a collection costs
 

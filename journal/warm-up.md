@@ -60,6 +60,8 @@ transactions a second over the first 21 s of a closed loop.
 **None was adopted.** The cache doubles the first three seconds and then gains nothing: it holds profiles but no code, and the optimizing compiler still needs 20 s
 of CPU, against 24. It took 30 s to create. That time is spread over 1,800 methods, none above 3%.
 
+Cheaper [collections](tail-latency.md#what-a-collection-costs) did not shorten the start either: 2,361 / 2,320 / 1,901 against 2,302 / 2,290 / 1,943 for `c761dfd`.
+
 ## Blips
 
 A node that is cut off completes nothing, so it looked idle and resumed its warm-up just before its backlog arrived. `ActivityCounter` now counts an
