@@ -27,7 +27,7 @@ The alternatives below were rejected by reasoning, not built.
 - **A false guard takes no lock.** Falling back at once would queue every buyer of a sold-out event on the row lock.
   A plain certified read answers "no row matched".
 - **SERIALIZABLE only.** At READ COMMITTED, applications increment a parent row as a mutex, then count and insert. Their
-  reads are not certified, so commuting increments would oversell.
+  reads are not certified, so commuting increments would oversell. [update-locks.md](update-locks.md) lifts this for hot counters.
 - **No equality guards.** With `version = ?` one writer wins anyway. On the lock's queue the others see zero rows; as
   deltas they would get 1213.
 

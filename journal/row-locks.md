@@ -95,4 +95,38 @@ gaps of 76, 81 and 74 ms for a member and 73, 57 and 50 ms for the sequencer, wi
 5,031 acknowledged commits. A cut of the holder's links was tested only on the fake group.
 
 **Uncontended cost.** The lock manager was 2% of the event loops' samples in the ordinary on-sale, which locks each row three times.
-A repeated lock now takes no monitor. Capacity with and without locks has not been compared.
+A repeated lock now takes no monitor.
+
+Later work on the rate is in [lock-handoff.md](lock-handoff.md), and on other forms of a sale in [update-locks.md](update-locks.md).
+
+## Blips with a hot lock held
+
+Five processes in network namespaces on one 8-core VM, with open-loop arrivals from a temporary client. A transaction on the target node runs up to
+its COMMIT, and the node is then paused or isolated for 1.9 s. Each row has twelve blips: three of each fault, at the sequencer and at a member.
+Blip p99 covers 10 s after the blip. Every sale was verified.
+
+| Pattern | Buyers/s | Blip p99, ms | Commit gap, ms |
+|---|--:|--:|--:|
+| General admission | 2,000 | 8 to 15 | 6 to 42 |
+| Best available | 2,000 | 16 to 35 | 6 to 43 |
+| Lock and count | 120, of about 300 possible | 27 to 90 | 63 to 126 |
+| Chosen seat | 5,000 | 4 to 8 | 5 to 33 |
+| Foreign key | 2,000 | 7 to 9 | 6 to 38 |
+
+With a plain FIFO queue, four such blips of lock and count had gaps of 124 to 203 ms. The likely cause is the returning node, whose 32 waiting buyers
+queue consecutively. A node now passes the lock on after eight grants. Promoting only one other waiter after such a run was tried in a
+test, and left the other nodes one grant in nine.
+
+## Uncontended capacity
+
+A temporary switch disabled row locks, update locks and deltas in a running cluster, alternating every few seconds. Five nodes and a closed-loop client
+shared one 8-core VM. Each cell is the mean of a third of the intervals.
+
+| Workload | With, per second | Without | Loss |
+|---|--:|--:|--:|
+| On-sale, which has no deltas | 4,938 / 5,020 / 5,117 | 5,009 / 5,205 / 5,196 | 2.0 ± 1.0% |
+| The same, in a run whose load ended early | 3,339 / 3,324 | 3,342 / 3,332 | 0.2% |
+| An increment of one of 120,000 rows and an insert; the load ended early | 10,308 / 10,283 | 10,985 / 10,699 | 5.0% |
+| The same, in a noisy run | 7,980 / 9,051 / 7,756 | 8,901 / 8,056 / 7,969 | 0 ± 3.6% |
+
+Every node reads the row of a delta to evaluate it, so a workload of nothing but uncontended increments is near the limit of 5%.
