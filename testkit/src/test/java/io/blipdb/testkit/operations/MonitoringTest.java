@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -81,9 +82,9 @@ class MonitoringTest {
                     () -> executeSql(holder, "SHOW PROCESSLIST").contains(slowStatement));
             executeSql(holder, "DO RELEASE_LOCK('slow')");
             waiting.get();
-
-            repeatUntilLoggedAsSlow(waiter, slowStatement, slowStatement);
         }
+
+        repeatUntilLoggedAsSlow(slowStatement, slowStatement);
     }
 
     @Test
@@ -93,10 +94,7 @@ class MonitoringTest {
         executeSql(node, "CREATE TABLE shop.cards (number VARCHAR(20) PRIMARY KEY)");
         executeSql(node, "INSERT INTO shop.cards VALUES ('" + secret + "')");
         executeSql(node, "SET GLOBAL slow_query_log = ON");
-        try (Connection connection = Operator.openConnection(node)) {
-            repeatUntilLoggedAsSlow(
-                    connection, "CREATE USER IF NOT EXISTS clerk IDENTIFIED BY '" + secret + "'", "<redacted>");
-        }
+        repeatUntilLoggedAsSlow("CREATE USER IF NOT EXISTS clerk IDENTIFIED BY '" + secret + "'", "<redacted>");
 
         StringBuilder output = new StringBuilder(Files.readString(node.getLogFile()));
         for (String path : List.of("/", "/ready", "/metrics", "/status", "/history")) {
@@ -183,15 +181,20 @@ class MonitoringTest {
         }
     }
 
-    /** Repeats {@code sql}, because the log takes one slow statement a second. */
-    private static void repeatUntilLoggedAsSlow(Connection connection, String sql, String expectedText)
-            throws Exception {
-        executeSql(connection, "SET long_query_time = 0");
-        waitUntil("the statement is logged", () -> {
-            executeSql(connection, sql);
-            return Files.readAllLines(node.getLogFile()).stream()
-                    .anyMatch(line -> line.contains("Slow statement") && line.endsWith(expectedText));
-        });
+    /**
+     * Repeats {@code sql}, because the log takes one slow statement a second. Without {@code useLocalSessionState}, the
+     * driver would send a query of its own before each write, and that query would nearly always be the one logged.
+     */
+    private static void repeatUntilLoggedAsSlow(String sql, String expectedText) throws Exception {
+        String url = "jdbc:mysql://" + node.getMember().getSqlAddress() + "/?useLocalSessionState=true";
+        try (Connection connection = DriverManager.getConnection(url, "root", Operator.ROOT_PASSWORD)) {
+            executeSql(connection, "SET long_query_time = 0");
+            waitUntil("the statement is logged", () -> {
+                executeSql(connection, sql);
+                return Files.readAllLines(node.getLogFile()).stream()
+                        .anyMatch(line -> line.contains("Slow statement") && line.endsWith(expectedText));
+            });
+        }
     }
 
     private static void pauseQuorumForEightSeconds() throws Exception {
