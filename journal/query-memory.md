@@ -46,3 +46,38 @@ transaction could not see the table, and a crash would leave it behind. The rows
 keyspace ids that no stored table has, and a wrapper of the transaction routes by keyspace. Planner and executors are unchanged.
 The price is that a temporary table must fit in memory and that the planner takes it for empty. Joins of two such tables of 50,000 rows
 took 0.1 s, with or without an index.
+
+## One statement paused the node
+
+When the heap is full, ZGC stalls every thread that allocates. A 144 MB sort had once paused a node with a 600 MiB heap for 5.5 s on a
+loaded machine. That length did not recur on a quiet 4-core VM, but shorter pauses did, for two reasons.
+
+- The accounts were too low. A decimal was charged 40 bytes and kept a `BigInteger` besides, and a datetime is three objects.
+  Decimals are now compact and the sizes are corrected. A window partition, which could not spill, now does.
+- Even within its budget, a statement can allocate faster than the collector frees. Long statements now wait while the heap is over
+  80% full, at most 20 ms per 1,000 rows.
+
+The table has the worst latency, in ms, of three connections that sent `SELECT 1`, a read and a write every 5 ms during one statement on
+three million rows. The changes were measured only together.
+
+| Statement, 600 MiB heap | Before, two runs | After, two runs |
+|---|---|---|
+| Sort of whole rows | 113, 370 | 27, 21 |
+| `GROUP BY` | 31, 232 | 17, 23 |
+| `COUNT(DISTINCT)` | 175, 440 | 13, 18 |
+| Hash join | 122, 151 | 25, 17 |
+| Window with one partition, which ends in error 1038 | 1,109, 2,488 | 23, 27 |
+| The same with 1,800 MiB, which succeeds | 1,805 | 62, 100 |
+
+## Large transactions
+
+Transactions had a third of the heap, and a commit held its writes three times. The second of two transactions of 128 MiB therefore ended
+a node with a 600 MiB heap, in each of three runs. Now there are two copies at most: the writeset is encoded into an array of its exact
+size, and the origin applies its own payload instead of assembling the fragments. An oversized write buffer drains without pacing.
+
+A member can hold one unfinished message of every origin, so the limit of one writeset also falls with the cluster's size. That node now
+refuses more than 100 MiB with error 1197.
+
+Two delays remain. Commits that follow a large writeset wait until it is applied: with a heap of 1,800 MiB, up to 765 ms for 128 MiB and
+738 ms for 600,000 rows. And a transaction of many small rows near the limit of a small heap still causes allocation stalls: 600,000 rows
+with 600 MiB delayed `SELECT 1` by 835 ms and a write by 2.3 s, and an update of 400,000 rows did about the same.

@@ -111,3 +111,14 @@ The first run in the 4 GiB cgroup gave RocksDB 40% and the heap 45%. Native memo
 process thrashed. RocksDB now gets 25%. The repeated run, which also had `MALLOC_ARENA_MAX=2`, peaked at 2,928 MiB. That variable saved 174 MiB on a 2 GiB node, but
 the run with it had a write stall of 7.7 s and slower reads, so it is not set; a node [trims malloc's free pages](recovery.md) instead. With 2 GiB,
 smaller buffers double the cost of compaction, and peak load is not held reliably.
+
+## A bulk load took nodes out of the primary component
+
+Three 4-core VMs with Zstandard were loading 55,000 bookings a second. After about 11 GB, two of them applied nothing for 10 s, left the
+primary component and failed their clients. RocksDB's slowdown at 40 files of level 0 counts only memtable writes, so it did not delay
+ingested files, and its stop at 44 lasted until a whole compaction had ended.
+
+The store now delays the applier itself: 64 MB/s at 40 files, and half of that for every two more. The same machines then loaded 20.2 GB in
+under eight minutes without a view change or an error (one run each). Throughput is not the cost, but latency still is: a throttled member
+falls behind a quorum that is not, and the slowest `INSERT` on such a member took 84 s. Shorter compactions of level 0, as with more
+subcompactions, were not tried.
