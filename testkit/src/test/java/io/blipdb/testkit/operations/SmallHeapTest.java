@@ -1,5 +1,6 @@
 package io.blipdb.testkit.operations;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +13,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 class SmallHeapTest {
     /** A sixth of the heap, in rows of 100,000 bytes, is 1,048 rows. */
     private static final int ADMITTED_ROW_COUNT = 1000;
+
+    private static final int ROWS_PER_INSERT = 20;
 
     @Test
     @Timeout(300)
@@ -47,8 +51,10 @@ class SmallHeapTest {
     }
 
     private static void insertRows(Statement statement, int firstId, int endId) throws SQLException {
-        for (int id = firstId; id < endId; id++) {
-            statement.execute("INSERT INTO document VALUES (" + id + ", REPEAT('x', 100000))");
+        for (int id = firstId; id < endId; id += ROWS_PER_INSERT) {
+            statement.execute(IntStream.range(id, id + ROWS_PER_INSERT)
+                    .mapToObj(rowId -> "(" + rowId + ", REPEAT('x', 100000))")
+                    .collect(joining(",", "INSERT INTO document VALUES ", "")));
         }
     }
 }
