@@ -47,7 +47,44 @@ The times include verification, which now runs on each file as it arrives; that 
 | A, read-ahead and 6 MiB | 200 | 334, 387 | 55% | 17, 34 |
 
 The short runs favored read-ahead and 6 MiB (`46c1bef`), but whole copies then doubled the p99 or worse, so that commit was reverted.
-**The 70% target is met on the slow link and missed on the fast one.** The worst second of a 4 MiB copy had a p99 of 477 ms.
+That met the 70% target on the slow link and missed it on the fast one. The worst second of a 4 MiB copy had a p99 of 477 ms.
+
+## What bound the fast link
+
+Each part was measured alone, on three new VMs.
+
+| Part | Result |
+|---|---|
+| Raw streams, with or without 240 MiB/s of writes on the joiner | 326 to 399 MiB/s |
+| Writing 3 GiB with `O_DIRECT` | 790 to 2,500 MB/s, by block size |
+| The same through the page cache, with fsync | **220 to 241 MB/s** |
+| That again, into the pages just freed | 1,100 to 1,800 MB/s |
+
+So neither the link nor the disk bound, but the first use of a page, which the host has to back. The joiner now evicts each verified file
+with `posix_fadvise`, so that the next one reuses its pages, and writes on a worker behind a 32 MiB queue. The donor copies a chunk fewer
+times, and the default `snapshot_rate` is 1 GiB/s. `O_DIRECT` was not built: verification would read each file back from the disk.
+
+The load is again 1,000 writes/s, but now half on each serving node, with 200 connections each. The p99 is that of all writes in the
+interval, against the idle time around it. The donor runs the new code and the rate limit is 1 GiB/s in every row.
+
+| Joiner, in order of the runs | MiB/s | Raw before, after | Share of their mean | p99 idle, during |
+|---|--:|---|--:|---|
+| New | 276 | none, 366 | 75% | 20, 31 |
+| Old | 180 | 366, 329 | 52% | 19, 48 |
+| New | 315 | 329, 340 | 94% | 14, 35 |
+| New | 266 | 340, 286 | 85% | 29, 41 |
+
+**The rate meets the target, but the p99 more than doubled in one run of three**, and in two by the median second of the donor's clients (13 to 30
+and 15 to 39). The other machine was a slower donor. From it the old joiner got 169 and 191 MiB/s (45 and 60%) and the new one 235 (70%), and
+14 s runs in a slow period of that machine got 167 to 259 against a raw 320.
+
+| Also tried, from the slower donor | Result |
+|---|---|
+| No eviction, with 2 MiB in flight | 221 MiB/s, against 189 and 237 with it: within the noise. But the write queue was full for up to 29% of the time, against never, so the disk path was at its limit. The worker and the donor's copies were not measured by themselves. |
+| A delay-based window from 2 MiB (`df870588`, removed) | It stayed at its minimum, because scheduling delays exceed the round trip: 53 and 64% of the link, with the p99 still 1.6 to 2 times. |
+| 8 or 12 connections; 8 MiB in flight | No gain; 7% faster with a higher p99. |
+| Blaming the donor's disk reads for the p99 | Wrong: reading 240 MiB/s alone changed it by at most 5 ms. Raw streams raise it 2 to 5 times, and at 120 MiB/s from 30 to 50 ms. |
+| All load on the donor | Its cores were 85% busy, and the p99 tripled. With the benchmark's default 66 connections the client's queue then grew to 16 s. |
 
 ## A donor that restarts
 
@@ -59,3 +96,7 @@ The short runs favored read-ahead and 6 MiB (`46c1bef`), but whole copies then d
 A name and size are no identity, since file numbers recur after a crash or a rebuild. The fingerprint hashes a table file's last 64 KiB,
 which contain the id of the session that wrote it. The joiner waits for its donor about as long as receiving the same bytes again
 would take. With `46c1bef`, a donor was killed under load for 20 s, and the copy resumed with 10,314 of 17,401 MiB.
+
+Two cases still discarded everything: a restarted joiner took whichever peer came into contact first, and a failed write on the joiner was
+blamed on the donor. With both fixed, one copy of 17,975 MiB, without load, went through a full disk on the joiner at 3,452 MiB, and a kill of
+both sides at 11,376 MiB with the joiner back first. It kept those bytes each time, and `verify` found the replicas identical.
