@@ -29,3 +29,21 @@ Link reports, requests for payloads, fetches, resends and pauses of the group th
 | The highest id became the sequencer even while it served the backlog of its own blip. | Members that were recently behind or paused go last. | Not measured. |
 
 All runs used BBR. The repair's new start, which mirrors 16 KiB until it sees a gap, has not been measured with CUBIC.
+
+## The on-sale, before and after
+
+**These changes gave no measurable gain in blip p99.** Five nodes and the client shared one 8-core VM at 2,200/s, which lost about one core to
+its host and saturated near 3,000/s. Each run had five blips of 1.9 s on the sequencer, in this order. The builds alternated, and the newer one has
+many unrelated changes.
+
+| Blip p99, ms | `c761dfd` | After |
+|---|---|---|
+| Worst 100 ms of the second before the first blip | 162, 264, 129 | 377, 289, 352 |
+| One-way cut | 161, 195, 124 | 980, 345, 631 |
+| Lossy links | 214, 129, 82 | 92, 126, 182 |
+| Chain | 169, 141, 159 | 114, 201, 282 |
+| Inbound cut | 134, 79, 82 | 104, 70, 126 |
+| Flapping links | 93, 68, 83 | 124, 101, 73 |
+
+The first blip was worse in all three runs, and so was the time before it, while the nodes were still compiling. The runs do not separate the
+fault from its position, and the cause is not known.
