@@ -107,8 +107,8 @@ TIMESTAMP value is `DATETIME` instead of `TIMESTAMP`.
 
 ## The operand matrix
 
-The enumeration of operand types is now `operands.grammar`: 49,400 expressions over six rows, and 1,530 filters that BlipDB answers through
-indexes. Sixteen expressions share a query, and are sent singly only if it fails or differs, so the test takes 15 s.
+The enumeration of operand types is now `operands.grammar`: 51,357 expressions over six rows, and 1,530 filters that BlipDB answers through
+indexes. Sixteen expressions share a query, and are sent singly only if it fails or differs, so the test takes 12 to 15 s.
 A first version of 43,990 cases had 1,134 differences. A few rules explain most:
 
 - A constant that is compared with a YEAR or temporal column is first stored in the column's type. If it does not fit, MySQL compares the column's
@@ -119,7 +119,7 @@ A first version of 43,990 cases had 1,134 differences. A few rules explain most:
 - A comparison rounds to the larger scale if both operands have one. `price = 19.99` was false for a FLOAT(10,2), the worst wrong answer found,
   and no grammar had such a column.
 
-408 expressions are excluded by template, and 138 of them differ. In 55, MySQL's `NULLIF(constant, column)` returns the converted constant, such as
+410 expressions are excluded by template, and 132 of them differ. In 55, MySQL's `NULLIF(constant, column)` returns the converted constant, such as
 719407022080 for `'10:30:00'`. Most others are cases in which MySQL contradicts itself, or differ only in the type of a NULL. They are listed in
 `docs/compatibility.md` and not refused: the same forms are right for other values.
 
@@ -128,8 +128,14 @@ A first version of 43,990 cases had 1,134 differences. A few rules explain most:
 The statements of MariaDB's regression scripts (Debian's `mariadb-test-data`, 277 files, 37,748 statements) were sent to MySQL 8.4 and BlipDB by a script
 that is not in the repository. People had chosen these cases, and they found what the grammars could not: the FLOAT comparison,
 `true` instead of 1 for `JSON_ARRAY(IF(c, TRUE, FALSE))`, a `UNION` of two ENUM types that kept the members of the first, and an `ALTER TABLE` that
-renumbered the id 0 under `NO_AUTO_VALUE_ON_ZERO`, as in every export of phpMyAdmin that has such a row. Several hundred statements still differ, mostly
-through extreme literals, defects of MySQL or an earlier refused statement. A sample of each file's differences was read, not all.
+renumbered the id 0 under `NO_AUTO_VALUE_ON_ZERO`, as in every export of phpMyAdmin that has such a row. BlipDB refuses 392 statements that MySQL accepts, accepts 260 that it
+refuses, and gives another error code for 320. Another 336 results differ, mostly through extreme literals, defects of MySQL or an earlier refused statement. A sample of each file's differences was read, not all.
+
+### Unseen seeds
+
+Of 150 short seeds from 44000 (1,528 test cases), two differed and are fixed: a varying string is cast to DATE for a comparison, and the selected
+branch of `IF` is converted directly. A run from 45000 was stopped after 1,055 test cases. Two differed, and both have the form of a documented
+defect of MySQL, but were not reduced: a row comparison above an outer join (45070), and a TIME parameter rounded by the index of a derived table (45051).
 
 ### Wrong guesses
 
