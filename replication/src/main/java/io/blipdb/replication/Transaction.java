@@ -129,6 +129,9 @@ public interface Transaction extends AutoCloseable {
     /** Like {@link #requireUnchanged(byte[])} for some columns. It never fails a writer that commits later. */
     void requireUnchanged(byte[] key, long columnMask);
 
+    /** Records a plain read of {@code key}, whose value the caller has cached, as the isolation level requires. No I/O. */
+    void recordPlainRead(byte[] key);
+
     /**
      * Writes {@code key} without a lock and in conflict with nothing. It is for backfill into a keyspace that no
      * statement reads yet; the caller certifies the source of the value with {@link #requireUnchanged}.

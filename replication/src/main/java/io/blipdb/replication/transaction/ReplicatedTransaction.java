@@ -226,6 +226,14 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     }
 
     @Override
+    public void recordPlainRead(byte[] key) {
+        AccessKind kind = getAccessKind(LockMode.PLAIN);
+        if (kind != null) {
+            getData().recordRead(Access.ofKey(kind, key, ColumnMask.ALL));
+        }
+    }
+
+    @Override
     public void put(byte[] key, byte[] value, long changedColumnMask) {
         getData().addWrite(lockForWrite(key, changedColumnMask), value, null);
     }

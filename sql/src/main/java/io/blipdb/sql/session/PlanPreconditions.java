@@ -1,6 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
@@ -22,8 +21,9 @@ final class PlanPreconditions {
         if (plan.changesData()) {
             checkWritable(state, account);
         }
-        if (transaction != null) {
-            certifyDescriptors(plan, state, transaction);
+        if (transaction != null
+                && (plan.changesData() || !state.getTransaction().isAutocommitted())) {
+            recordDescriptorReads(plan, transaction);
         }
     }
 
@@ -40,12 +40,16 @@ final class PlanPreconditions {
         }
     }
 
-    /** RENAME TABLE and ALTER VIEW change what a name denotes without writing any row that was read through it. ALTER TABLE moves rows to keys that earlier locks do not cover. */
-    private static void certifyDescriptors(Plan plan, SessionState state, Transaction transaction) {
-        boolean mayWrite = plan.changesData() || !state.getTransaction().isAutocommitted();
-        if (mayWrite && (plan.hasLockingRead() || transaction.getIsolationLevel() == IsolationLevel.SERIALIZABLE)) {
-            for (byte[] key : plan.descriptorKeys()) {
+    /**
+     * RENAME TABLE, TRUNCATE, ALTER TABLE and ALTER VIEW change what a name denotes without a conflict on any row that
+     * was read or locked through it. The descriptor supplies that conflict, to a commit and to a snapshot advance.
+     */
+    private static void recordDescriptorReads(Plan plan, Transaction transaction) {
+        for (byte[] key : plan.descriptorKeys()) {
+            if (plan.hasLockingRead()) {
                 transaction.requireUnchanged(key);
+            } else {
+                transaction.recordPlainRead(key);
             }
         }
     }

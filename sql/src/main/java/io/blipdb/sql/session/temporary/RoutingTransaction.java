@@ -122,6 +122,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public void recordPlainRead(byte[] key) {
+        replicated.recordPlainRead(key);
+    }
+
+    @Override
     public void putUncertified(byte[] key, byte[] value) {
         replicated.putUncertified(key, value);
     }

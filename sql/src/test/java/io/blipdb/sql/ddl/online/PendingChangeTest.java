@@ -59,6 +59,23 @@ class PendingChangeTest {
         assertThat(client.getErrorNumber("COMMIT")).isEqualTo(1213);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"TRUNCATE t", "ALTER TABLE t MODIFY b VARCHAR(9); UPDATE t SET a = 9"})
+    void repeatableReadSnapshotCannotAdvancePastTheReplacementOfATableThatItRead(String replacement) {
+        client.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; BEGIN; SELECT a FROM t");
+        database.connect().execute(replacement + "; INSERT INTO parent VALUES (4)");
+        assertThat(client.getErrorNumber("SELECT id FROM parent WHERE id = 4 FOR UPDATE"))
+                .isEqualTo(1213);
+    }
+
+    @Test
+    void repeatableReadTransactionCommitsAfterTheCopyOfATableThatItOnlyRead() {
+        client.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; BEGIN; SELECT a FROM t");
+        database.connect().execute("ALTER TABLE t MODIFY b VARCHAR(9)");
+        client.execute("INSERT INTO parent VALUES (4); COMMIT");
+        assertThat(client.query("SELECT id FROM parent")).hasSize(4);
+    }
+
     @Test
     void cancellationCommitsAlthoughAClientWritesTheIndexDuringEveryAttempt() {
         PausedChange change = new PausedChange(database, "CREATE INDEX i ON t (a)");
