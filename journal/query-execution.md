@@ -131,7 +131,8 @@ subquery, and `ALL` or `ANY` under two negations. The last reproduces on MySQL a
 
 ## Statements that nobody had tuned for
 
-`bench statements` has 64 cases. One node (`memory = "8GiB"`) and MySQL 8.4 (2 GB buffer pool, no binary log) ran alternately on a
+[access-paths.md](access-paths.md) has the later results.
+`bench statements` had 64 cases. One node (`memory = "8GiB"`) and MySQL 8.4 (2 GB buffer pool, no binary log) ran alternately on a
 machine with a load average of 30 to 85. All answers were equal. These cases exceeded 2x in either of two runs on 1,000,000 rows.
 The causes are read from the planner and the store, not profiled.
 
