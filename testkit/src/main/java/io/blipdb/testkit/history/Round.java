@@ -31,6 +31,9 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Round implements AutoCloseable {
     private static final Duration BUSY_THINK_TIME = Duration.ofMillis(2);
 
+    /** Sends requests during a lag that is too short for its node to notice. */
+    private static final Duration MODERATE_THINK_TIME = Duration.ofMillis(100);
+
     /** A busy client blocks as soon as a fault starts. These send requests to a node that is already behind. */
     private static final ImmutableList<Duration> IDLE_THINK_TIMES =
             ImmutableList.of(Duration.ofSeconds(4), Duration.ofSeconds(15));
@@ -59,8 +62,10 @@ final class Round implements AutoCloseable {
     /** Starts, for each workload and node, the idle clients and {@code busyClientCount} busy ones. */
     void startClients(int nodeCount, int busyClientCount, SplittableRandom random) {
         workloads.forEach((type, workload) -> {
-            List<Duration> busyThinkTimes =
-                    Collections.nCopies(type == WorkloadType.SCHEMA_CHANGE ? 0 : busyClientCount, BUSY_THINK_TIME);
+            Iterable<Duration> busyThinkTimes = type == WorkloadType.SCHEMA_CHANGE
+                    ? List.of()
+                    : Iterables.concat(
+                            Collections.nCopies(busyClientCount, BUSY_THINK_TIME), List.of(MODERATE_THINK_TIME));
             for (Duration thinkTime : Iterables.concat(busyThinkTimes, IDLE_THINK_TIMES)) {
                 for (int nodeIndex = 0; nodeIndex < nodeCount; nodeIndex++) {
                     Client client = new Client(workload, connections, nodeIndex, thinkTime, random.split());

@@ -83,12 +83,27 @@ public final class ListAppendChecker {
     private void checkReads(Operation reader) {
         for (int index = 0; index < reader.events().size(); index++) {
             if (reader.events().get(index) instanceof Event.Read read) {
-                List<Integer> ownElements = getRetainedAppends(reader.events().subList(0, index)).stream()
-                        .filter(append -> append.key() == read.key())
-                        .map(Event.Append::element)
-                        .toList();
-                checkRead(reader, read, ownElements);
+                checkRead(reader, read, getOwnElements(reader, index, read.key()));
+            } else if (reader.events().get(index) instanceof Event.LengthRead read) {
+                checkLength(
+                        reader, read, getOwnElements(reader, index, read.key()).size());
             }
+        }
+    }
+
+    private static List<Integer> getOwnElements(Operation reader, int eventIndex, int key) {
+        return getRetainedAppends(reader.events().subList(0, eventIndex)).stream()
+                .filter(append -> append.key() == key)
+                .map(Event.Append::element)
+                .toList();
+    }
+
+    private void checkLength(Operation reader, Event.LengthRead read, int ownElementCount) {
+        int version = read.length() - ownElementCount;
+        if (version < 0 || version > finalLists.get(read.key()).size()) {
+            violations.add(Kind.INVALID_READ, "%s matches no version of its list in %s".formatted(read, reader));
+        } else {
+            addReadOrder(reader, read.key(), version);
         }
     }
 
@@ -104,13 +119,18 @@ public final class ListAppendChecker {
                     "%s is not a prefix of %s followed by %s in %s".formatted(read, finalList, ownElements, reader));
             return;
         }
+        addReadOrder(reader, read.key(), version);
+    }
+
+    private void addReadOrder(Operation reader, int key, int version) {
+        List<Integer> finalList = finalLists.get(key);
         Operation previous = version > 0 ? writers.get(finalList.get(version - 1)) : null;
         if (previous != null) {
-            graph.addDependency(previous, reader, read.key());
+            graph.addDependency(previous, reader, key);
         }
         Operation next = version < finalList.size() ? writers.get(finalList.get(version)) : null;
         if (next != null) {
-            graph.addAntiDependency(reader, next, read.key());
+            graph.addAntiDependency(reader, next, key);
         }
     }
 }

@@ -12,6 +12,9 @@ public sealed interface Event {
 
     record Read(int key, List<Integer> elements) implements Event {}
 
+    /** A read that returned only the number of elements in the list at {@code key}. */
+    record LengthRead(int key, int length) implements Event {}
+
     /** Adds {@code element}, which is unique in the history, to the list at {@code key}. */
     record Append(int key, int element) implements Event {}
 

@@ -40,12 +40,16 @@ public final class Session {
         }
     }
 
-    /** Does not request SERIALIZABLE, because that is promised to be the default. */
-    public void beginTransaction(Isolation isolation) throws SQLException {
-        inTransaction = true;
+    /** Applies to the next transaction. Does not request SERIALIZABLE, because that is promised to be the default. */
+    public void setIsolation(Isolation isolation) throws SQLException {
         if (isolation != Isolation.SERIALIZABLE) {
             executeSql("SET TRANSACTION ISOLATION LEVEL " + isolation.toSql());
         }
+    }
+
+    public void beginTransaction(Isolation isolation) throws SQLException {
+        inTransaction = true;
+        setIsolation(isolation);
         executeSql("BEGIN");
     }
 

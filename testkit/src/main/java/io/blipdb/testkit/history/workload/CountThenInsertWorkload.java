@@ -13,11 +13,14 @@ import java.util.random.RandomGenerator;
 
 /**
  * Counts a venue's admissions and inserts one more if there is capacity. Buyers first lock the venue's row, at any
- * isolation level, except for every third venue, which relies on SERIALIZABLE alone. No two may see the same count.
+ * isolation level, except for every third venue, which relies on SERIALIZABLE alone, in a transaction or in one statement. No two may see the same count.
  */
 final class CountThenInsertWorkload implements Workload {
     private static final int VENUE_COUNT = 2000;
-    private static final int CAPACITY = 10;
+    private static final int SMALL_CAPACITY = 10;
+
+    /** Large enough that a server gains by deriving a count from an earlier one. */
+    private static final int LARGE_CAPACITY = 100;
 
     private final AtomicInteger currentVenue = new AtomicInteger();
 
@@ -43,7 +46,12 @@ final class CountThenInsertWorkload implements Workload {
     @Override
     public void runOperation(Session session, RandomGenerator random) throws SQLException {
         int venue = currentVenue.get();
+        int capacity = venue % 4 == 3 ? LARGE_CAPACITY : SMALL_CAPACITY;
         if (venue % 3 == 0) {
+            if (random.nextInt(3) == 0) {
+                admitInOneStatement(session, venue, capacity);
+                return;
+            }
             session.beginTransaction(Isolation.SERIALIZABLE);
         } else {
             session.beginTransaction(Isolation.chooseLevel(random));
@@ -51,7 +59,7 @@ final class CountThenInsertWorkload implements Workload {
         }
         long admissionCount = session.executeSql("SELECT COUNT(*) FROM admissions WHERE venue_id = ?", venue)
                 .getNumber();
-        if (admissionCount < CAPACITY) {
+        if (admissionCount < capacity) {
             session.executeSql(
                     "INSERT INTO admissions (id, venue_id, observed) VALUES (?, ?, ?)",
                     session.getOperationId(),
@@ -69,5 +77,16 @@ final class CountThenInsertWorkload implements Workload {
             throws SQLException {
         OutcomeChecker.checkRows(
                 history, connection.executeSql("SELECT id FROM admissions").rows(), violations);
+    }
+
+    private static void admitInOneStatement(Session session, int venue, int capacity) throws SQLException {
+        String sql = "INSERT INTO admissions (id, venue_id, observed)"
+                + " SELECT ?, ?, COUNT(*) FROM admissions WHERE venue_id = ? HAVING COUNT(*) < ?";
+        session.expectRow(session.getOperationId());
+        if (session.executeSql(sql, session.getOperationId(), venue, venue, capacity)
+                        .rowCount()
+                == 0) {
+            session.clearExpectedRows();
+        }
     }
 }

@@ -1,6 +1,5 @@
 package io.blipdb.testkit.history.workload;
 
-import io.blipdb.testkit.history.client.Operation;
 import io.blipdb.testkit.history.client.Session;
 import io.blipdb.testkit.history.client.SqlConnection.Reply;
 import java.sql.SQLException;
@@ -14,8 +13,7 @@ import java.util.stream.IntStream;
 
 /**
  * Takes rows through insert, two updates and delete, each step on any node, while all nodes probe them. A probe must
- * see a step between the last one acknowledged before it began and the last one sent before it ended. The probes
- * include statements that write nothing and answer only with a row count or a duplicate key.
+ * see a step between the last one acknowledged before it began and the last one sent before it ended.
  */
 final class FreshReadWorkload implements Workload {
     private static final int ITEM_COUNT = 4;
@@ -29,8 +27,12 @@ final class FreshReadWorkload implements Workload {
     @Override
     public List<String> getSchema() {
         return List.of(
-                "CREATE TABLE items (id BIGINT PRIMARY KEY, code BIGINT NOT NULL UNIQUE, version BIGINT NOT NULL DEFAULT 0, KEY (version))",
-                "INSERT INTO items VALUES (0, 0, 0)");
+                "CREATE TABLE items (id BIGINT PRIMARY KEY, code BIGINT NOT NULL UNIQUE, version BIGINT NOT NULL DEFAULT 0,"
+                        + " counter BIGINT NOT NULL DEFAULT 0, KEY (version))",
+                "CREATE TABLE item_copies (id BIGINT PRIMARY KEY, version BIGINT NOT NULL)",
+                "CREATE TABLE item_references (id BIGINT PRIMARY KEY, item_id BIGINT NOT NULL,"
+                        + " FOREIGN KEY (item_id) REFERENCES items (id) ON DELETE CASCADE)",
+                "INSERT INTO items VALUES (0, 0, 0, 0)");
     }
 
     @Override
@@ -55,7 +57,9 @@ final class FreshReadWorkload implements Workload {
                 items.remove(itemIndex, item);
             }
         }
-        IntPredicate matchesVersion = probeItem(session, item.id, Math.clamp(firstStep, 1, DELETE_STEP - 1), random);
+        IntPredicate matchesVersion = new ItemProbe(
+                        session, item.id, Math.clamp(firstStep - random.nextInt(2), 1, DELETE_STEP - 1), random)
+                .probeItem();
         int lastStep = item.sentStep.get();
         session.checkAnswer(
                 IntStream.rangeClosed(firstStep, lastStep)
@@ -66,54 +70,20 @@ final class FreshReadWorkload implements Workload {
 
     private static Reply executeStep(Session session, long id, int step) throws SQLException {
         return switch (step) {
-            case 1 -> session.executeSql("INSERT INTO items (id, code, version) VALUES (?, ?, 1)", id, id);
+            case 1 ->
+                session.executeSql(
+                        "INSERT INTO items (id, code, version, counter) VALUES (?, ?, 1, ?)",
+                        id,
+                        id,
+                        ItemProbe.getInitialCounter(step));
             case DELETE_STEP -> session.executeSql("DELETE FROM items WHERE id = ? AND version = ?", id, step - 1);
             default ->
-                session.executeSql("UPDATE items SET version = ? WHERE id = ? AND version = ?", step, id, step - 1);
+                session.executeSql(
+                        "UPDATE items SET version = ?, counter = ? WHERE id = ? AND version = ?",
+                        step,
+                        ItemProbe.getInitialCounter(step),
+                        id,
+                        step - 1);
         };
-    }
-
-    /** Returns which versions of the row agree with the answer to a random probe. Version 0 is an absent row. */
-    private static IntPredicate probeItem(Session session, long id, int probedVersion, RandomGenerator random)
-            throws SQLException {
-        return switch (random.nextInt(6)) {
-            case 0 -> {
-                boolean present = isDuplicateKey(session, id);
-                yield version -> (version != 0) == present;
-            }
-            case 1 -> {
-                Reply reply = session.executeSql(
-                        "UPDATE items SET version = version WHERE id = ? AND version = ?", id, probedVersion);
-                yield version -> reply.rowCount() == (version == probedVersion ? 1 : 0);
-            }
-            case 2 -> {
-                Reply reply = session.executeSql(
-                        "SELECT id FROM items WHERE version = ? AND id >= ? ORDER BY id LIMIT 1", probedVersion, id);
-                yield version -> (reply.getNumber() == id) == (version == probedVersion);
-            }
-            default -> {
-                String sql = Workload.chooseOption(
-                        random,
-                        "SELECT version FROM items WHERE id = ?",
-                        "SELECT version FROM items WHERE code = ?",
-                        "SELECT b.version FROM items a JOIN items b ON b.id = a.version + ? WHERE a.id = 0");
-                Reply reply = session.executeSql(sql, id);
-                yield version -> version == reply.getNumber();
-            }
-        };
-    }
-
-    /** Row 0 always exists, so the INSERT always fails, and its message names the first row that was a duplicate. */
-    private static boolean isDuplicateKey(Session session, long id) throws SQLException {
-        try {
-            session.executeSql("INSERT INTO items (id, code) VALUES (?, ?), (0, 0)", id, id);
-            session.checkAnswer(false, "a duplicate of row 0 was accepted");
-            return false;
-        } catch (SQLException failure) {
-            if (failure.getErrorCode() != Operation.DUPLICATE_KEY) {
-                throw failure;
-            }
-            return String.valueOf(failure.getMessage()).contains("'" + id + "'");
-        }
     }
 }

@@ -18,8 +18,11 @@ import java.util.random.RandomGenerator;
 final class GuardedCounterWorkload implements Workload {
     private static final int EVENT_COUNT = 1000;
     private static final int STOCK = 40;
-    private static final String DECREMENT =
-            "UPDATE events SET remaining = remaining - ? WHERE id = ? AND remaining >= ?";
+    private static final String[] DECREMENTS = {
+        "UPDATE events SET remaining = remaining - ? WHERE id = ? AND remaining >= ?",
+        "UPDATE events SET remaining = COALESCE(remaining, 0) - ? WHERE id = ? AND remaining >= ? LIMIT 1",
+        "UPDATE events SET remaining = GREATEST(remaining - ?, 0) WHERE id = ? AND remaining - ? >= 0"
+    };
     private static final String READ_REMAINING = "SELECT remaining FROM events WHERE id = ?";
 
     private final AtomicInteger currentEvent = new AtomicInteger();
@@ -61,10 +64,10 @@ final class GuardedCounterWorkload implements Workload {
                 readsFirst ? session.executeSql(READ_REMAINING, event).getNumber() : 0;
         if (random.nextInt(8) == 0) {
             session.executeSql("SAVEPOINT attempt");
-            session.executeSql(DECREMENT, 1, event, 1);
+            decrementStock(session, event, 1, random);
             session.executeSql("ROLLBACK TO SAVEPOINT attempt");
         }
-        if (session.executeSql(DECREMENT, quantity, event, quantity).rowCount() == 1) {
+        if (decrementStock(session, event, quantity, random)) {
             long observed = random.nextInt(4) == 0
                     ? session.executeSql(READ_REMAINING, event).getNumber()
                     : initialRemaining - quantity;
@@ -86,5 +89,14 @@ final class GuardedCounterWorkload implements Workload {
             throws SQLException {
         OutcomeChecker.checkRows(
                 history, connection.executeSql("SELECT id FROM tickets").rows(), violations);
+    }
+
+    /** Returns whether the guard held. Some drivers send every parameter as a string. */
+    private static boolean decrementStock(Session session, int event, int quantity, RandomGenerator random)
+            throws SQLException {
+        Object amount = random.nextInt(4) == 0 ? String.valueOf(quantity) : quantity;
+        return session.executeSql(Workload.chooseOption(random, DECREMENTS), amount, event, amount)
+                        .rowCount()
+                == 1;
     }
 }

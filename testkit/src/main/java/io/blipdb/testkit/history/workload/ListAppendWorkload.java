@@ -45,10 +45,11 @@ final class ListAppendWorkload implements Workload {
         ListStatements statements = new ListStatements(table, session, random, lastElement::incrementAndGet);
         int firstKey = lastElement.get() / APPENDS_PER_ROW * ListStatements.LISTS_PER_ROW;
         IntSupplier keys = () -> firstKey + random.nextInt(1 + random.nextInt(ACTIVE_KEY_COUNT));
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(9)) {
             case 0 -> statements.appendByUpsert(keys.getAsInt());
             case 1 -> statements.readList(keys.getAsInt());
             case 2 -> statements.readRange(keys.getAsInt());
+            case 3 -> statements.appendIfPresent(keys.getAsInt());
             default -> {
                 session.beginTransaction(isolation);
                 for (int remaining = random.nextInt(1, 5); remaining > 0; remaining--) {

@@ -43,7 +43,7 @@ record ListStatements(String table, Session session, RandomGenerator random, Int
     void accessList(int key) throws SQLException {
         switch (random.nextInt(12)) {
             case 0, 1 -> appendByUpsert(key);
-            case 2, 3 -> appendByUpdate(key, "CONCAT(" + getColumn(key) + ", ?)", "");
+            case 2, 3 -> appendByUpdate(key, formatConcatenation(key), "");
             case 4 -> appendByUpdate(key, "?", readList(key));
             case 5 -> {
                 if (random.nextBoolean()) {
@@ -95,14 +95,28 @@ record ListStatements(String table, Session session, RandomGenerator random, Int
                 " ON DUPLICATE KEY UPDATE %s = CONCAT(%1$s, VALUES(%1$s))".formatted(getColumn(key)));
     }
 
+    /** Records the append before the autocommit statement, because that may commit without a reply. */
+    void appendIfPresent(int key) throws SQLException {
+        session.recordEvent(new Event.Savepoint());
+        if (!updateList(key, formatConcatenation(key), recordAppend(key, elements.getAsInt()))) {
+            session.recordEvent(new Event.RollbackToSavepoint());
+            session.recordEvent(new Event.Read(key, List.of()));
+        }
+    }
+
     private void appendByUpdate(int key, String expression, String prefix) throws SQLException {
         int element = elements.getAsInt();
-        String sql = "UPDATE %s SET %s = %s WHERE %s = ?".formatted(table, getColumn(key), expression, chooseIndex());
-        if (session.executeSql(sql, prefix + " " + element, getRow(key)).rowCount() == 0) {
+        if (!updateList(key, expression, prefix + " " + element)) {
             session.recordEvent(new Event.Read(key, List.of()));
             insertRow(key, " " + element, "", "");
         }
         recordAppend(key, element);
+    }
+
+    /** Returns whether the row exists. If it does not, the statement has read an empty list. */
+    private boolean updateList(int key, String expression, String parameter) throws SQLException {
+        String sql = "UPDATE %s SET %s = %s WHERE %s = ?".formatted(table, getColumn(key), expression, chooseIndex());
+        return session.executeSql(sql, parameter, getRow(key)).rowCount() > 0;
     }
 
     private void appendByReinsert(int key) throws SQLException {
@@ -135,6 +149,10 @@ record ListStatements(String table, Session session, RandomGenerator random, Int
 
     private String chooseLock() {
         return random.nextInt(8) == 0 ? Workload.chooseOption(random, " FOR UPDATE", " FOR SHARE") : "";
+    }
+
+    private static String formatConcatenation(int key) {
+        return "CONCAT(" + getColumn(key) + ", ?)";
     }
 
     private static int getRow(int key) {

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 
 /** One kind of application. An instance serves one round, and all its clients call it concurrently. */
 public interface Workload {
-    /** A {@code BIGINT NOT NULL DEFAULT 0} column of a table whose primary key is {@code id}. */
+    /** A {@code BIGINT NOT NULL DEFAULT 0} column of a table whose primary key ends with {@code id}. */
     record Column(String table, String name) {}
 
     /** Returns the statements that create and fill the workload's tables. */

@@ -10,6 +10,7 @@ import java.util.Map;
 public enum WorkloadType {
     LIST_APPEND,
     SNAPSHOT_LIST_APPEND,
+    AGGREGATE_READ,
     FRESH_READ,
     BANK,
     SEAT_SALE,
@@ -32,6 +33,7 @@ public enum WorkloadType {
                         case LIST_APPEND -> new ListAppendWorkload("lists", Isolation.SERIALIZABLE);
                         case SNAPSHOT_LIST_APPEND ->
                             new ListAppendWorkload("snapshot_lists", Isolation.REPEATABLE_READ);
+                        case AGGREGATE_READ -> new AggregateReadWorkload();
                         case FRESH_READ -> new FreshReadWorkload();
                         case BANK -> new BankWorkload();
                         case SEAT_SALE -> new SeatSaleWorkload();

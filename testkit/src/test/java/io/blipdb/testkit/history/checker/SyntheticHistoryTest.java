@@ -93,6 +93,22 @@ class SyntheticHistoryTest {
     }
 
     @Test
+    void lengthThatOmitsAnAcknowledgedAppendIsACycle() {
+        addOperation(0, 1, Outcome.COMMITTED, new Event.Append(1, 10), new Event.LengthRead(1, 1));
+        assertThat(checkLists(ImmutableListMultimap.of(1, 10), Isolation.SERIALIZABLE))
+                .isEmpty();
+
+        addOperation(2, 3, Outcome.COMMITTED, new Event.Append(1, 11), new Event.LengthRead(1, 1));
+        assertRejectedAtBothLevels(ImmutableListMultimap.of(1, 10, 1, 11), Kind.DEPENDENCY_CYCLE);
+    }
+
+    @Test
+    void lengthBeyondTheFinalListIsInvalid() {
+        addConcurrentCommit(new Event.LengthRead(1, 1));
+        assertRejectedAtBothLevels(ImmutableListMultimap.of(), Kind.INVALID_READ);
+    }
+
+    @Test
     void readOfAnAbortedWriteIsInvalid() {
         addOperation(0, 9, Outcome.ABORTED, new Event.Append(1, 10));
         addConcurrentCommit(createRead(1, 10));
