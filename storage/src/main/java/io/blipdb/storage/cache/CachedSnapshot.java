@@ -18,7 +18,6 @@ public final class CachedSnapshot {
 
     private final StoreSnapshot source;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
-    private final RecentRows recentRows = new RecentRows();
     private volatile @Nullable PageCache cache;
 
     /** Takes ownership of {@code source}, and starts with one reference and no cache. */
@@ -63,7 +62,7 @@ public final class CachedSnapshot {
         return page.hasKeyAt(index, key.bytes()) ? page.readValue(index, source, cacheOnly) : null;
     }
 
-    /** See {@link StoreSnapshot#scan}.  */
+    /** See {@link StoreSnapshot#scan}. */
     public StoreCursor openCursor(SearchKey from, SearchKey to, boolean reverse, boolean cacheOnly) {
         return new PageCursor(this, source, from, to, reverse, cacheOnly);
     }
@@ -143,11 +142,16 @@ public final class CachedSnapshot {
     }
 
     private byte @Nullable [] readFromSource(SearchKey key, boolean cacheOnly) {
+        PageCache pages = cache;
+        if (pages == null) {
+            return source.get(key.bytes(), cacheOnly);
+        }
+        RecentRows recentRows = pages.getRecentRows();
         byte[] recentValue = recentRows.findValue(key.bytes());
         if (recentValue != null) {
             return recentValue;
         }
-        recordPointMiss(key);
+        recordPointMiss(pages, key);
         byte[] value = source.get(key.bytes(), cacheOnly);
         if (value != null) {
             recentRows.addRow(key.bytes(), value);
@@ -156,9 +160,8 @@ public final class CachedSnapshot {
     }
 
     /** Loads in the background, because the read itself may need no block at all, whereas the page needs several. */
-    private void recordPointMiss(SearchKey key) {
-        PageCache pages = cache;
-        if (pages != null && AdmissionPolicy.isSampled() && pages.admitPages(key, 1) > 0) {
+    private void recordPointMiss(PageCache pages, SearchKey key) {
+        if (AdmissionPolicy.isSampled() && pages.admitPages(key, 1) > 0) {
             var loader = new PageLoader(pages, key);
             pages.startLoad(() -> runIfOpen(() -> loader.loadPages(source, 1, false)));
         }

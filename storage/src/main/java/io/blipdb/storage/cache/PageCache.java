@@ -28,6 +28,7 @@ final class PageCache {
     private final long capacityBytes;
     private final Executor executor;
     private final AdmissionPolicy admissionPolicy;
+    private final RecentRows recentRows = new RecentRows();
     private volatile PageIndex pages = new PageIndex();
     private volatile int epoch;
 
@@ -45,6 +46,11 @@ final class PageCache {
         this.executor = executor;
         this.admissionPolicy = admissionPolicy;
         this.epoch = epoch;
+    }
+
+    /** They are released with the cache, so the snapshots of long transactions do not each retain their own. */
+    RecentRows getRecentRows() {
+        return recentRows;
     }
 
     /** Returns a page whose range contains {@code key}. */
