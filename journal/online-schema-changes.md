@@ -84,3 +84,55 @@ Commit `8784e5c`, three 8-core VMs, and the on-sale at 1,000 writes/s on all of 
 on-sale ran during the first 626 s. The median second's write p99 was 48 ms and the worst 221 ms, against 54 and 311 ms in the five
 minutes before. No second had fewer than 907 commits. Afterwards, the index and the table both gave 15,544,834 rows and the same sum
 of `CRC32(CONCAT(id, email))`. No node was killed in this run.
+
+## Certifying ranges after all
+
+`CREATE INDEX` on a million rows took 11 to 17 s, against MySQL's 2.2. Each row cost a point read, to see whether its entry existed, and a
+certified key on every node. Both serve only busy rows, which are few. A batch now first certifies its range and writes blindly, and falls
+back to single rows for eight batches after a conflict. It also decodes only the indexed columns.
+
+| Backfill, one quiet 4-core VM | Times MySQL |
+|---|---|
+| Single rows (`c761dfd`) | 6.6, 7.8, 5.1 |
+| Ranges, mostly of 1,000 rows | 1.8, 2.0 |
+| Ranges of 16,000 rows while there are no clients (`8d32e9f5`), alternating with the first | 1.0, 1.0, 0.9 |
+
+The middle row was a bug. Clients were detected by seqnos beyond the batch's own, but a large batch is several log entries. Pipelined or
+parallel batches were not built, because this was enough.
+
+## Pacing
+
+The duty cycle halves every 200 ms while there is a sign of overload, down to a sixteenth, and recovers in six seconds. The signs are the
+batch's own barrier and commit latency, the apply lag of any member, and the CPU load of the building node. Client latency itself was
+rejected as a sign, because it depends on the mix of statements and so has no baseline.
+
+Three 4-core VMs held 20 GB. Builds of 30 or 40 s alternated during one on-sale, on a node with pacing and on another without. The table has
+the write p99 of the median second, in ms, before and during each build, and the build's thousands of rows a second.
+
+| On-sale | With pacing | Without |
+|---|---|---|
+| 85% of capacity on three nodes (`e3305ca4`, floor of a 32nd) | 110 to 118 at 9; 84 to 828 at 13 | 103 to 146 at 29; 1,339 to 4,190 at 33, and 13,850 a minute later |
+| 80% of capacity on two nodes (`dea2a40e`) | 76 to 71 at 39; 50 to 61 at 45; 80 to 71 at 68 | 57 to 68 at 38; 68 to 93 at 30; 48 to 59 at 38 |
+
+So a build slows to a third near saturation and is not slowed below it. The machines were too noisy to show that this prevents queueing: it
+began during the second paced build. In a third series the on-sale was queueing before any build, probably at the node that shared its machine
+with the clients. A build on another node did not slow down, because members do not report their CPU load to each other.
+
+## Releasing a keyspace under writes
+
+In the first of those series, `KILL QUERY` failed to cancel a build. Cancelling deletes the new index's range, and a certified range deletion
+conflicts with every concurrent write, so it lost all 100 attempts. `DROP INDEX` and the publication of a copy had the same flaw.
+
+The deletion is now uncertified. Writers already certify the table's descriptor. A transaction that only locks rows below SERIALIZABLE did
+not, and the deletion was what made it fail once its rows had moved. Locking reads therefore certify the descriptor too. `DROP INDEX` at
+2,200 writes/s then took 0.3 s.
+
+## Finished builds on 20 GB
+
+Three 4-core VMs, 20.2 million past bookings of 1,000 bytes (13 GB on disk with Zstandard), the on-sale at 1,000 writes/s on all nodes, and
+an index on `bookings (email)`. The node that started it got SIGKILL after 40 s, and was restarted 30 s later.
+
+With the backfill of `354133b`, another node resumed after 5 s and published the index after 448 s; the on-sale ran for all but the last 12.
+On each node, the table and a scan of the index alone gave 20,423,339 rows and the same sum of `CRC32(id)`. No second had fewer than 684
+commits, and 66 requests failed when their node died. The median second's write p99 was 48 ms, against 36 before the build. It exceeded 250 ms
+for 3 s after the kill, for 15 s while the restarted node was cold (2.1 s at worst), and in one other second.
