@@ -136,3 +136,7 @@ With the backfill of `354133b`, another node resumed after 5 s and published the
 On each node, the table and a scan of the index alone gave 20,423,339 rows and the same sum of `CRC32(id)`. No second had fewer than 684
 commits, and 66 requests failed when their node died. The median second's write p99 was 48 ms, against 36 before the build. It exceeded 250 ms
 for 3 s after the kill, for 15 s while the restarted node was cold (2.1 s at worst), and in one other second.
+
+A second run, at `dea2a40e`, took 483 s: 30,000 rows/s until the on-sale ended at 12.3 million, then 127,000. All nodes again agreed, on
+21,827,824 rows. No second had fewer than 605 commits, and the median second's p99 was 54 ms against 33. Around the restart it exceeded 250 ms
+for 31 s, and reached 6.0 s. The clients of the cold node are the likely cause, but the figures were not separated by node.
