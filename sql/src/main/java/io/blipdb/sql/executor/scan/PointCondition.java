@@ -55,6 +55,10 @@ public sealed interface PointCondition extends KeyCondition {
             this.probe = probe;
         }
 
+        public boolean admitsOnlyNull() {
+            return probe == null;
+        }
+
         @Override
         public List<@Nullable Object> computeValues(@Nullable Object[] frame, StatementContext context) {
             IndexProbe.Bound bound = probe == null ? null : probe.evaluate(frame, context);

@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
  * {@code operands IN (subquery)}. Only if no row matches does it have to tell FALSE from UNKNOWN.
  *
  * @param hasMatch whether a row equals the operands, found through an index or a hash table
- * @param overNullRows the result over the rows that contain a NULL, which decides if no operand is NULL
+ * @param hasUnknownNullRow whether the comparison with a row that contains NULL is UNKNOWN, which decides if no operand is NULL
  * @param hasUnknown whether the comparison with some row is UNKNOWN, which decides if an operand is NULL
  */
 public record MembershipSubquery(
-        List<Expression> operands, Expression hasMatch, Expression overNullRows, Expression hasUnknown)
+        List<Expression> operands, Expression hasMatch, Expression hasUnknownNullRow, Expression hasUnknown)
         implements Expression {
     @Override
     public SqlType type() {
@@ -31,7 +31,7 @@ public record MembershipSubquery(
                 return hasUnknown.isTrue(frame, context) ? null : 0L;
             }
         }
-        return overNullRows.evaluate(frame, context);
+        return hasUnknownNullRow.isTrue(frame, context) ? null : 0L;
     }
 
     @Override

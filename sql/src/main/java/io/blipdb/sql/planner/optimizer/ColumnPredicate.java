@@ -26,6 +26,10 @@ public record ColumnPredicate(int slot, KeyCondition condition, long dependencie
         return condition.rejectsNull();
     }
 
+    boolean admitsOnlyNull() {
+        return condition instanceof PointCondition.NullSafe test && test.admitsOnlyNull();
+    }
+
     /** Returns whether computing the predicate's ranges can cost more than reading the rows that they exclude. */
     boolean isCostly() {
         return hasSubquery()

@@ -102,6 +102,17 @@ public record JoinGroup(List<SourceTable> tables, List<JoinGroup> outerJoins, Li
         return simplified;
     }
 
+    /** Returns whether a column's definition or a conjunct keeps {@code slot} from being NULL in a joined row. */
+    boolean isNeverNull(int slot) {
+        BitSet slots = new BitSet();
+        slots.set(slot);
+        return rejectsNullRow(slots)
+                || tables.stream()
+                        .filter(table -> table.getRelation() instanceof StoredRelation)
+                        .flatMap(table -> table.getRelation().getValues().stream())
+                        .anyMatch(value -> value.index() == slot && !value.nullable());
+    }
+
     private boolean rejectsNullRow(BitSet slots) {
         return conjuncts.stream()
                 .anyMatch(conjunct -> !conjunct.restriction()

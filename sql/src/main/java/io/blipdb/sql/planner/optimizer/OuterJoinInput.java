@@ -1,7 +1,9 @@
 package io.blipdb.sql.planner.optimizer;
 
 import io.blipdb.sql.executor.FrameSlots;
+import io.blipdb.sql.executor.operator.FirstRow;
 import io.blipdb.sql.executor.operator.NullExtension;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,19 @@ final class OuterJoinInput implements JoinInput {
         return matches.addOperator(
                 Math.max(1, matches.rowCount()),
                 0,
-                source -> Conjunct.addFilter(new NullExtension(source, FrameSlots.of(group.getSlots())), conjuncts));
+                source -> Conjunct.addFilter(new NullExtension(isAntiJoin() ? new FirstRow(source) : source, FrameSlots.of(group.getSlots())), conjuncts));
+    }
+
+    /** Returns whether an enclosing IS NULL rejects every match, and the matches after the first have no effect. */
+    private boolean isAntiJoin() {
+        BitSet slots = group.getSlots();
+        return !group.isLocking()
+                && (group.getDependencies() & Dependencies.VOLATILE) == 0
+                && enclosingConjuncts.stream()
+                        .anyMatch(conjunct -> !conjunct.restriction()
+                                .retainPredicates(predicate -> predicate.admitsOnlyNull()
+                                        && slots.get(predicate.slot())
+                                        && group.isNeverNull(predicate.slot()))
+                                .isEmpty());
     }
 }

@@ -114,16 +114,15 @@ public final class SubqueryPlanner {
                 .filter(RowValue::nullable)
                 .map(Logic::createIsNull)
                 .toList();
-        Expression overNullRows = nullTests.isEmpty()
+        List<Expression> isUnknown = List.of(Logic.createIsNull(equality));
+        Expression hasUnknownNullRow = nullTests.isEmpty()
                 ? new Constant(Logic.FALSE, SqlType.PREDICATE)
-                : new QuantifiedSubquery(
-                        retainRows(Filter.of(retainedSource.get(), List.of(Logic.createOr(nullTests)))),
-                        equality,
-                        false);
+                : new ExistsSubquery(Filter.of(
+                        retainRows(Filter.of(retainedSource.get(), List.of(Logic.createOr(nullTests)))), isUnknown));
         Expression hasUnknown = operands.size() == 1
                 ? planExists()
-                : new ExistsSubquery(Filter.of(retainedSource.get(), List.of(Logic.createIsNull(equality))));
-        return new MembershipSubquery(operands, new ExistsSubquery(matches), overNullRows, hasUnknown);
+                : new ExistsSubquery(Filter.of(retainedSource.get(), isUnknown));
+        return new MembershipSubquery(operands, new ExistsSubquery(matches), hasUnknownNullRow, hasUnknown);
     }
 
     /** Returns the values of the subquery's column at {@code position} as keys for an index on a column of {@code columnType}, if they can be. For a correlated subquery they are a superset. */
