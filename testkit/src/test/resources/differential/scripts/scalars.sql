@@ -69,6 +69,13 @@ SELECT id FROM kinds WHERE id = 1.5 OR id = '2x'
 SELECT id FROM kinds WHERE CONCAT(ROUND(id / 3, 2)) = '0.33'
 SELECT id FROM kinds WHERE CONCAT(STR_TO_DATE('2024-01-02', '%Y-%m-%d')) = '2024-01-02' AND LENGTH(NOW(3)) = 23
 SELECT SUM(third), SUM(id / 3), AVG(id) * 3 FROM (SELECT id, id / 3 AS third FROM kinds LIMIT 5) x
+CREATE TABLE samples (id INT PRIMARY KEY, g INT, c INT)
+INSERT INTO samples VALUES (1, 1, 1), (2, 1, 0), (3, 1, 0), (4, 2, 1), (5, 2, 1), (6, 2, 0)
+SELECT COUNT(*), SUM(mean) * 3 FROM (SELECT AVG(c) AS mean FROM samples GROUP BY g UNION SELECT 0.3333) x
+SELECT mean * 3, maximum * 3 FROM (SELECT AVG(c) AS mean, MAX(c / 3) AS maximum FROM samples GROUP BY g) x
+SELECT mean * 3, COUNT(*) FROM (SELECT AVG(c) OVER (PARTITION BY g) AS mean FROM samples) x GROUP BY mean
+SELECT COUNT(*) FROM (SELECT AVG(c) AS mean FROM samples GROUP BY g) x JOIN (SELECT AVG(c) AS mean FROM samples GROUP BY g) y USING (mean)
+SELECT COUNT(*) FROM (SELECT AVG(c) AS mean FROM samples GROUP BY g HAVING mean > 0.3333) x
 SELECT JSON_ARRAYAGG(id), JSON_OBJECTAGG(id, dt) FROM kinds WHERE id = 1
 UPDATE kinds SET j = JSON_OBJECT('flag', TRUE, 'count', 1) WHERE id = 2
 SELECT j FROM kinds WHERE j->'$.flag' = TRUE

@@ -54,8 +54,13 @@ public final class Coercions {
 
     /** Rounds away the digits that a computed DECIMAL carries beyond its type, before it is grouped or buffered. */
     public static Expression materialize(Expression expression) {
+        return isLeaf(expression) ? expression : roundToScale(expression);
+    }
+
+    /** Like {@link #materialize}, but also for a value in a slot, such as the result of AVG. */
+    public static Expression roundToScale(Expression expression) {
         SqlType type = expression.type();
-        if (type.kind() != TypeKind.DECIMAL || isLeaf(expression)) {
+        if (type.kind() != TypeKind.DECIMAL) {
             return expression;
         }
         return Derivation.of(type)

@@ -191,7 +191,7 @@ class BlockScope implements Scope {
         // Unlike a plain column, a derived expression is rounded where it is grouped or returned.
         return getState().getUnroundedSlots().get(value.index())
                 ? Derivation.of(value.type()).withInheritedNullability().build(List.of(value), value::evaluate)
-                : value;
+                : getState().roundIfAggregate(value);
     }
 
     /** Returns a node that denotes {@code column} even if its name is ambiguous. */

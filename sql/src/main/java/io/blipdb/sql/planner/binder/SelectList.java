@@ -9,6 +9,7 @@ import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
+import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.parser.tree.LiteralKind;
 import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.TableName;
@@ -104,6 +105,9 @@ final class SelectList {
                 : scope.getState().allocateSlot();
         if (!isRounded && !Coercions.materialize(expression).equals(expression)) {
             scope.getState().getUnroundedSlots().set(slot);
+        }
+        if (ExpressionNodes.combinesRows(nodes.get(outputs.size()))) {
+            scope.getState().addAggregateOutput(slot);
         }
         ResultColumn description = new ResultColumn(
                 names.get(outputs.size()),

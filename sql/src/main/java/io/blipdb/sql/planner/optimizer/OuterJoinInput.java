@@ -42,7 +42,10 @@ final class OuterJoinInput implements JoinInput {
         return matches.addOperator(
                 Math.max(1, matches.rowCount()),
                 0,
-                source -> Conjunct.addFilter(new NullExtension(isAntiJoin() ? new FirstRow(source) : source, FrameSlots.of(group.getSlots())), conjuncts));
+                source -> Conjunct.addFilter(
+                        new NullExtension(
+                                isAntiJoin() ? new FirstRow(source) : source, FrameSlots.of(group.getSlots())),
+                        conjuncts));
     }
 
     /** Returns whether an enclosing IS NULL rejects every match, and the matches after the first have no effect. */

@@ -5,6 +5,8 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.scan.KeyCondition;
+import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.parser.tree.Query;
@@ -28,6 +30,7 @@ public final class PlanningState {
     private final Set<QueryBody> unroundedBlocks = Sets.newIdentityHashSet();
     private final Set<QueryBody> derivedTables = Sets.newIdentityHashSet();
     private final BitSet unroundedSlots = new BitSet();
+    private final BitSet aggregateOutputSlots = new BitSet();
     private final IdentityHashMap<KeyCondition, KeySubquery> subqueries = new IdentityHashMap<>();
     private int frameSize;
     private int tableCount;
@@ -131,6 +134,16 @@ public final class PlanningState {
                                 && ExpressionNodes.containsMatch(column.expression(), ExpressionNodes::combinesRows))) {
             disableRounding(query);
         }
+    }
+
+    /** Declares that the select item in {@code slot} is the result of an aggregate or window function. */
+    public void addAggregateOutput(int slot) {
+        aggregateOutputSlots.set(slot);
+    }
+
+    /** Returns {@code column} as another query block reads it. Only its own block sees an aggregate's digits beyond its scale. */
+    public Expression roundIfAggregate(RowValue column) {
+        return aggregateOutputSlots.get(column.index()) ? Coercions.roundToScale(column) : column;
     }
 
     /** Returns the mutable set of the slots whose DECIMAL values can have digits beyond their types. */

@@ -29,6 +29,7 @@ import java.util.Set;
  * UNION of any number of operands, or INTERSECT or EXCEPT of two. Each operand's row is converted to common columns.
  */
 public final class SetRelation implements Relation {
+    private final PlanningState state;
     private final QueryBody.SetOperator operator;
     private final List<Relation> operands;
     private final int distinctOperandCount;
@@ -37,6 +38,7 @@ public final class SetRelation implements Relation {
     /** Creates an operation that removes the duplicates among the first {@code distinctOperandCount} operands. */
     public SetRelation(
             PlanningState state, QueryBody.SetOperator operator, List<Relation> operands, int distinctOperandCount) {
+        this.state = state;
         this.operator = operator;
         this.operands = operands;
         this.distinctOperandCount = distinctOperandCount;
@@ -105,7 +107,8 @@ public final class SetRelation implements Relation {
             RelationColumn target = columns.get(computations.size());
             computations.add(new Projection.Computation(
                     target.slot(),
-                    Coercions.coerceTo(value, target.description().type())));
+                    Coercions.coerceTo(
+                            state.roundIfAggregate(value), target.description().type())));
         }
         return Projection.of(source, computations);
     }

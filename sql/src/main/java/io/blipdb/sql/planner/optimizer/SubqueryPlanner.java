@@ -119,9 +119,8 @@ public final class SubqueryPlanner {
                 ? new Constant(Logic.FALSE, SqlType.PREDICATE)
                 : new ExistsSubquery(Filter.of(
                         retainRows(Filter.of(retainedSource.get(), List.of(Logic.createOr(nullTests)))), isUnknown));
-        Expression hasUnknown = operands.size() == 1
-                ? planExists()
-                : new ExistsSubquery(Filter.of(retainedSource.get(), isUnknown));
+        Expression hasUnknown =
+                operands.size() == 1 ? planExists() : new ExistsSubquery(Filter.of(retainedSource.get(), isUnknown));
         return new MembershipSubquery(operands, new ExistsSubquery(matches), hasUnknownNullRow, hasUnknown);
     }
 
