@@ -1,5 +1,6 @@
 package io.blipdb.testkit.history.workload;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.testkit.history.checker.ListAppendChecker;
 import io.blipdb.testkit.history.checker.Violations;
 import io.blipdb.testkit.history.client.Event;
@@ -8,6 +9,7 @@ import io.blipdb.testkit.history.client.Operation;
 import io.blipdb.testkit.history.client.Session;
 import io.blipdb.testkit.history.client.SqlConnection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
@@ -20,14 +22,18 @@ import java.util.random.RandomGenerator;
 final class ListAppendWorkload implements Workload {
     private static final int APPENDS_PER_ROW = 16;
     private static final int ACTIVE_KEY_COUNT = 20;
+    private static final int MAXIMUM_PAUSE_MILLIS = 500;
 
     private final AtomicInteger lastElement = new AtomicInteger();
     private final String table;
     private final Isolation isolation;
+    private final boolean hasLongTransactions;
 
-    ListAppendWorkload(String table, Isolation isolation) {
+    /** With {@code hasLongTransactions}, each transaction reads a list and pauses, so that its snapshot overlaps faults and schema changes. */
+    ListAppendWorkload(String table, Isolation isolation, boolean hasLongTransactions) {
         this.table = table;
         this.isolation = isolation;
+        this.hasLongTransactions = hasLongTransactions;
     }
 
     @Override
@@ -52,6 +58,10 @@ final class ListAppendWorkload implements Workload {
             case 3 -> statements.appendIfPresent(keys.getAsInt());
             default -> {
                 session.beginTransaction(isolation);
+                if (hasLongTransactions) {
+                    statements.readList(keys.getAsInt());
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(random.nextInt(MAXIMUM_PAUSE_MILLIS)));
+                }
                 for (int remaining = random.nextInt(1, 5); remaining > 0; remaining--) {
                     if (random.nextInt(10) == 0) {
                         session.executeSql("SAVEPOINT attempt");

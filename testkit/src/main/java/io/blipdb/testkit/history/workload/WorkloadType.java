@@ -10,6 +10,8 @@ import java.util.Map;
 public enum WorkloadType {
     LIST_APPEND,
     SNAPSHOT_LIST_APPEND,
+    LONG_LIST_APPEND,
+    LONG_SNAPSHOT_LIST_APPEND,
     AGGREGATE_READ,
     FRESH_READ,
     BANK,
@@ -30,9 +32,11 @@ public enum WorkloadType {
             workloads.put(
                     type,
                     switch (type) {
-                        case LIST_APPEND -> new ListAppendWorkload("lists", Isolation.SERIALIZABLE);
+                        case LIST_APPEND -> new ListAppendWorkload("lists", Isolation.SERIALIZABLE, false);
                         case SNAPSHOT_LIST_APPEND ->
-                            new ListAppendWorkload("snapshot_lists", Isolation.REPEATABLE_READ);
+                            new ListAppendWorkload("snapshot_lists", Isolation.REPEATABLE_READ, false);
+case LONG_LIST_APPEND -> new ListAppendWorkload("long_lists", Isolation.SERIALIZABLE, true);
+case LONG_SNAPSHOT_LIST_APPEND -> new ListAppendWorkload("long_snapshot_lists", Isolation.REPEATABLE_READ, true);
                         case AGGREGATE_READ -> new AggregateReadWorkload();
                         case FRESH_READ -> new FreshReadWorkload();
                         case BANK -> new BankWorkload();
