@@ -35,8 +35,9 @@ public enum WorkloadType {
                         case LIST_APPEND -> new ListAppendWorkload("lists", Isolation.SERIALIZABLE, false);
                         case SNAPSHOT_LIST_APPEND ->
                             new ListAppendWorkload("snapshot_lists", Isolation.REPEATABLE_READ, false);
-case LONG_LIST_APPEND -> new ListAppendWorkload("long_lists", Isolation.SERIALIZABLE, true);
-case LONG_SNAPSHOT_LIST_APPEND -> new ListAppendWorkload("long_snapshot_lists", Isolation.REPEATABLE_READ, true);
+                        case LONG_LIST_APPEND -> new ListAppendWorkload("long_lists", Isolation.SERIALIZABLE, true);
+                        case LONG_SNAPSHOT_LIST_APPEND ->
+                            new ListAppendWorkload("long_snapshot_lists", Isolation.REPEATABLE_READ, true);
                         case AGGREGATE_READ -> new AggregateReadWorkload();
                         case FRESH_READ -> new FreshReadWorkload();
                         case BANK -> new BankWorkload();
