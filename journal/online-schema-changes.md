@@ -140,3 +140,14 @@ for 3 s after the kill, for 15 s while the restarted node was cold (2.1 s at wor
 A second run, at `dea2a40e`, took 483 s: 30,000 rows/s until the on-sale ended at 12.3 million, then 127,000. All nodes again agreed, on
 21,827,824 rows. No second had fewer than 605 commits, and the median second's p99 was 54 ms against 33. Around the restart it exceeded 250 ms
 for 31 s, and reached 6.0 s. The clients of the cold node are the likely cause, but the figures were not separated by node.
+
+## A lost update across a table copy
+
+Deleting the old keyspace without certification (`dea2a40e`) also removed its conflict with plain reads. A bank workload under
+repeated copies gained 3 units once in about 11,000 transfers. Its log showed a `REPEATABLE READ` transaction that had read a
+balance before the copy was published, advanced its snapshot at its `UPDATE`, and undone a transfer in the new keyspace.
+
+Plain reads now record the table's descriptor as their level requires. Certifying it at every level would also have worked, but
+would fail commits that snapshot isolation allows. A 40 s run with far more copies had not reproduced the fault, so
+`PendingChangeTest` interleaves the steps instead. A node built before this change still has the fault when a newer node publishes
+the copy, which is why operations.md rules out schema changes during an upgrade.
