@@ -23,7 +23,8 @@ public interface Cursor extends AutoCloseable {
     }
 
     /**
-     * Before the first step, returns the number of entries in the range if that is known without a scan. The cursor is then at its end, and the whole range counts as traversed.
+     * Before the first step, returns the number of entries in the range if that is known without a scan. The cursor is
+     * then at its end, and the whole range counts as traversed.
      */
     default OptionalLong findEntryCount() {
         return OptionalLong.empty();

@@ -129,7 +129,9 @@ public interface Transaction extends AutoCloseable {
     /** Like {@link #requireUnchanged(byte[])} for some columns. It never fails a writer that commits later. */
     void requireUnchanged(byte[] key, long columnMask);
 
-    /** Records a plain read of {@code key}, whose value the caller has cached, as the isolation level requires. No I/O. */
+    /**
+     * Records a plain read of {@code key}, whose value the caller has cached, as the isolation level requires. No I/O.
+     */
     void recordPlainRead(byte[] key);
 
     /**

@@ -45,7 +45,9 @@ public interface TransactionManager {
     /** Returns the keys with the most conflicts seen by this node, in descending order of conflict count. */
     List<HotKey> getHotKeys();
 
-    /** For the idle executor of a transaction: returns true if it should poll once more, since a lock handoff is due. */
+    /**
+     * For the idle executor of a transaction: returns true if it should poll once more, since a lock handoff is due.
+     */
     static boolean continuePolling() {
         return BusyPolling.continuePolling();
     }

@@ -17,7 +17,8 @@ public interface StoreCursor extends AutoCloseable {
     }
 
     /**
-     * Before the first step, returns the number of entries in the range if that is known without a scan. If it is not, a scan to the end may make it known to later cursors.
+     * Before the first step, returns the number of entries in the range if that is known without a scan. If it is not,
+     * a scan to the end may make it known to later cursors.
      */
     default OptionalLong findEntryCount() {
         return OptionalLong.empty();

@@ -36,7 +36,8 @@ public final class StatementTimer implements AutoCloseable {
     private final String idList;
 
     /**
-     * {@code rowCount} replaces {@code {rows}}. {@code {file}} has a tenth as many rows, {@code {values}} a hundredth. {@code {ids}} is a list of 2,000 keys.
+     * {@code rowCount} replaces {@code {rows}}. {@code {file}} has a tenth as many rows, {@code {values}} a hundredth.
+     * {@code {ids}} is a list of 2,000 keys.
      */
     public StatementTimer(Target target, int rowCount) throws SQLException, IOException {
         this.rowCount = rowCount;

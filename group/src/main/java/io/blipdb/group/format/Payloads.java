@@ -61,7 +61,10 @@ public final class Payloads {
         return message.array();
     }
 
-    /** Returns the header of {@code fragment}, for a member that gets the data from the origin. One more byte marks a large fragment. */
+    /**
+     * Returns the header of {@code fragment}, for a member that gets the data from the origin. One more byte marks a
+     * large fragment.
+     */
     public static byte[] createReference(byte[] fragment) {
         byte[] reference = Arrays.copyOf(fragment, isLarge(fragment) ? DATA_OFFSET + 1 : DATA_OFFSET);
         reference[FLAGS_OFFSET] = REFERENCE_FLAG;

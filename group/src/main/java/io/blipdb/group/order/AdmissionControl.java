@@ -3,8 +3,8 @@ package io.blipdb.group.order;
 import io.blipdb.group.state.NodeContext;
 
 /**
- * Limits how many bytes an origin has between submission and delivery. The window shrinks smoothly when a quorum applies
- * more slowly than the group commits; a slow minority has no effect on it.
+ * Limits how many bytes an origin has between submission and delivery. The window shrinks smoothly when a quorum
+ * applies more slowly than the group commits; a slow minority has no effect on it.
  */
 final class AdmissionControl {
     static final int MAX_WINDOW_BYTES = 2 << 20;

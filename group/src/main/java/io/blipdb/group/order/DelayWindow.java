@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * A limit on bytes in flight that keeps a bottleneck busy and its queue short, whatever its speed. As in FAST TCP, each
- * round trip scales the limit by the ratio of the target latency to the actual one, and adds a constant. Senders that share a bottleneck see
- * the same latency, so their limits converge to the same value. See journal/overload.md.
+ * round trip scales the limit by the ratio of the target latency to the actual one, and adds a constant. Senders that
+ * share a bottleneck see the same latency, so their limits converge to the same value. See journal/overload.md.
  */
 final class DelayWindow {
     /** The target above the lowest latency. It is well below the silence after which a link is routed around. */

@@ -7,9 +7,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Paces an origin's large fragments, which alone can fill a link or an applier. A fragment stays in the window until every working
- * member has it and none lags in applying. At the pace of a quorum, the other members would fall ever further behind, and their
- * clients would starve. A member extends the stay by half a handover timeout at most.
+ * Paces an origin's large fragments, which alone can fill a link or an applier. A fragment stays in the window until
+ * every working member has it and none lags in applying. At the pace of a quorum, the other members would fall ever
+ * further behind, and their clients would starve. A member extends the stay by half a handover timeout at most.
  */
 final class LargeFragmentWindow {
     private static final int MIN_BYTES = 2 * Payloads.MAX_FRAGMENT_DATA_BYTES;
@@ -35,7 +35,7 @@ final class LargeFragmentWindow {
         applyLag.onTick();
     }
 
-    boolean hasRoom() {
+    boolean hasCapacity() {
         return sizeBytes < limit.getLimitBytes();
     }
 

@@ -188,7 +188,7 @@ public final class Outbox {
 
     private void fillWindow() {
         largeFragments.releaseFragments();
-        while (!waiting.isEmpty() && hasRoomForNextFragment()) {
+        while (!waiting.isEmpty() && hasCapacityForNextFragment()) {
             byte[] fragment = Payloads.createFragment(
                     context.config().localId(),
                     joinViewId,
@@ -206,10 +206,10 @@ public final class Outbox {
         }
     }
 
-    private boolean hasRoomForNextFragment() {
+    private boolean hasCapacityForNextFragment() {
         boolean isLarge =
                 waiting.getFirst().payload().length - firstWaitingOffset >= Payloads.LARGE_FRAGMENT_DATA_BYTES;
-        return window.getSizeBytes() < windowLimitBytes && (!isLarge || largeFragments.hasRoom());
+        return window.getSizeBytes() < windowLimitBytes && (!isLarge || largeFragments.hasCapacity());
     }
 
     private void observeLog() {

@@ -14,9 +14,10 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * Finds a seqno that covers every commit so far, without a clock and without the sequencer. Any quorum includes a member
- * that holds the latest commit, so it suffices to wait for the highest durable position in some quorum of replies.
- * Further replies may form a quorum with a lower position, and so spare the wait for entries that are still in flight.
+ * Finds a seqno that covers every commit so far, without a clock and without the sequencer. Any quorum includes a
+ * member that holds the latest commit, so it suffices to wait for the highest durable position in some quorum of
+ * replies. Further replies may form a quorum with a lower position, and so spare the wait for entries that are still in
+ * flight.
  */
 public final class ReadBarrier {
     /** While this many rounds await replies, new requests accumulate for the next one. */
@@ -122,7 +123,9 @@ public final class ReadBarrier {
         return peers.isQuorum(peer -> peer.getBarrierReply().roundId() >= round.id());
     }
 
-    /** Returns the lowest position below {@code knownTarget} that a quorum of replies does not exceed, or that target. */
+    /**
+     * Returns the lowest position below {@code knownTarget} that a quorum of replies does not exceed, or that target.
+     */
     private LogPosition findLowestTarget(Round round, LogPosition knownTarget) {
         LogPosition target = chooseTarget(round, peers.getLocal(), knownTarget);
         for (Peer peer : peers.getRemotes()) {

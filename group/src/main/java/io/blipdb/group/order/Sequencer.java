@@ -19,8 +19,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Assigns seqnos to submitted fragments. It drops duplicates only within its own epoch: {@link DeliveryFilter} drops the
- * rest, so a new sequencer needs no state from its predecessor.
+ * Assigns seqnos to submitted fragments. It drops duplicates only within its own epoch: {@link DeliveryFilter} drops
+ * the rest, so a new sequencer needs no state from its predecessor.
  */
 public final class Sequencer {
     private static final int MAX_EARLY_SUBMISSION_COUNT = 256;

@@ -94,7 +94,8 @@ public final class SequencerMonitor {
 
     /**
      * The transport sees every packet and combines all members' reports, so it finds a failure long before heartbeats
-     * do. An echo after the loss overrules the transport. So does a recent pause of this member: if most members pause, the cluster is overloaded, and a successor would do no better.
+     * do. An echo after the loss overrules the transport. So does a recent pause of this member: if most members pause,
+     * the cluster is overloaded, and a successor would do no better.
      */
     private boolean hasLostRoute(Peer owner) {
         if (context.messenger().isReachable(owner.getId())) {

@@ -34,8 +34,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link Group} of one member. It moves the consumer's calls onto the thread that hosts the protocol, where the host
- * calls the {@link HostedProtocol} methods. An exception on that thread is fatal to the member.
+ * The {@link Group} of one member. It moves the consumer's calls onto the thread that hosts the protocol, where the
+ * host calls the {@link HostedProtocol} methods. An exception on that thread is fatal to the member.
  */
 public final class ProtocolGroup implements Group, HostedProtocol {
     private final GroupConfig config;

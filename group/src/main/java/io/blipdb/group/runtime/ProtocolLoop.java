@@ -25,8 +25,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one thread that performs all peer I/O and runs the protocol, so a frame crosses no queue on its way in or out. Each
- * iteration reads what is available, runs queued tasks, and then writes once per connection.
+ * The one thread that performs all peer I/O and runs the protocol, so a frame crosses no queue on its way in or out.
+ * Each iteration reads what is available, runs queued tasks, and then writes once per connection.
  *
  * <p>An exception from the protocol ends the loop before anything more is sent, because its state may be inconsistent.
  */

@@ -2,7 +2,10 @@ package io.blipdb.group.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-/** Detects that a member has rerouted its frames. Frames of the old route arrive among those of the new one for a while, which is no further change. */
+/**
+ * Detects that a member has rerouted its frames. Frames of the old route arrive among those of the new one for a while,
+ * which is no further change.
+ */
 final class InboundRoute {
     private static final long OVERLAP_NANOS = MILLISECONDS.toNanos(100);
 

@@ -8,8 +8,8 @@ public interface Links {
     void setPeers(List<PeerAddress> peers);
 
     /**
-     * Queues {@code header} followed by {@code body} as one packet, or drops it. Neither array changes afterwards. A bulk
-     * packet may share the control connection unless {@code body} is empty, as that of a probe is.
+     * Queues {@code header} followed by {@code body} as one packet, or drops it. Neither array changes afterwards. A
+     * bulk packet may share the control connection unless {@code body} is empty, as that of a probe is.
      */
     void send(int neighborId, TrafficClass trafficClass, byte[] header, byte[] body);
 

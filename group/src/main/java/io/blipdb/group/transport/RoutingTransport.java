@@ -31,7 +31,10 @@ public final class RoutingTransport implements Transport, LinkListener {
     private @Nullable TransportListener listener;
     private volatile Topology topology;
 
-    /** The last topology that lasted. It routes to members that have just become unreachable: the cause is mostly a short stall on their route, which delays frames, whereas a direct link that is cut would lose them. */
+    /**
+     * The last topology that lasted. It routes to members that have just become unreachable: the cause is mostly a
+     * short stall on their route, which delays frames, whereas a direct link that is cut would lose them.
+     */
     private Topology settledTopology;
 
     private long topologyAgeNanos;

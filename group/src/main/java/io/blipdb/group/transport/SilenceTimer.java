@@ -3,8 +3,8 @@ package io.blipdb.group.transport;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * Detects that a connection delivers nothing. Its timeout is a minimum plus the longest recent gap that ended by itself,
- * so it is short on a steady connection and tolerates a peer or a network with jitter.
+ * Detects that a connection delivers nothing. Its timeout is a minimum plus the longest recent gap that ended by
+ * itself, so it is short on a steady connection and tolerates a peer or a network with jitter.
  */
 final class SilenceTimer {
     /** The time constant with which a gap is forgotten. */

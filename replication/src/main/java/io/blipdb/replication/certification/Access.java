@@ -36,8 +36,8 @@ public record Access(AccessKind kind, byte[] key, byte @Nullable [] end, long co
     }
 
     /**
-     * Returns the key under which conflicts are counted. For a range that is the shorter bound, because a scan that stops
-     * early has a constant prefix as one bound, and the complete key of a varying row as the other.
+     * Returns the key under which conflicts are counted. For a range that is the shorter bound, because a scan that
+     * stops early has a constant prefix as one bound, and the complete key of a varying row as the other.
      */
     public byte[] getContentionKey() {
         return end != null && end.length < key.length ? end : key;

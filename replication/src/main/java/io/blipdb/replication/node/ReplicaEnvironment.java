@@ -5,7 +5,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
- * The executors, clock and limits of a {@link ReplicaCore}. No executor may run a task on the submitting thread's stack.
+ * The executors, clock and limits of a {@link ReplicaCore}. No executor may run a task on the submitting thread's
+ * stack.
  *
  * @param applyExecutor serial; blocks on the store
  * @param controlExecutor serial; never blocks, so that locks and timeouts work during a disk stall

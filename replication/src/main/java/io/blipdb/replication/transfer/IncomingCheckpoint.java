@@ -143,8 +143,9 @@ final class IncomingCheckpoint {
     }
 
     /**
-     * Verifies the file while it is still in the page cache, which saves a second pass over the whole copy. The next file
-     * then reuses its pages: in a virtual machine, the first use of a page costs far more than writing it to the disk.
+     * Verifies the file while it is still in the page cache, which saves a second pass over the whole copy. The next
+     * file then reuses its pages: in a virtual machine, the first use of a page costs far more than writing it to the
+     * disk.
      */
     private void completeFile(Path partial) {
         context.store().getCheckpointFormat().verifyFile(partial);

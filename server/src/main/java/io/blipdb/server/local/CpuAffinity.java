@@ -46,8 +46,9 @@ public final class CpuAffinity {
     }
 
     /**
-     * Selects a quarter more than an equal share of {@code cores}; the overlap lets a busy node borrow from its neighbor.
-     * The threads of a node wake each other constantly, which costs less on few cores (journal/tail-latency.md).
+     * Selects a quarter more than an equal share of {@code cores}; the overlap lets a busy node borrow from its
+     * neighbor. The threads of a node wake each other constantly, which costs less on few cores
+     * (journal/tail-latency.md).
      */
     static List<Integer> selectWindow(List<Integer> cores, int nodeIndex, int nodeCount) {
         int coreCount = Math.max(MIN_WINDOW_CORE_COUNT, Math.ceilDiv(5 * cores.size(), 4 * nodeCount));

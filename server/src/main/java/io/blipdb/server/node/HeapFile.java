@@ -11,9 +11,9 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 
 /**
- * The memory file in which ZGC keeps the heap on Linux. The JVM gives it huge pages only if an administrator has enabled
- * them for shared memory, whereas a process may request them with {@code MADV_COLLAPSE} since Linux 6.1. One thread uses
- * this class, and its read-only mapping cannot change the heap.
+ * The memory file in which ZGC keeps the heap on Linux. The JVM gives it huge pages only if an administrator has
+ * enabled them for shared memory, whereas a process may request them with {@code MADV_COLLAPSE} since Linux 6.1. One
+ * thread uses this class, and its read-only mapping cannot change the heap.
  */
 final class HeapFile {
     static final long HUGE_PAGE_BYTES = 2 << 20;

@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes malloc return its free pages when the process nears its memory limit. glibc keeps what compactions and the JIT
- * compiler have freed, which was 231 MiB on a 1 GiB node (journal/recovery.md). A node with room to spare is left alone,
- * since trimmed pages must be faulted in again.
+ * compiler have freed, which was 231 MiB on a 1 GiB node (journal/recovery.md). A node with room to spare is left
+ * alone, since trimmed pages must be faulted in again.
  */
 final class NativeMemoryTrimmer {
     private static final Logger LOGGER = LoggerFactory.getLogger(NativeMemoryTrimmer.class);

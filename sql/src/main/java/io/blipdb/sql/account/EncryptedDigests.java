@@ -23,9 +23,9 @@ import javax.crypto.spec.PBEKeySpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * The stored form of a caching_sha2_password. The exchange needs an unsalted digest, so that digest is encrypted under a
- * salted, slow hash of the <i>key response</i>: a client's answer to the fixed {@code nonce}. Drivers give that answer
- * without TLS or RSA. It could be replayed, so it only decrypts, and never proves a login. See
+ * The stored form of a caching_sha2_password. The exchange needs an unsalted digest, so that digest is encrypted under
+ * a salted, slow hash of the <i>key response</i>: a client's answer to the fixed {@code nonce}. Drivers give that
+ * answer without TLS or RSA. It could be replayed, so it only decrypts, and never proves a login. See
  * journal/client-authentication.md.
  *
  * @param ciphertexts the digests of both plugins, once for each way in which drivers read a nonce

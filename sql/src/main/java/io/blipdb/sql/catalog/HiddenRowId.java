@@ -7,8 +7,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The primary key of a table that declares none. An id is an increasing counter followed by 64 random bits that identify
- * the process, so nodes need no coordination. The counter follows the clock only to keep scans in insertion order.
+ * The primary key of a table that declares none. An id is an increasing counter followed by 64 random bits that
+ * identify the process, so nodes need no coordination. The counter follows the clock only to keep scans in insertion
+ * order.
  */
 public final class HiddenRowId {
     /** A user's column cannot have this name, because it ends with a space. */

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param target the definition that replaces the table's once every row is copied, indexed and validated
  * @param newName the name that the table takes at the same time; {@code target} still has the old one
  * @param timeZoneId the time zone of the session that started the change, so that all nodes convert values alike
- * @param validatedForeignKeys the names of the foreign keys of {@code target} that existing rows must be checked against
+ * @param validatedForeignKeys the names of the foreign keys of {@code target} that existing rows must be checked
+ *     against
  * @param keepsZeroIds whether that session had NO_AUTO_VALUE_ON_ZERO; null in the records of earlier releases
  */
 public record SchemaChange(

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param indexes the primary index first
  * @param nextSlot the slot of the next column to be added
- * @param autoIncrementId identifies the AUTO_INCREMENT counter; a new id invalidates the blocks that nodes have reserved
+ * @param autoIncrementId identifies the AUTO_INCREMENT counter; a new id invalidates the blocks that nodes have
+ *     reserved
  */
 public record TableDefinition(
         QualifiedName name,

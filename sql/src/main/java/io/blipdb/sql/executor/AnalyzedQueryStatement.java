@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 
-/** EXPLAIN ANALYZE: runs {@code query}, and adds its duration and row count to the first line of the {@code explanation}. */
+/**
+ * EXPLAIN ANALYZE: runs {@code query}, and adds its duration and row count to the first line of the
+ * {@code explanation}.
+ */
 public record AnalyzedQueryStatement(ExecutableStatement query, ExecutableStatement explanation)
         implements ExecutableStatement {
     private static final double NANOS_PER_MILLI = 1e6;

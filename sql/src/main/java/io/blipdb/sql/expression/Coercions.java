@@ -90,7 +90,10 @@ public final class Coercions {
         return type.kind() == TypeKind.DECIMAL ? type.withUnsigned(false) : SqlType.DOUBLE;
     }
 
-    /** Like {@link #getNumericType} for negation, ABS and rounding, which take a date, time or binary literal as a DOUBLE. */
+    /**
+     * Like {@link #getNumericType} for negation, ABS and rounding, which take a date, time or binary literal as a
+     * DOUBLE.
+     */
     public static SqlType getUnaryNumericType(SqlType type) {
         return type.isTemporal() || type.isBinaryLiteral() ? SqlType.DOUBLE : getNumericType(type);
     }

@@ -68,7 +68,9 @@ final class LiteralLifting {
     private boolean fixedByClause;
     private Role previousRole = Role.OTHER;
 
-    /** {@code lookahead} is null for a nested instance. With {@code ignoresLabels}, the plan need not name its columns. */
+    /**
+     * {@code lookahead} is null for a nested instance. With {@code ignoresLabels}, the plan need not name its columns.
+     */
     LiteralLifting(@Nullable SelectListLookahead lookahead, boolean ignoresLabels) {
         this.lookahead = lookahead;
         this.ignoresLabels = ignoresLabels;

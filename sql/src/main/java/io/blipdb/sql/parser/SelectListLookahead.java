@@ -2,7 +2,9 @@ package io.blipdb.sql.parser;
 
 import org.jspecify.annotations.Nullable;
 
-/** Reads ahead from within a statement's top-level select list, to learn whether anything depends on the list's text. */
+/**
+ * Reads ahead from within a statement's top-level select list, to learn whether anything depends on the list's text.
+ */
 record SelectListLookahead(String sql, ParserOptions options) {
     /** Bounds the work, which is repeated for each subquery of the list. */
     private static final int MAX_TOKEN_COUNT = 512;

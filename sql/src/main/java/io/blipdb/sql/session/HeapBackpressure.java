@@ -4,8 +4,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Makes a long statement wait for the concurrent garbage collector while the heap is almost full. Once the heap is full,
- * the collector stalls every thread that allocates, including those of the group and of short statements.
+ * Makes a long statement wait for the concurrent garbage collector while the heap is almost full. Once the heap is
+ * full, the collector stalls every thread that allocates, including those of the group and of short statements.
  */
 final class HeapBackpressure {
     /** Above the size that the collector aims for, so a collection is already running. */

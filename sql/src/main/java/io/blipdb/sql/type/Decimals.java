@@ -31,7 +31,9 @@ public final class Decimals {
         return dividend.divide(divisor, Math.min(scale, MAX_INTERMEDIATE_DIGITS), RoundingMode.DOWN);
     }
 
-    /** Unlike the constructor, this retains no small {@code unscaledValue}, which would treble the size of the result. */
+    /**
+     * Unlike the constructor, this retains no small {@code unscaledValue}, which would treble the size of the result.
+     */
     public static BigDecimal createCompact(BigInteger unscaledValue, int scale) {
         return unscaledValue.bitLength() < Long.SIZE
                 ? BigDecimal.valueOf(unscaledValue.longValue(), scale)

@@ -24,7 +24,10 @@ public sealed interface JsonValue {
         TRUE
     }
 
-    /** A number; {@code family} is INTEGER, DECIMAL or DOUBLE, and only JSON_TYPE observes whether an integer is {@code unsigned}. */
+    /**
+     * A number; {@code family} is INTEGER, DECIMAL or DOUBLE, and only JSON_TYPE observes whether an integer is
+     * {@code unsigned}.
+     */
     record Numeric(BigDecimal value, TypeFamily family, boolean unsigned) implements JsonValue {}
 
     /** A string, or a temporal or binary SQL value in its text form; {@code typeName} is what JSON_TYPE returns. */

@@ -21,8 +21,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies a sealed buffer to the backing store, in stages. A stage ends at each version that a snapshot reads and at each
- * range deletion, and holds the last mutation of each key in key order. Usually there is only one.
+ * Copies a sealed buffer to the backing store, in stages. A stage ends at each version that a snapshot reads and at
+ * each range deletion, and holds the last mutation of each key in key order. Usually there is only one.
  */
 final class BufferDrain {
     private static final int KEYS_PER_STEP = 4096;

@@ -25,7 +25,8 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Puts a write buffer and a range cache in front of another store. A write or a snapshot touches only the heap. A flush
  * seals the buffer, and a background thread, the only writer of the backing store, drains it there in key order.
- * Between drains the backing store is constant, so its cache needs no invalidation. See {@code journal/storage-engine.md}.
+ * Between drains the backing store is constant, so its cache needs no invalidation. See
+ * {@code journal/storage-engine.md}.
  */
 public final class BufferedStore implements Store {
     private static final long MAX_BUFFER_BYTES = 160 << 20;

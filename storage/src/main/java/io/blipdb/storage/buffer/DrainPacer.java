@@ -71,7 +71,10 @@ final class DrainPacer {
                 : (double) previous.workNanos / previous.bufferBytes;
     }
 
-    /** Charges the time since the last step, and pauses the drain's thread while it has no credit. Returns whether the drain is still paced. */
+    /**
+     * Charges the time since the last step, and pauses the drain's thread while it has no credit. Returns whether the
+     * drain is still paced.
+     */
     @CanIgnoreReturnValue
     boolean finishStep() {
         long stepNanos = Math.min(ticker.read() - lastUpdateNanos, MAX_STEP_NANOS);

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers where the first live key of a frequently scanned range is. A table that is used as a queue ("the first free
- * seat") accumulates tombstones at the head of the range until a compaction, and every scan would step over all of them.
- * A version counts the writes to the store. Thread-safe.
+ * seat") accumulates tombstones at the head of the range until a compaction, and every scan would step over all of
+ * them. A version counts the writes to the store. Thread-safe.
  */
 final class ScanStartCache {
     /** Positions a cursor. */

@@ -5,9 +5,9 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**
- * Decides which misses load pages. Each index has a deficit: the cost of its loads, in hits, minus the hits on the loaded
- * pages. As it grows, first isolated misses stop loading, and then those near other misses. A sample still loads, and
- * detects when locality returns. Thread-safe; concurrent callers may pass the bounds slightly.
+ * Decides which misses load pages. Each index has a deficit: the cost of its loads, in hits, minus the hits on the
+ * loaded pages. As it grows, first isolated misses stop loading, and then those near other misses. A sample still
+ * loads, and detects when locality returns. Thread-safe; concurrent callers may pass the bounds slightly.
  */
 final class AdmissionPolicy {
     /** Later hits on a page do not count, or a few hot pages would cover any number of useless loads. */

@@ -79,7 +79,9 @@ public final class CachedSnapshot {
         return pages == null ? null : pages.findPageBefore(key);
     }
 
-    /** Returns a new page that contains the end of the range from {@code from} to {@code to}, if the cache admits one. */
+    /**
+     * Returns a new page that contains the end of the range from {@code from} to {@code to}, if the cache admits one.
+     */
     @Nullable
     Page loadPageBefore(SearchKey from, SearchKey to, boolean cacheOnly) {
         PageCache pages = cache;
@@ -128,8 +130,9 @@ public final class CachedSnapshot {
     }
 
     /**
-     * Returns a new page that contains {@code key}, if the cache has spare capacity. It may read the disk. The loads of a
-     * scan double with their {@code loadNumber}, so that it needs few seeks and still reads little that it does not use.
+     * Returns a new page that contains {@code key}, if the cache has spare capacity. It may read the disk. The loads of
+     * a scan double with their {@code loadNumber}, so that it needs few seeks and still reads little that it does not
+     * use.
      */
     @Nullable
     Page loadPageIntoSpareCapacity(SearchKey key, int loadNumber) {

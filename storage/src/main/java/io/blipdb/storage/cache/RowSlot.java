@@ -1,6 +1,9 @@
 package io.blipdb.storage.cache;
 
-/** Packs a row of a {@link Page} into a long: the 4 key bytes after the common prefix, two 15-bit offsets, and whether the value is truncated. */
+/**
+ * Packs a row of a {@link Page} into a long: the 4 key bytes after the common prefix, two 15-bit offsets, and whether
+ * the value is truncated.
+ */
 final class RowSlot {
     static final int MAX_OFFSET = 0x7FFF;
     static final long TRUNCATED_FLAG = 0x8000;

@@ -6,8 +6,8 @@ import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 
 /**
- * A B+tree from keys to 40-bit references, without deletion. One thread at a time writes, and readers never wait for it.
- * A full node is replaced by two copies, so a search sees every write that ended before the search began.
+ * A B+tree from keys to 40-bit references, without deletion. One thread at a time writes, and readers never wait for
+ * it. A full node is replaced by two copies, so a search sees every write that ended before the search began.
  */
 public final class KeyTree {
     public static final long NO_REFERENCE = -1;

@@ -5,9 +5,9 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /**
- * Allocates the nodes of a {@link KeyTree} in large arrays. A node is therefore one CPU cache miss away from its id, and
- * the garbage collector traces none. Each reuse of retired nodes starts a new generation, and a reader repeats a search
- * during which the generation changed.
+ * Allocates the nodes of a {@link KeyTree} in large arrays. A node is therefore one CPU cache miss away from its id,
+ * and the garbage collector traces none. Each reuse of retired nodes starts a new generation, and a reader repeats a
+ * search during which the generation changed.
  */
 final class NodePool {
     static final int WORDS_PER_NODE = 48;

@@ -3,9 +3,9 @@ package io.blipdb.storage.index;
 import java.lang.invoke.VarHandle;
 
 /**
- * The layout of the nodes of a {@link KeyTree}. A node has 15 slots, each a key prefix and a payload: the key's reference
- * and, in an inner node, a child. Slots are filled in arrival order and never move. As in Masstree, one word, the
- * permutation, holds the key count and the slot of each rank in 4 bits each, so one store publishes an insertion.
+ * The layout of the nodes of a {@link KeyTree}. A node has 15 slots, each a key prefix and a payload: the key's
+ * reference and, in an inner node, a child. Slots are filled in arrival order and never move. As in Masstree, one word,
+ * the permutation, holds the key count and the slot of each rank in 4 bits each, so one store publishes an insertion.
  *
  * <p>A reader of a reused node gets wrong results, but only valid references and node ids.
  */

@@ -11,8 +11,8 @@ import org.rocksdb.RocksDBException;
 
 /**
  * Holds compaction to its {@link BackgroundBudget}. At full speed it takes whole cores for many seconds, and its writes
- * delay the fsync of the group log. RocksDB can limit only bytes, and a byte of index entries costs ten times the CPU of
- * a byte of wide rows, so the limit is adjusted to the measured CPU time. See {@code journal/store-compaction.md}.
+ * delay the fsync of the group log. RocksDB can limit only bytes, and a byte of index entries costs ten times the CPU
+ * of a byte of wide rows, so the limit is adjusted to the measured CPU time. See {@code journal/store-compaction.md}.
  */
 final class BackgroundRateLimit implements AutoCloseable {
     private static final long REFILL_PERIOD_MICROS = 5_000;

@@ -76,8 +76,8 @@ final class TableFileWriter implements AutoCloseable {
     }
 
     /**
-     * A forward read would start the kernel's readahead, whose large requests delay the fsync of the group log. A mapping
-     * would delay safepoints during each page fault.
+     * A forward read would start the kernel's readahead, whose large requests delay the fsync of the group log. A
+     * mapping would delay safepoints during each page fault.
      */
     private Path readFileBackward(BooleanSupplier pacer) throws IOException {
         try (FileChannel channel = FileChannel.open(file)) {

@@ -37,7 +37,7 @@ class AdmissionPolicyTest {
     }
 
     @Test
-    void missOfANeighbourLoadsButARetryDoesNot() {
+    void missOfANeighborLoadsButARetryDoesNot() {
         long id = createDistantId();
 
         assertThat(isAdmitted(INDEX_ID, id)).isFalse();
@@ -46,7 +46,7 @@ class AdmissionPolicyTest {
     }
 
     @Test
-    void missesOfNeighboursAlsoStopLoadingWithoutHits() {
+    void missesOfNeighborsAlsoStopLoadingWithoutHits() {
         boolean isAdmitted = true;
         for (int missCount = 0; isAdmitted; missCount++) {
             assertThat(missCount).isLessThan(MAX_MISS_COUNT);

@@ -25,8 +25,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Compares BlipDB with MySQL 8.4 on generated schemas, data and statements. The system properties {@code
- * differential.firstSeed} and {@code differential.seedCount} select the seeds, and {@code differential.lengthPercent} shortens each of them.
+ * Compares BlipDB with MySQL 8.4 on generated schemas, data and statements. The system properties
+ * {@code differential.firstSeed} and {@code differential.seedCount} select the seeds, and
+ * {@code differential.lengthPercent} shortens each of them.
  */
 class DifferentialTest {
     private static final List<String> TABLES = List.of("t1", "t2", "t3");
@@ -123,7 +124,9 @@ class DifferentialTest {
         compareReads(createTables("queries", seed, Protocol.TEXT), "<query>", 1500, Detail.TYPE_FAMILIES);
     }
 
-    /** The tables are large and skewed enough for the planner to count ranges, skip entries and start with subqueries. */
+    /**
+     * The tables are large and skewed enough for the planner to count ranges, skip entries and start with subqueries.
+     */
     @ParameterizedTest
     @MethodSource("listSeeds")
     void everyAccessPathReturnsTheSameRowsAndSeesUncommittedWrites(long seed) throws IOException {

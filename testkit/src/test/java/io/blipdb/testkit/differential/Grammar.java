@@ -62,7 +62,10 @@ public final class Grammar {
         return expandTemplate(template, "a");
     }
 
-    /** Returns every expansion of {@code template}, whose rules must not be recursive. {@code @} repeats the preceding expansion. */
+    /**
+     * Returns every expansion of {@code template}, whose rules must not be recursive. {@code @} repeats the preceding
+     * expansion.
+     */
     List<String> listExpansions(String template) {
         List<MatchResult> references = REFERENCE.matcher(template).results().toList();
         if (references.isEmpty()) {

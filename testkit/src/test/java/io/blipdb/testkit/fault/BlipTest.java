@@ -20,7 +20,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A representative part of the fault matrix on real processes. It asserts the promises, not latency. {@code SimulatedCustomerFailureTest} bounds the rate and the handovers of the same stalls and cuts. */
+/**
+ * A representative part of the fault matrix on real processes. It asserts the promises, not latency.
+ * {@code SimulatedCustomerFailureTest} bounds the rate and the handovers of the same stalls and cuts.
+ */
 class BlipTest {
     private static final int WRITE_RATE =
             Math.min(600, 40 * Runtime.getRuntime().availableProcessors());

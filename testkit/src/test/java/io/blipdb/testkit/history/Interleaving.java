@@ -23,8 +23,8 @@ final class Interleaving {
     }
 
     /**
-     * Runs {@code sql} after the connection's earlier statements, unless one of them ended its transaction with a conflict.
-     * With {@code mayBlock}, returns after a short wait even if there is no answer yet.
+     * Runs {@code sql} after the connection's earlier statements, unless one of them ended its transaction with a
+     * conflict. With {@code mayBlock}, returns after a short wait even if there is no answer yet.
      */
     void runStatement(int connectionIndex, String sql, boolean mayBlock) {
         CompletableFuture<List<String>> next = answers.get(connectionIndex)

@@ -15,8 +15,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The rate and the handover count in the stalls and cuts of {@code BlipTest}. They are asserted in virtual time, because
- * on real processes both also depend on the load of the test machine.
+ * The rate and the handover count in the stalls and cuts of {@code BlipTest}. They are asserted in virtual time,
+ * because on real processes both also depend on the load of the test machine.
  */
 @ParameterizedClass(name = "targetsSequencer={0}")
 @ValueSource(booleans = {true, false})

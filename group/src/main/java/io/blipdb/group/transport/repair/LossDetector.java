@@ -5,7 +5,10 @@ package io.blipdb.group.transport.repair;
  * queue has shrunk its congestion window, and routing around a link that is merely full overloads the others.
  */
 final class LossDetector {
-    /** A gap weighs as much as this many segments without one, so a lower loss ratio and occasional reordering do not count. */
+    /**
+     * A gap weighs as much as this many segments without one, so a lower loss ratio and occasional reordering do not
+     * count.
+     */
     private static final int GAP_WEIGHT = 16;
 
     /** Three gaps in quick succession. */

@@ -14,8 +14,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Starts overlapping connection attempts at a short interval. TCP doubles its retransmission timeout during a cut, so an
- * old connection may stay silent for as long again after the heal, whereas the next new one succeeds at once.
+ * Starts overlapping connection attempts at a short interval. TCP doubles its retransmission timeout during a cut, so
+ * an old connection may stay silent for as long again after the heal, whereas the next new one succeeds at once.
  */
 final class Dialer {
     private static final long DIAL_INTERVAL_NANOS = MILLISECONDS.toNanos(40);

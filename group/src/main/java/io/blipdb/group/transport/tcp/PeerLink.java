@@ -13,8 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connections of one traffic class to one neighbor. It sends on the newest and receives on all, so the two ends need
- * not agree on which of several overlapping dials won.
+ * The connections of one traffic class to one neighbor. It sends on the newest and receives on all, so the two ends
+ * need not agree on which of several overlapping dials won.
  */
 final class PeerLink {
     /** Half a second. A silent connection is closed if it is superseded, and no longer excludes another process. */

@@ -33,8 +33,8 @@ final class TransferConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /**
-     * Returns the payloads sent minus those received. Choosing the lowest puts a request on the connection with the fewest
-     * outstanding ones and a reply on that of its request, so each connection carries as much as it can.
+     * Returns the payloads sent minus those received. Choosing the lowest puts a request on the connection with the
+     * fewest outstanding ones and a reply on that of its request, so each connection carries as much as it can.
      */
     int getSendSurplus() {
         return sendSurplus.get();

@@ -13,8 +13,9 @@ import java.util.Queue;
 import java.util.random.RandomGenerator;
 
 /**
- * Both ends of a repaired connection in virtual time. TCP delivers in order, after a retransmission timeout that doubles
- * with each loss. Datagrams are lost, duplicated and delayed. Every delivered byte is checked against its offset.
+ * Both ends of a repaired connection in virtual time. TCP delivers in order, after a retransmission timeout that
+ * doubles with each loss. Datagrams are lost, duplicated and delayed. Every delivered byte is checked against its
+ * offset.
  */
 final class SimulatedConnection {
     private static final int TICK_MILLIS = 5;

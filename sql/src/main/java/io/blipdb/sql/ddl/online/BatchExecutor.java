@@ -18,7 +18,7 @@ final class BatchExecutor {
     private static final int MAX_WRITTEN_BYTES = 512 * 1024;
     private static final int MAX_READ_BYTES = 8 << 20;
 
-    /** The batches that certify single rows after a conflict, because the neighbours of a busy row are often busy. */
+    /** The batches that certify single rows after a conflict, because the neighbors of a busy row are often busy. */
     private static final int ROW_CERTIFYING_BATCH_COUNT = 8;
 
     /** Processes one row, and returns the approximate number of bytes that it wrote. */

@@ -49,7 +49,10 @@ final class SchemaChangeRunner {
         return committedBatchCount;
     }
 
-    /** Pauses if the cluster is busy, and attempts the next transaction. Returns false once the change is published or cancelled. */
+    /**
+     * Pauses if the cluster is busy, and attempts the next transaction. Returns false once the change is published or
+     * cancelled.
+     */
     boolean executeStep() {
         try {
             if (commitBatch()) {

@@ -49,8 +49,8 @@ record TargetEntries(Table target, ConversionContext context) {
     }
 
     /**
-     * A unique key may belong to another row with the same value, since uniqueness is not established yet; it then stays.
-     * An absent key is deleted all the same, because a concurrent backfill may be writing it.
+     * A unique key may belong to another row with the same value, since uniqueness is not established yet; it then
+     * stays. An absent key is deleted all the same, because a concurrent backfill may be writing it.
      */
     private static void removeEntry(Transaction transaction, @Nullable IndexEntry entry) {
         if (entry == null) {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param input must not depend on any other table of the statement
  * @param stateSlot holds the hash table
- * @param fallback produces the same rows without a hash table, and takes over if memory is scarce. Without it, the table moves to disk.
+ * @param fallback produces the same rows without a hash table, and takes over if memory is scarce. Without it, the
+ *     table moves to disk.
  */
 public record HashLookup(
         RowSource input,

@@ -8,9 +8,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable multimap from join keys to rows. Each bucket is a chain of row indexes in insertion order. The chains are
- * linked once all rows are known, so unlike a {@code HashMap} the table never rehashes, compares no keys while it is
- * built, and allocates no object per entry.
+ * An immutable multimap from join keys to rows. Each bucket is a chain of row indexes in insertion order. The chains
+ * are linked once all rows are known, so unlike a {@code HashMap} the table never rehashes, compares no keys while it
+ * is built, and allocates no object per entry.
  */
 final class JoinHashTable {
     static final int NO_INDEX = -1;

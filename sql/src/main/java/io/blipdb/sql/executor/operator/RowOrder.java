@@ -59,8 +59,8 @@ public final class RowOrder implements Comparator<@Nullable Object[]> {
     }
 
     /**
-     * Orders {@code rows} by the {@link SortPrefix} of one key, and returns the prefixes in that order. Sorting an array
-     * of numbers avoids the cache misses of comparing the values.
+     * Orders {@code rows} by the {@link SortPrefix} of one key, and returns the prefixes in that order. Sorting an
+     * array of numbers avoids the cache misses of comparing the values.
      */
     private long[] sortByPrefix(int keyIndex, List<@Nullable Object[]> rows, StatementContext context) {
         SortKey key = keys.get(keyIndex);

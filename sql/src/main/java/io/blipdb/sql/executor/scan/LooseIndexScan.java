@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param scan takes no locks
  * @param groupParts the leading parts of the index, whose values identify a group
  * @param conditions what a matching row satisfies
- * @param extremeSlot the argument of MIN or MAX, which follows {@code groupParts}, or {@link RowAccess#NO_SLOT}. A group is read up to a row in which it is not NULL.
+ * @param extremeSlot the argument of MIN or MAX, which follows {@code groupParts}, or {@link RowAccess#NO_SLOT}. A
+ *     group is read up to a row in which it is not NULL.
  * @param readsBothEnds whether the last matching row of each group is read too
  */
 public record LooseIndexScan(

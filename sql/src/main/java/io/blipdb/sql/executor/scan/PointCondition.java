@@ -47,7 +47,10 @@ public sealed interface PointCondition extends KeyCondition {
         }
     }
 
-    /** {@code <=>}, or IS NULL if {@code probe} is null. Like other conditions, it equals no other occurrence of the same test. */
+    /**
+     * {@code <=>}, or IS NULL if {@code probe} is null. Like other conditions, it equals no other occurrence of the
+     * same test.
+     */
     final class NullSafe implements PointCondition {
         private final @Nullable IndexProbe probe;
 
@@ -66,7 +69,10 @@ public sealed interface PointCondition extends KeyCondition {
         }
     }
 
-    /** IN with an uncorrelated subquery; {@code probe} reads the subquery's column. It is not a record, because hashing nested subqueries would take exponential time. */
+    /**
+     * IN with an uncorrelated subquery; {@code probe} reads the subquery's column. It is not a record, because hashing
+     * nested subqueries would take exponential time.
+     */
     final class InSubquery implements PointCondition {
         private final RowSource source;
         private final IndexProbe probe;

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses among equivalent sources by counting index entries. A cached plan cannot know the counts, because they depend
  * on the parameters. Counting always continues with the alternative that is cheapest so far, and the first that has no
- * further entry is chosen. So the effort depends on the cost of the best alternative, however wide the other ranges are.
+ * further entry is chosen. So the effort depends on the cost of the best alternative, however wide the other ranges
+ * are.
  */
 public record RangeSizeChoice(List<Alternative> alternatives) implements RowSource {
     /** A source that costs {@code fixedCost}, and {@code costPerEntry} for each entry in {@code ranges}. */

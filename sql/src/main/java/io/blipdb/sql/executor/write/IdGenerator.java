@@ -31,8 +31,8 @@ final class IdGenerator {
     }
 
     /**
-     * Generates a value for {@code row} if it asks for one. The first request allocates {@code remainingRowCount} values
-     * at once, because drivers compute the keys of a multi-row INSERT from the first.
+     * Generates a value for {@code row} if it asks for one. The first request allocates {@code remainingRowCount}
+     * values at once, because drivers compute the keys of a multi-row INSERT from the first.
      *
      * @return the generated value, which stays unused until {@link #recordRow}, or 0
      */

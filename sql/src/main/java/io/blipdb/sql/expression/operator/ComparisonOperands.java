@@ -56,7 +56,10 @@ public final class ComparisonOperands {
         return Coercions.coerceFamily(operand, comparisonType);
     }
 
-    /** Keeps {@code operand} from being stored in the type of {@code other}: only {@code =} and its like do so on both sides. */
+    /**
+     * Keeps {@code operand} from being stored in the type of {@code other}: only {@code =} and its like do so on both
+     * sides.
+     */
     public static Expression keepOwnType(Expression operand, Expression other) {
         return ColumnConstants.isConverted(operand, other)
                 ? Derivation.of(operand.type())
@@ -67,7 +70,8 @@ public final class ComparisonOperands {
     }
 
     /**
-     * Prepares an operand of BETWEEN, IN or CASE. Unlike {@code =}, they take an invalid date for the zero date, compare a TIME column with the whole of a date, and do not round to the scale of a FLOAT.
+     * Prepares an operand of BETWEEN, IN or CASE. Unlike {@code =}, they take an invalid date for the zero date,
+     * compare a TIME column with the whole of a date, and do not round to the scale of a FLOAT.
      */
     public static Expression prepareListedOperand(Expression operand, Expression other) {
         if (operand.type().isNumeric()
@@ -85,7 +89,9 @@ public final class ComparisonOperands {
                 : operand;
     }
 
-    /** IN and CASE read a string as a time if the tested {@code operand} is one, whereas {@code =} compares the text. */
+    /**
+     * IN and CASE read a string as a time if the tested {@code operand} is one, whereas {@code =} compares the text.
+     */
     static Expression convertTextToTime(Expression candidate, Expression operand) {
         return operand.type().kind() == TypeKind.TIME && candidate.type().isString()
                 ? Derivation.of(SqlType.ofTime(SqlType.MAX_TEMPORAL_SCALE))

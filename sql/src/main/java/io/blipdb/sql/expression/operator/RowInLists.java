@@ -67,7 +67,10 @@ public final class RowInLists {
                         == 1;
     }
 
-    /** Returns the hash keys of the {@code elements} for a comparison with {@code others}. {@code types} has the comparison type of each hashed position. */
+    /**
+     * Returns the hash keys of the {@code elements} for a comparison with {@code others}. {@code types} has the
+     * comparison type of each hashed position.
+     */
     private static Operand<List<Object>> createKey(
             List<Expression> elements, List<Expression> others, Map<Integer, SqlType> types) {
         return Operand.ofAll(types.entrySet().stream()

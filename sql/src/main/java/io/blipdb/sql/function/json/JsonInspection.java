@@ -96,7 +96,10 @@ public final class JsonInspection {
                         });
     }
 
-    /** The arguments are the document, the path, a NULL of the result type, and for ON EMPTY and ON ERROR the defaults and then whether they are ERROR. */
+    /**
+     * The arguments are the document, the path, a NULL of the result type, and for ON EMPTY and ON ERROR the defaults
+     * and then whether they are ERROR.
+     */
     private static Expression bindValue(Call call) {
         SqlType declared = call.getType(2);
         SqlType type = declared.isString() && declared.length() == 0

@@ -106,7 +106,10 @@ public final class ClockFunctions {
                 });
     }
 
-    /** Binds the operand of {@code CAST(timestamp AT TIME ZONE 'UTC' AS DATETIME)}. MySQL accepts no other zone, and drops the fraction. */
+    /**
+     * Binds the operand of {@code CAST(timestamp AT TIME ZONE 'UTC' AS DATETIME)}. MySQL accepts no other zone, and
+     * drops the fraction.
+     */
     private static Expression bindUtcValue(Call call) {
         if (call.get(1) instanceof Constant(String zone, SqlType _) && !zone.equals("+00:00") && !zone.equals("UTC")) {
             throw new SqlException(ErrorCode.UNKNOWN_TIME_ZONE, zone);

@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class TemporalOperands {
     private TemporalOperands() {}
 
-    /** Converts for a function that only reads fields, for which MySQL accepts the number 0 and zero parts under any SQL mode. */
+    /**
+     * Converts for a function that only reads fields, for which MySQL accepts the number 0 and zero parts under any SQL
+     * mode.
+     */
     static Operand<LocalDateTime> asDateFields(Expression operand) {
         SqlType source = operand.type();
         if (source.isTemporal()) {

@@ -4,8 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An element of CREATE TABLE or ALTER TABLE ADD. PRIMARY KEY, UNIQUE and CHECK written as column attributes follow their
- * column as separate elements.
+ * An element of CREATE TABLE or ALTER TABLE ADD. PRIMARY KEY, UNIQUE and CHECK written as column attributes follow
+ * their column as separate elements.
  */
 public sealed interface TableElement {
     /**

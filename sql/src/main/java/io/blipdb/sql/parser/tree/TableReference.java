@@ -21,8 +21,8 @@ public sealed interface TableReference {
     }
 
     /**
-     * {@code onEmpty} and {@code onError} are JSON texts, or absent for ERROR; {@code null} as a text stands for SQL NULL. NESTED PATH has
-     * only {@code path} and {@code nestedColumns}.
+     * {@code onEmpty} and {@code onError} are JSON texts, or absent for ERROR; {@code null} as a text stands for SQL
+     * NULL. NESTED PATH has only {@code path} and {@code nestedColumns}.
      */
     record JsonColumn(
             String name,

@@ -235,7 +235,10 @@ final class GroupBinder {
                 result.slot(), result.aggregate().type(), result.aggregate().nullable()));
     }
 
-    /** Returns whether the argument is a NOT NULL column of the only table, and its primary key if {@code call} has DISTINCT. */
+    /**
+     * Returns whether the argument is a NOT NULL column of the only table, and its primary key if {@code call} has
+     * DISTINCT.
+     */
     private boolean countsEveryRow(AggregateCall call) {
         TableColumn column =
                 call.arguments().size() == 1 ? scope.findColumn(call.arguments().getFirst()) : null;

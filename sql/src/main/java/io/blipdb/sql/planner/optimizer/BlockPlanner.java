@@ -123,7 +123,10 @@ final class BlockPlanner {
                         block.state().getExplanation().buildUnexplained(sorted)));
     }
 
-    /** Returns a plan that takes {@code order} from an index instead of sorting, or null if there is none. {@code maximumRowCount} is the estimate of another plan, which may know the conditions better. */
+    /**
+     * Returns a plan that takes {@code order} from an index instead of sorting, or null if there is none.
+     * {@code maximumRowCount} is the estimate of another plan, which may know the conditions better.
+     */
     @Nullable
     Plan planStreamedBlock(List<ColumnOrder> order, double maximumRowCount) {
         if (!block.windows().isEmpty()) {

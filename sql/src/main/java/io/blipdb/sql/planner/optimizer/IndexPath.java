@@ -32,7 +32,9 @@ final class IndexPath {
     private final @Nullable RowDecoder coveringDecoder;
     private final double rowCount;
 
-    /** Creates a path. If it {@code omitsFilters} for the conjuncts that it enforces, it does not decode their columns. */
+    /**
+     * Creates a path. If it {@code omitsFilters} for the conjuncts that it enforces, it does not decode their columns.
+     */
     IndexPath(StoredRelation relation, IndexLayout layout, Restriction restriction, boolean omitsFilters) {
         this.relation = relation;
         this.layout = layout;

@@ -48,7 +48,10 @@ final class IndexSelector {
         return alternatives;
     }
 
-    /** A plan of known cost or without row fetches remains the fallback for a range that may be wide, and any plan that for a large subquery. */
+    /**
+     * A plan of known cost or without row fetches remains the fallback for a range that may be wide, and any plan that
+     * for a large subquery.
+     */
     private static boolean supersedesPlan(Plan cheaper, Plan plan) {
         return cheaper.usedConditions().containsAll(plan.usedConditions())
                 && (cheaper.drivers().isEmpty() || !plan.drivers().isEmpty())
@@ -106,7 +109,10 @@ final class IndexSelector {
                 .collect(Collectors.toSet());
     }
 
-    /** Returns the conjunction of the restrictions without OR, alone and combined with each of the others, and each also without its costly predicates. */
+    /**
+     * Returns the conjunction of the restrictions without OR, alone and combined with each of the others, and each also
+     * without its costly predicates.
+     */
     private static List<Restriction> combineRestrictions(List<Restriction> restrictions) {
         Restriction common = Restriction.ofAll(restrictions.stream()
                 .filter(restriction -> !restriction.isDisjunction())

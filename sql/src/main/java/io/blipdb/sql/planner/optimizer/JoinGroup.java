@@ -72,7 +72,10 @@ public record JoinGroup(List<SourceTable> tables, List<JoinGroup> outerJoins, Li
         }
     }
 
-    /** Offers each conjunct on a single table to that table. {@code slotsByConjunct} omits those that must not be repeated. */
+    /**
+     * Offers each conjunct on a single table to that table. {@code slotsByConjunct} omits those that must not be
+     * repeated.
+     */
     public void offerConditions(Map<Conjunct, BitSet> slotsByConjunct) {
         for (Conjunct conjunct : conjuncts) {
             BitSet slots = slotsByConjunct.get(conjunct);

@@ -108,8 +108,9 @@ final class JoinPlanner {
     }
 
     /**
-     * Returns a plan that runs {@code buffered} if a range that {@code streamed} does not use is so narrow that it costs less than {@code maximumCost},
-     * and otherwise {@code streamed}. The estimates and EXPLAIN describe {@code buffered} only if {@code explainsBuffered}.
+     * Returns a plan that runs {@code buffered} if a range that {@code streamed} does not use is so narrow that it
+     * costs less than {@code maximumCost}, and otherwise {@code streamed}. The estimates and EXPLAIN describe
+     * {@code buffered} only if {@code explainsBuffered}.
      */
     Plan addNarrowAlternative(Plan streamed, double maximumCost, Plan buffered, boolean explainsBuffered) {
         List<DrivingRanges> drivers = buffered.findDriversUnusedBy(streamed);

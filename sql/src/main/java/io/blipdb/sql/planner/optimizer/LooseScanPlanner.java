@@ -28,7 +28,10 @@ record LooseScanPlanner(Set<Integer> keySlots, List<ColumnOrder> extremes, boole
     /** The cost of stepping over an entry without decoding it. */
     private static final double STEP_COST = 0.5;
 
-    /** Returns null unless the block only groups by plain columns, and takes their MIN, MAX or distinct values, or counts rows. */
+    /**
+     * Returns null unless the block only groups by plain columns, and takes their MIN, MAX or distinct values, or
+     * counts rows.
+     */
     static @Nullable LooseScanPlanner create(QueryBlock block) {
         Grouping grouping = block.grouping();
         if (grouping == null) {

@@ -84,7 +84,9 @@ record RangeEstimator(TableStatistics statistics, IndexLayout layout, KeyRanges 
                 : estimateGroupSize(partCount);
     }
 
-    /** Returns the number of entries that {@code selection} admits for each value of the first {@code partCount} parts. */
+    /**
+     * Returns the number of entries that {@code selection} admits for each value of the first {@code partCount} parts.
+     */
     private double estimateRowCount(KeyRanges selection, int partCount) {
         double rowCount = 0;
         for (KeyRanges.Pattern pattern : selection.patterns()) {

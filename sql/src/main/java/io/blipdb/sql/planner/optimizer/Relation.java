@@ -32,7 +32,10 @@ public interface Relation {
         markColumnRead(position);
     }
 
-    /** Offers a condition on the columns in {@code slots}, which the caller enforces. Plans may omit the rows that fail it. */
+    /**
+     * Offers a condition on the columns in {@code slots}, which the caller enforces. Plans may omit the rows that fail
+     * it.
+     */
     default void offerCondition(Expression condition, BitSet slots) {}
 
     /** Declares that the order of the rows does not matter. */

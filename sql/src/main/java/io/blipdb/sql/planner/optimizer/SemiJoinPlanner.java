@@ -18,8 +18,9 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives {@code outer IN (SELECT inner FROM t WHERE c)} from {@code EXISTS (SELECT * FROM t WHERE inner = outer AND c)},
- * so that the enclosing query can start with the subquery and look up its own rows.
+ * Derives {@code outer IN (SELECT inner FROM t WHERE c)} from
+ * {@code EXISTS (SELECT * FROM t WHERE inner = outer AND c)}, so that the enclosing query can start with the subquery
+ * and look up its own rows.
  */
 public final class SemiJoinPlanner {
     private static final int MAXIMUM_COLUMN_COUNT = 4;
@@ -73,7 +74,10 @@ public final class SemiJoinPlanner {
                 .map(condition -> Restriction.of(new ColumnPredicate(outer.index(), condition, Dependencies.NONE)));
     }
 
-    /** Returns all values that the column {@code inner} has for any outer row, as keys for a column of {@code outerType}. */
+    /**
+     * Returns all values that the column {@code inner} has for any outer row, as keys for a column of
+     * {@code outerType}.
+     */
     Optional<KeyCondition> createKeyCondition(RowValue inner, SqlType outerType) {
         IndexProbe probe = IndexProbe.create(outerType, inner, true);
         if (probe == null || !uncorrelated.getSlots().get(inner.index())) {

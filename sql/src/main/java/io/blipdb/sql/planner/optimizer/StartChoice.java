@@ -60,8 +60,8 @@ final class StartChoice {
     }
 
     /**
-     * Returns the cost at which both plans are equally good. The cost of {@code exhaustive} is proportional to the number of
-     * matching rows, and that of {@code stopped}, which ends at a LIMIT, is inversely proportional to it.
+     * Returns the cost at which both plans are equally good. The cost of {@code exhaustive} is proportional to the
+     * number of matching rows, and that of {@code stopped}, which ends at a LIMIT, is inversely proportional to it.
      */
     static double estimateBreakEvenCost(Plan stopped, Plan exhaustive) {
         return Math.sqrt(stopped.cost() * exhaustive.cost());
@@ -81,7 +81,10 @@ final class StartChoice {
                 .orElse(null);
     }
 
-    /** {@code explained} supplies the estimates. {@code fallback} runs if every counted plan exceeds {@code fallbackCost}. */
+    /**
+     * {@code explained} supplies the estimates. {@code fallback} runs if every counted plan exceeds
+     * {@code fallbackCost}.
+     */
     private Plan combinePlans(Plan explained, Plan fallback, double fallbackCost) {
         if (countedPlans.stream().allMatch(fallback::equals)) {
             return fallback;

@@ -124,7 +124,10 @@ public final class SubqueryPlanner {
         return new MembershipSubquery(operands, new ExistsSubquery(matches), hasUnknownNullRow, hasUnknown);
     }
 
-    /** Returns the values of the subquery's column at {@code position} as keys for an index on a column of {@code columnType}, if they can be. For a correlated subquery they are a superset. */
+    /**
+     * Returns the values of the subquery's column at {@code position} as keys for an index on a column of
+     * {@code columnType}, if they can be. For a correlated subquery they are a superset.
+     */
     public Optional<KeyCondition> createKeyCondition(int position, SqlType columnType) {
         if (isCorrelated) {
             return createSemiJoinPlanner().createKeyCondition(columns.get(position), columnType);

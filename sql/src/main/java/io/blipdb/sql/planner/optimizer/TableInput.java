@@ -116,7 +116,10 @@ final class TableInput implements JoinInput {
         });
     }
 
-    /** Returns how many distinct keys {@code runCount} outer rows can have, given the sizes of the tables that supply them. */
+    /**
+     * Returns how many distinct keys {@code runCount} outer rows can have, given the sizes of the tables that supply
+     * them.
+     */
     private double estimateProbeKeyCount(List<Conjunct.Equality> keys, double runCount) {
         long mask = keys.stream().mapToLong(key -> key.right().dependencies()).reduce(0, (left, right) -> left | right);
         for (SourceTable other : groupTables) {
@@ -127,7 +130,9 @@ final class TableInput implements JoinInput {
         return runCount;
     }
 
-    /** Returns the ways to read the table as the first of an uncorrelated join that can be the best for some parameters. */
+    /**
+     * Returns the ways to read the table as the first of an uncorrelated join that can be the best for some parameters.
+     */
     List<Plan> planStarts() {
         Plan direct = planDirectAccess(Dependencies.NONE);
         if (independentAccesses.get().size() == 1) {
@@ -191,7 +196,9 @@ final class TableInput implements JoinInput {
         });
     }
 
-    /** On average, a lookup by the primary key of another table finds no more rows than the ratio of the tables' sizes. */
+    /**
+     * On average, a lookup by the primary key of another table finds no more rows than the ratio of the tables' sizes.
+     */
     private Plan limitFanOut(Plan access, long available) {
         IndexPath path = access.drivingPath();
         if (path == null || !path.isRestricted() || !(relation instanceof StoredRelation child)) {

@@ -40,7 +40,8 @@ final class TableStatistics {
     /**
      * The mean numbers of entries that share a prefix, at each end of an index. They differ if the values are skewed.
      *
-     * @param nullCount the size of the first sampled group whose last value is NULL. The means exclude it, because {@code =} never finds it.
+     * @param nullCount the size of the first sampled group whose last value is NULL. The means exclude it, because
+     *     {@code =} never finds it.
      */
     private record Sample(double firstMean, double lastMean, double nullCount) {}
 

@@ -87,7 +87,9 @@ public final class TemporaryTables {
         }
     }
 
-    /** Creates a sequence that takes consecutive blocks from a counter in memory, which starts at {@code firstValue}. */
+    /**
+     * Creates a sequence that takes consecutive blocks from a counter in memory, which starts at {@code firstValue}.
+     */
     public static AutoIncrementSequence createSequence(@Nullable Long firstValue) {
         AtomicLong counter = new AtomicLong(firstValue == null || firstValue == 0 ? 1 : firstValue);
         return new AutoIncrementSequence((minimum, valueCount) -> {

@@ -12,7 +12,10 @@ public final class CoreAllocation {
     private final int nodeCount;
     private final int coresPerNode;
 
-    /** Leaves {@code clientPercent} of the cores or more to the load generator. With too few cores, every process gets all. */
+    /**
+     * Leaves {@code clientPercent} of the cores or more to the load generator. With too few cores, every process gets
+     * all.
+     */
     public CoreAllocation(int nodeCount, int clientPercent) throws IOException {
         this.cores = CpuAffinity.readAllowedCores();
         this.nodeCount = nodeCount;

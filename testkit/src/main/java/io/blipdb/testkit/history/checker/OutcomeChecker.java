@@ -16,8 +16,8 @@ public final class OutcomeChecker {
     private OutcomeChecker() {}
 
     /**
-     * Returns the operations that took effect: the committed ones, and the unknown ones with a write in {@code finalWrites}.
-     * No two operations may have an equal write.
+     * Returns the operations that took effect: the committed ones, and the unknown ones with a write in
+     * {@code finalWrites}. No two operations may have an equal write.
      */
     public static <T> List<Operation> checkWrites(
             List<Operation> history,

@@ -135,8 +135,8 @@ final class AggregateReadWorkload implements Workload {
     }
 
     /**
-     * Reads consecutive lists. {@code queryFormat} takes a key column and a condition, and selects the keys of the lists
-     * that are not empty, with or without their lengths.
+     * Reads consecutive lists. {@code queryFormat} takes a key column and a condition, and selects the keys of the
+     * lists that are not empty, with or without their lengths.
      */
     private static void readGroups(Session session, int firstKey, String queryFormat, RandomGenerator random)
             throws SQLException {

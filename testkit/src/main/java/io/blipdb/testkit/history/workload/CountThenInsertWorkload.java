@@ -13,7 +13,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Counts a venue's admissions and inserts one more if there is capacity. Buyers first lock the venue's row, at any
- * isolation level, except for every third venue, which relies on SERIALIZABLE alone, in a transaction or in one statement. No two may see the same count.
+ * isolation level, except for every third venue, which relies on SERIALIZABLE alone, in a transaction or in one
+ * statement. No two may see the same count.
  */
 final class CountThenInsertWorkload implements Workload {
     private static final int VENUE_COUNT = 2000;

@@ -13,7 +13,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * General admission: all buyers decrement one event's stock under a guard and insert a ticket that references it, until
- * it is sold out. Some also read the counter before or after their decrement, and no two of those may see the same value.
+ * it is sold out. Some also read the counter before or after their decrement, and no two of those may see the same
+ * value.
  */
 final class GuardedCounterWorkload implements Workload {
     private static final int EVENT_COUNT = 1000;

@@ -9,9 +9,9 @@ import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
 /**
- * The ways to observe a row of {@link FreshReadWorkload} with one autocommit statement. A write reveals what it has read
- * by its row count, its error or the value that it stores. Each probe returns which versions of the row agree with the
- * answer. Version 0 is an absent row.
+ * The ways to observe a row of {@link FreshReadWorkload} with one autocommit statement. A write reveals what it has
+ * read by its row count, its error or the value that it stores. Each probe returns which versions of the row agree with
+ * the answer. Version 0 is an absent row.
  */
 record ItemProbe(Session session, long id, int probedVersion, RandomGenerator random) {
     private static final int NO_REFERENCED_ROW = 1452;

@@ -16,7 +16,8 @@ import java.util.stream.IntStream;
  * The reads and writes of a transaction.
  *
  * @param paddingBytes the size of the marker row; a large one makes the group fragment the writeset
- * @param commitDelayNanos the pause before the commit, which lets a commit start after a fault that the barrier preceded
+ * @param commitDelayNanos the pause before the commit, which lets a commit start after a fault that the barrier
+ *     preceded
  */
 public record Operation(Kind kind, int registerIndex, int paddingBytes, long commitDelayNanos) {
     private static final int SCANNED_REGISTER_COUNT = 3;

@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Translates conditions and assignments on one table into the steps of a delta. Wherever SQL would raise an error, such
- * as for a negative unsigned difference, it adds a guard, so a delta that is accepted has exactly the statement's effect.
+ * as for a negative unsigned difference, it adds a guard, so a delta that is accepted has exactly the statement's
+ * effect.
  */
 final class LinearAnalyzer {
     private final Table table;

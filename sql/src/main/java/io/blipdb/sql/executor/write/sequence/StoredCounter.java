@@ -10,8 +10,8 @@ import io.blipdb.replication.TransactionManager;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A counter in the replicated store. Each reservation is a transaction of its own, so that inserting transactions do not
- * conflict on the counter, and a block is durable before any of its values is used.
+ * A counter in the replicated store. Each reservation is a transaction of its own, so that inserting transactions do
+ * not conflict on the counter, and a block is durable before any of its values is used.
  */
 public record StoredCounter(TransactionManager transactionManager, byte[] key) implements BlockSource {
     @Override
