@@ -26,12 +26,19 @@ Only the chosen one was built.
 
 Nothing raises the version. That can happen only once every member runs a later release, so the code belongs to that release.
 
-## What a release with version 2 must do
+## Version 2
 
-1. Support 1 to 2, and write every format and decide every writeset as version 1 while the delivered membership says 1.
-2. Append a membership with version 2 only when all configured members advertise it, preferably at an operator's command, since it
+The uncertified deletion of a released keyspace is safe only if every node validates table descriptors when it advances a snapshot
+(see [the lost update](online-schema-changes.md#a-lost-update-across-a-table-copy)). That changes no format or verdict, so the origin
+decides by the ranges in the heartbeats, the log stays at 1, and a downgrade remains possible. A member that is outside the view and
+was never heard does not count, or one dead machine would make `DROP INDEX` fail under load.
+
+## What a release with a new format or verdict must do
+
+1. Support 1 to 3, and write every format and decide every writeset as version 1 while the delivered membership says 1.
+2. Append a membership with version 3 only when all configured members advertise it, preferably at an operator's command, since it
    ends the possibility of a downgrade.
-3. Switch certification at that entry's seqno, and from then on advertise 2 to 2, so that an earlier release is refused at the
+3. Switch certification at that entry's seqno, and from then on advertise 3 to 3, so that an earlier release is refused at the
    handshake with a message.
 
 `VerdictStabilityTest`, `CollationTest.storedSortKeysNeverChange` and the data directory fixture fail if version 1 changes by accident.

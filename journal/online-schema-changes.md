@@ -149,5 +149,5 @@ balance before the copy was published, advanced its snapshot at its `UPDATE`, an
 
 Plain reads now record the table's descriptor as their level requires. Certifying it at every level would also have worked, but
 would fail commits that snapshot isolation allows. A 40 s run with far more copies had not reproduced the fault, so
-`PendingChangeTest` interleaves the steps instead. A node built before this change still has the fault when a newer node publishes
-the copy, which is why operations.md rules out schema changes during an upgrade.
+`PendingChangeTest` interleaves the steps instead. A node built before this change would keep the fault when a newer node
+publishes the copy, so the deletion is certified until all members support [cluster version 2](cluster-version.md).

@@ -9,10 +9,13 @@ import java.nio.ByteBuffer;
  * everything that members must do alike: the formats that they exchange and store, the certification rules, and the
  * sort keys of collations. A release that changes any of these adds a version, and keeps the earlier behavior until the
  * log records the new one. See journal/cluster-version.md.
+ *
+ * <p>Version 2 has the formats and verdicts of version 1. It adds that a snapshot advance validates the descriptors of
+ * the tables that were read, so it applies without a log entry, while all members support it.
  */
 public record VersionRange(int oldest, int newest) {
     /** The versions of this release. */
-    public static final VersionRange SUPPORTED = new VersionRange(1, 1);
+    public static final VersionRange SUPPORTED = new VersionRange(1, 2);
 
     /** The range of a member that was never heard. */
     public static final VersionRange UNKNOWN = new VersionRange(0, 0);

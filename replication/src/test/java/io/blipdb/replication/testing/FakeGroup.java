@@ -47,6 +47,7 @@ public final class FakeGroup implements Group {
     private boolean awaitingSnapshot;
     private int rejectedBroadcastCount;
     private int pinCount;
+    private VersionRange supportedVersions = VersionRange.SUPPORTED;
 
     FakeGroup(Shared shared, int memberId, Scheduler scheduler) {
         this.shared = shared;
@@ -162,10 +163,14 @@ public final class FakeGroup implements Group {
                         member.connected,
                         0,
                         member.deliveredSeqno,
-                        VersionRange.SUPPORTED))
+                        member.supportedVersions))
                 .toList();
         var view = new View(1, List.copyOf(shared.members.keySet()));
         return new GroupStatus(1, 1, primary, "", view, 1, shared.sequencerId, shared.log.size(), 0, 0, false, members);
+    }
+
+    public void setSupportedVersions(VersionRange supportedVersions) {
+        this.supportedVersions = supportedVersions;
     }
 
     private void deliverEntries() {
