@@ -6,6 +6,7 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.node.Node;
+import io.blipdb.server.warmup.ClassPreloader;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.security.Security;
@@ -40,6 +41,7 @@ final class NodeProcess {
 
     private static Node startNode(NodeConfig config) throws IOException {
         try {
+            ClassPreloader.initializeClasses();
             return new Node(config);
         } catch (IOException e) {
             // The message of a FileSystemException is only the path.

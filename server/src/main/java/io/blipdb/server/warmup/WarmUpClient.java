@@ -61,7 +61,7 @@ final class WarmUpClient {
         }
     }
 
-    /** Covers errors and schema changes, and has every statement planned again, which compiles the planner. */
+    /** Covers errors, monitoring and schema changes, and has every statement planned again, which compiles the planner. */
     private static void runRareStatements(Connection connection) throws SQLException, IOException {
         for (String sql : readScript("rare-statements.sql")) {
             try (Statement statement = connection.createStatement()) {

@@ -5,4 +5,6 @@ BEGIN;
 UPDATE tags SET weight = 1 WHERE name = 'one';
 INSERT INTO tags (id) VALUES (1);
 ROLLBACK;
+SELECT MIN(id), MAX(id) FROM tags;
+SHOW GLOBAL STATUS;
 DROP TABLE tags;
