@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public enum ErrorCode {
     DB_CREATE_EXISTS(1007, "HY000", "Can't create database '%s'; database exists"),
     DB_DROP_EXISTS(1008, "HY000", "Can't drop database '%s'; database doesn't exist"),
+    KEY_NOT_FOUND(1032, "HY000", "Can't find record in '%s'"),
     OUT_OF_SORTMEMORY(1038, "HY001", "Out of sort memory, consider increasing server sort buffer size"),
     CON_COUNT_ERROR(1040, "08004", "Too many connections"),
     OUT_OF_RESOURCES(1041, "HY000", "Out of resources: %s"),
@@ -200,6 +201,10 @@ public enum ErrorCode {
     WRONG_PARAMCOUNT_TO_NATIVE_FCT(1582, "42000", "Incorrect parameter count in the call to native function '%s'"),
     DATA_OUT_OF_RANGE(1690, "22003", "%s value is out of range in '%s'"),
     TRUNCATE_ILLEGAL_FK(1701, "42000", "Cannot truncate a table referenced in a foreign key constraint (%s)"),
+    MULTI_UPDATE_KEY_CONFLICT(
+            1706,
+            "HY000",
+            "Primary key/partition key update is not allowed since the table is updated both as '%s' and '%s'."),
     FOREIGN_DUPLICATE_KEY_WITH_CHILD_INFO(
             1761, "23000", "Foreign key constraint would lead to a duplicate entry in table '%s', key '%s'"),
     CANT_EXECUTE_IN_READ_ONLY_TRANSACTION(1792, "25006", "Cannot execute statement in a READ ONLY transaction."),

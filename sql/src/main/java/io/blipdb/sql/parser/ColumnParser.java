@@ -107,6 +107,10 @@ final class ColumnParser {
         } else if (tokens.acceptSequence("ON", "UPDATE")) {
             onUpdate = parseCurrentTime(tokens);
         } else if (tokens.accept("AUTO_INCREMENT")) {
+            // It overrides a preceding NULL.
+            if (Boolean.TRUE.equals(nullable)) {
+                nullable = false;
+            }
             autoIncrement = true;
         } else if (tokens.acceptSequence("SERIAL", "DEFAULT", "VALUE")) {
             applySerial();

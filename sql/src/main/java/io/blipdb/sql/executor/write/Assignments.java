@@ -27,7 +27,7 @@ record Assignments(List<ColumnWriter> columns, @Nullable Expression[] values, in
                 row[column.getPosition()] = column.computeDefault(row, context);
             }
             if (frameOffset != NOT_VISIBLE) {
-                frame[frameOffset + column.getPosition()] = row[column.getPosition()];
+                column.copyToFrame(row, frame, frameOffset);
             }
         }
     }

@@ -159,7 +159,12 @@ final class InsertPlanner {
             }
             boundRows.add(binder.bindAssignments(columns, values, frameOffset));
         }
-        return new ValuesSource(boundRows, frameOffset, List.copyOf(overriddenColumns));
+        int idPosition = table.findAutoIncrementPosition();
+        return new ValuesSource(
+                boundRows,
+                frameOffset,
+                List.copyOf(overriddenColumns),
+                idPosition < 0 ? null : writer.getRules().getColumns().get(idPosition));
     }
 
     private static Table resolveTable(QualifiedName name, PlanningContext context) {

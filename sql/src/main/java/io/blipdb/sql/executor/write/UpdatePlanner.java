@@ -43,6 +43,7 @@ final class UpdatePlanner {
         List<Target> targets = new ArrayList<>();
         assignmentsByTable.forEach(
                 (source, assignments) -> targets.add(planTarget(source, assignments, joined, binder, context)));
+        targets.stream().filter(Target::assignsPrimaryKey).forEach(target -> requireOnlyTargetOfTable(target, targets));
         UpdateStatement statement = new UpdateStatement(
                 planner.plan(update.where(), update.orderBy(), update.limit()),
                 List.copyOf(targets),
@@ -51,6 +52,21 @@ final class UpdatePlanner {
         return joined || targets.getFirst().source().getView() != null
                 ? statement
                 : addDeltaForm(statement, update, context);
+    }
+
+    /** Rows are found again by primary key, so another alias would miss those whose key {@code target} changes. */
+    private static void requireOnlyTargetOfTable(Target target, List<Target> targets) {
+        for (Target other : targets) {
+            if (!other.source().equals(target.source())
+                    && other.getTable()
+                            .getQualifiedName()
+                            .equals(target.getTable().getQualifiedName())) {
+                throw new SqlException(
+                        ErrorCode.MULTI_UPDATE_KEY_CONFLICT,
+                        target.source().getAlias(),
+                        other.source().getAlias());
+            }
+        }
     }
 
     private static Target planTarget(

@@ -1,6 +1,10 @@
 package io.blipdb.sql.executor.write;
 
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.ExecutableStatement.Kind;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.write.table.ColumnWriter;
@@ -21,7 +25,17 @@ record UpdateStatement(PlannedRows rows, List<Target> targets, boolean joined, b
         implements ExecutableStatement {
     /** A table that the SET clause changes; {@code autoIncrement} is null unless that column is assigned. */
     record Target(
-            SourceTable source, RowUpdate update, @Nullable AutoIncrementColumn autoIncrement) {}
+            SourceTable source, RowUpdate update, @Nullable AutoIncrementColumn autoIncrement) {
+        Table getTable() {
+            return update.writer().getTable();
+        }
+
+        boolean assignsPrimaryKey() {
+            List<Integer> keyPositions = getTable().getPrimaryIndex().getColumnPositions();
+            return update.assignments().columns().stream()
+                    .anyMatch(column -> keyPositions.contains(column.getPosition()));
+        }
+    }
 
     private record RowChange(
             Target target, StoredRow oldRow, @Nullable Object[] newRow) {}
@@ -82,7 +96,7 @@ record UpdateStatement(PlannedRows rows, List<Target> targets, boolean joined, b
             }
             context.startRow(RowOrigin.UPDATE, index + 1L);
             RowChange change = targets.size() > 1 ? refreshChange(collected, context) : collected;
-            if (change != null && target.update().writeRow(change.oldRow(), change.newRow(), context)) {
+            if (target.update().writeRow(change.oldRow(), change.newRow(), context)) {
                 changedCount++;
                 if (ids != null) {
                     ids.recordRow(change.newRow());
@@ -96,11 +110,13 @@ record UpdateStatement(PlannedRows rows, List<Target> targets, boolean joined, b
     }
 
     /** Applies the assigned values to the row as the writes and cascades of other targets have left it. */
-    private static @Nullable RowChange refreshChange(RowChange change, WriteContext context) {
+    private static RowChange refreshChange(RowChange change, WriteContext context) {
         RowUpdate update = change.target().update();
         StoredRow current = update.writer().lockRow(change.oldRow().key(), context);
         if (current == null) {
-            return null;
+            // A cascade has changed the row's primary key. Skipping the row would lose its assignments.
+            throw new SqlException(
+                    ErrorCode.KEY_NOT_FOUND, update.writer().getTable().getName());
         }
         @Nullable Object[] newRow = current.values().clone();
         for (ColumnWriter column : update.assignments().columns()) {

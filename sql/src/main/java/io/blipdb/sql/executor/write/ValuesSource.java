@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param overriddenColumns generated columns whose given values were discarded
  */
-record ValuesSource(List<Assignments> rows, int frameOffset, List<ColumnWriter> overriddenColumns)
+record ValuesSource(
+        List<Assignments> rows,
+        int frameOffset,
+        List<ColumnWriter> overriddenColumns,
+        @Nullable ColumnWriter autoIncrementColumn)
         implements InsertSource {
     @Override
     public Rows openRows(@Nullable Object[] frame, WriteContext context) {
@@ -27,6 +31,9 @@ record ValuesSource(List<Assignments> rows, int frameOffset, List<ColumnWriter> 
         Iterator<Assignments> remainingRows = rows.iterator();
         return new Rows(rows.size(), rows.size() == 1 ? RowOrigin.SINGLE_INSERT : RowOrigin.BULK_INSERT, row -> {
             System.arraycopy(row, 0, frame, frameOffset, row.length);
+            if (autoIncrementColumn != null) {
+                autoIncrementColumn.copyToFrame(row, frame, frameOffset);
+            }
             remainingRows.next().assignValues(frame, row, context);
         });
     }

@@ -72,7 +72,11 @@ public final class ColumnWriter {
         if (lacksDefault()) {
             context.getStatement().reportInvalidData(ErrorCode.NO_DEFAULT_FOR_FIELD, column.name());
         }
-        return column.isRowId() ? HiddenRowId.generate() : constantDefault;
+        if (column.isRowId()) {
+            return HiddenRowId.generate();
+        }
+        // Only a new row has its NULL replaced by a generated value.
+        return context.isInserting() ? constantDefault : replacePendingId(constantDefault);
     }
 
     /** Returns the value of ON UPDATE CURRENT_TIMESTAMP, which the column must have. */
@@ -92,6 +96,18 @@ public final class ColumnWriter {
         }
         context.reportNull(column.name());
         return Values.getImplicitDefault(column.type());
+    }
+
+    /** Lets later assignments read this column of {@code row}, whose columns start at {@code frameOffset} in {@code frame}. */
+    public void copyToFrame(@Nullable Object[] row, @Nullable Object[] frame, int frameOffset) {
+        frame[frameOffset + position] = replacePendingId(row[position]);
+    }
+
+    /** An AUTO_INCREMENT value that has not been generated is 0. */
+    private @Nullable Object replacePendingId(@Nullable Object value) {
+        return value == null && column.isAutoIncrement() && !column.nullable()
+                ? Values.getImplicitDefault(column.type())
+                : value;
     }
 
     private boolean isRequired() {
