@@ -17,6 +17,7 @@ import io.blipdb.sql.expression.operator.Comparisons;
 import io.blipdb.sql.expression.operator.Conditionals;
 import io.blipdb.sql.expression.operator.InLists;
 import io.blipdb.sql.expression.operator.LikePattern;
+import io.blipdb.sql.expression.operator.ListedStrings;
 import io.blipdb.sql.expression.operator.Logic;
 import io.blipdb.sql.expression.operator.RowInLists;
 import io.blipdb.sql.function.Call;
@@ -192,7 +193,7 @@ public final class ExpressionBinder {
             return Conditionals.createCase(conditions, results);
         }
         return CachedValue.shareOperand(
-                bind(selection.operand()),
+                ListedStrings.toCommonCollation(bind(selection.operand()), conditions),
                 operand -> Conditionals.createCase(
                         conditions.stream()
                                 .map(candidate -> Comparisons.createCaseTest(operand, candidate))

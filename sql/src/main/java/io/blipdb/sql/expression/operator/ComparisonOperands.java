@@ -82,11 +82,16 @@ public final class ComparisonOperands {
             return keepOwnType(operand, other);
         }
         if (other.type().kind() == TypeKind.DATE && operand.type().isString()) {
-            return convertToDate(operand, other.type(), SqlType.ofDateTime(SqlType.MAX_TEMPORAL_SCALE), false);
+            return convertToLenientDateTime(operand, other.type());
         }
         return other.type().hasDate() && isStringConstant(operand)
                 ? convertToDate(operand, other.type(), Coercions.getComparisonType(other, operand), false)
                 : operand;
+    }
+
+    /** An invalid {@code operand} becomes the zero date, with a warning that names {@code otherType}. */
+    static Expression convertToLenientDateTime(Expression operand, SqlType otherType) {
+        return convertToDate(operand, otherType, SqlType.ofDateTime(SqlType.MAX_TEMPORAL_SCALE), false);
     }
 
     /**

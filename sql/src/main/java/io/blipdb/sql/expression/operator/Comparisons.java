@@ -91,7 +91,9 @@ public final class Comparisons {
         boolean isNumeric = operand.type().isString()
                 && (low.type().isNumeric() || high.type().isNumeric());
         return CachedValue.shareOperand(
-                isNumeric ? Coercions.coerceTo(operand, SqlType.DOUBLE) : operand,
+                isNumeric
+                        ? Coercions.coerceTo(operand, SqlType.DOUBLE)
+                        : ListedStrings.toCommonType(operand, List.of(low, high)),
                 value -> Logic.createAnd(List.of(
                         createLenient(
                                 ComparisonOperator.GREATER_OR_EQUAL, ComparisonOperands.keepOwnType(value, low), low),

@@ -21,7 +21,8 @@ public final class InLists {
 
     private InLists() {}
 
-    public static Expression create(Expression operand, List<Expression> listedValues) {
+    public static Expression create(Expression tested, List<Expression> listedValues) {
+        Expression operand = ListedStrings.toCommonType(tested, listedValues);
         List<Expression> values = prepareValues(operand, listedValues);
         if (values.size() >= MIN_HASHED_SIZE
                 && Variability.CONSTANT.combineWith(values).isFixedInStatement()) {

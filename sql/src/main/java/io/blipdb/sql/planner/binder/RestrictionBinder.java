@@ -9,6 +9,7 @@ import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.expression.operator.ComparisonOperands;
 import io.blipdb.sql.expression.operator.InLists;
+import io.blipdb.sql.expression.operator.ListedStrings;
 import io.blipdb.sql.expression.operator.Logic;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.parser.tree.ExpressionNode;
@@ -148,11 +149,15 @@ final class RestrictionBinder {
     }
 
     private Restriction restrictBetween(ExpressionNode.Between between) {
-        // One numeric limit makes both comparisons of a string numeric, which no index on a string follows.
-        if (scope.bindExpression(between.operand()).type().isString()
-                && (scope.bindExpression(between.low()).type().isNumeric()
-                        || scope.bindExpression(between.high()).type().isNumeric())) {
-            return Restriction.NONE;
+        Expression tested = scope.bindExpression(between.operand());
+        if (tested.type().isString()) {
+            List<Expression> limits =
+                    List.of(scope.bindExpression(between.low()), scope.bindExpression(between.high()));
+            // One limit can set the type of the comparison with the other, which an index does not follow.
+            if (limits.stream().anyMatch(limit -> limit.type().isNumeric())
+                    || !ListedStrings.comparesPairwise(tested, limits)) {
+                return Restriction.NONE;
+            }
         }
         ExpressionNode operand = between.operand();
         boolean isInside = !between.negated();
@@ -199,10 +204,13 @@ final class RestrictionBinder {
                             .toList());
         }
         Restriction restriction = restrictColumn(in.operand(), type -> {
-            List<IndexProbe> probes = InLists.prepareValues(
-                            new RowValue(0, type, true),
-                            in.values().stream().map(scope::bindExpression).toList())
-                    .stream()
+            RowValue column = new RowValue(0, type, true);
+            List<Expression> values =
+                    in.values().stream().map(scope::bindExpression).toList();
+            if (!ListedStrings.comparesPairwise(column, values)) {
+                return Optional.empty();
+            }
+            List<IndexProbe> probes = InLists.prepareValues(column, values).stream()
                     .flatMap(value -> Stream.ofNullable(IndexProbe.create(type, value, true)))
                     .toList();
             return probes.size() == in.values().size()
