@@ -14,3 +14,9 @@ SELECT id FROM operands WHERE tm = '10:00:00.6'
 PREPARE signs FROM 'SELECT id, u < ?, u = ? FROM operands WHERE u >= ?'
 SET @negative = -1
 EXECUTE signs USING @negative, @negative, @negative
+
+CREATE TABLE balances (id INT PRIMARY KEY, amount DECIMAL(36,18), estimate DOUBLE)
+INSERT INTO balances VALUES (1, 5.000000000000000001, 1.5e308), (2, 5.000000000000000002, -1.5e308)
+SELECT id, amount * 1 = '5.000000000000000002', '5.000000000000000001' < ABS(amount) FROM balances
+SELECT id FROM balances GROUP BY id HAVING SUM(amount) >= '5.000000000000000002'
+SELECT VARIANCE(estimate) FROM balances

@@ -46,6 +46,8 @@ SELECT id FROM orders FOR UPDATE OF missing
 SELECT id FROM orders FOR UPDATE OF orders FOR SHARE OF orders
 SELECT SQL_CALC_FOUND_ROWS id FROM orders ORDER BY id LIMIT 1, 2
 SELECT FOUND_ROWS()
+SELECT id FROM orders ORDER BY id LIMIT 2, 1
+SELECT FOUND_ROWS()
 SELECT id, name INTO @id, @name FROM events WHERE id = 2
 SELECT @id, @name
 SELECT id INTO @id FROM events

@@ -72,15 +72,23 @@ final class ComparisonTypes {
         }
         boolean isFirstExact = firstType.kind() != TypeKind.DOUBLE;
         boolean isSecondExact = secondType.kind() != TypeKind.DOUBLE;
-        // A quoted 64-bit id must not lose digits against an exact column.
-        boolean isExact = (isFirstExact && (isSecondExact || isColumnAndConstant(first, second)))
-                || (isSecondExact && isColumnAndConstant(second, first));
+        boolean isExact = (isFirstExact && (isSecondExact || comparesExactly(first, second)))
+                || (isSecondExact && comparesExactly(second, first));
         int scale = Math.max(firstType.scale(), secondType.scale());
         if (!(isFirstExact && isSecondExact) && scale < SqlType.FLOATING_SCALE) {
             // A FLOAT(10,2) equals 19.99, although it holds 19.9899998.
             return SqlType.of(TypeKind.DOUBLE, SqlType.DOUBLE.length(), scale);
         }
         return isExact ? SqlType.WIDEST_DECIMAL : SqlType.DOUBLE;
+    }
+
+    /** A quoted number must not lose digits against an exact column or a computed DECIMAL. */
+    private static boolean comparesExactly(Expression exact, Expression other) {
+        return isColumnAndConstant(exact, other)
+                || (exact.type().kind() == TypeKind.DECIMAL
+                        && !exact.variability().isFixedInStatement()
+                        && other.type().isString()
+                        && other.variability().isFixedInStatement());
     }
 
     private static boolean exceedsSignedRange(SqlType integerType) {

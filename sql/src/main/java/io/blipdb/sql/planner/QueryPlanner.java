@@ -49,11 +49,11 @@ public final class QueryPlanner {
     /** Plans a client's SELECT, which obeys {@code sql_select_limit} and sets FOUND_ROWS(). */
     public static ExecutableStatement planSelect(Query query, PlanningContext context) {
         Limit limit = query.limit();
-        if (limit == null
+        RowLimit rowLimit = limit == null ? null : QueryBinder.bindLimit(limit, context);
+        if (rowLimit == null
                 || !(query.getFirstBlock() instanceof QueryBody.Select select && select.calculateFoundRows())) {
-            return planWithOperator(query, new PlanningState(context), source -> new ClientRows(source, limit == null));
+            return planWithOperator(query, new PlanningState(context), source -> new ClientRows(source, rowLimit));
         }
-        RowLimit rowLimit = QueryBinder.bindLimit(limit, context);
         Query unlimited = new Query(query.with(), query.body(), query.orderBy(), null);
         return planWithOperator(unlimited, new PlanningState(context), source -> new CountingSlice(source, rowLimit));
     }

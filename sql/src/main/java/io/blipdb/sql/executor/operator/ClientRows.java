@@ -5,14 +5,20 @@ import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
 import org.jspecify.annotations.Nullable;
 
-/** The last operator of a client's SELECT. It sets FOUND_ROWS(), and may apply {@code sql_select_limit}. */
-public record ClientRows(RowSource input, boolean appliesSelectLimit) implements RowSource {
+/**
+ * The last operator of a client's SELECT. It sets FOUND_ROWS(), which includes the rows that an offset has skipped.
+ *
+ * @param queryLimit the LIMIT that {@code input} applies; without one, {@code sql_select_limit} applies
+ */
+public record ClientRows(RowSource input, @Nullable RowLimit queryLimit) implements RowSource {
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
-        long limit = appliesSelectLimit ? context.getSelectLimit() : Long.MAX_VALUE;
+        long limit = queryLimit == null ? context.getSelectLimit() : Long.MAX_VALUE;
         Slice.Counter counter = new Slice.Counter(0, limit, consumer);
         boolean completed = counter.consumeRows(input, frame, context);
-        context.setFoundRows(counter.getRowCount());
+        long skippedCount =
+                queryLimit == null || counter.getRowCount() == 0 ? 0 : queryLimit.evaluateOffset(frame, context);
+        context.setFoundRows(skippedCount + counter.getRowCount());
         return completed;
     }
 }

@@ -36,7 +36,7 @@ record VarianceAccumulator(Operand<Double> operand, boolean isSample, boolean is
             return null;
         }
         double variance = isSample ? statistics.sampleVariance() : statistics.populationVariance();
-        if (!Double.isFinite(variance)) {
+        if (!Double.isFinite(variance) || !Double.isFinite(statistics.mean())) {
             throw new SqlException(ErrorCode.DATA_OUT_OF_RANGE, "DOUBLE", "variance");
         }
         return isDeviation ? Math.sqrt(variance) : variance;

@@ -40,6 +40,10 @@ public final class FormattedDateParser {
     private int dayOfWeek;
     private int week = -1;
     private int weekMode;
+
+    /** {@code X} or {@code x} if the year is that of a week, and otherwise {@code Y}. */
+    private char yearSpecifier = 'Y';
+
     private int hour;
     private int minute;
     private int second;
@@ -91,6 +95,7 @@ public final class FormattedDateParser {
 
     private LocalDate createDate(EvaluationContext context) {
         if (week >= 0 && dayOfWeek > 0) {
+            checkMatch(yearSpecifier == "YYXx".charAt(weekMode));
             return Weeks.getDate(year, week, DayOfWeek.of(dayOfWeek), weekMode);
         }
         IrregularDate irregular = dayOfYear > 0 ? null : IrregularDate.ofFields(year, month, day);
@@ -149,7 +154,10 @@ public final class FormattedDateParser {
             case '@' -> readWhile(Character::isLetter, text.length());
             case '#' -> readWhile(Character::isDigit, text.length());
             case '.' -> readWhile(character -> !Character.isLetterOrDigit(character), text.length());
-            case 'X', 'x' -> year = readNumber(4);
+            case 'X', 'x' -> {
+                year = readNumber(4);
+                yearSpecifier = specifier;
+            }
             case 'w' -> {
                 int number = readNumber(1);
                 checkMatch(number < 7);
