@@ -129,13 +129,53 @@ The statements of MariaDB's regression scripts (Debian's `mariadb-test-data`, 27
 that is not in the repository. People had chosen these cases, and they found what the grammars could not: the FLOAT comparison,
 `true` instead of 1 for `JSON_ARRAY(IF(c, TRUE, FALSE))`, a `UNION` of two ENUM types that kept the members of the first, and an `ALTER TABLE` that
 renumbered the id 0 under `NO_AUTO_VALUE_ON_ZERO`, as in every export of phpMyAdmin that has such a row. BlipDB refuses 392 statements that MySQL accepts, accepts 260 that it
-refuses, and gives another error code for 320. Another 336 results differ, mostly through extreme literals, defects of MySQL or an earlier refused statement. A sample of each file's differences was read, not all.
+refuses, and gives another error code for 320. Another 336 results differed.
+
+At first only a sample of each file's differences was read, on the guess that the rest were extreme literals and defects of MySQL. Reading all 336 and 260
+showed that the worst cases occur once each: `SET id = DEFAULT` stored NULL in an AUTO_INCREMENT primary key, and a self-join UPDATE that changed the key through
+one alias dropped the other's assignments. Variations of these two found the same loss through a cascade, and a pending id that an INSERT read as NULL instead of 0.
+Causes were assigned by reading each statement and both results; about a quarter were traced through their scripts, and fewer reduced.
+
+| Cause of a differing result | Count |
+|---|---|
+| Fixed: NULL key (1), common type of `BETWEEN` and `IN` (4), week formats (2), `FOUND_ROWS()` with an offset (1), computed DECIMAL against a string (1) | 9 |
+| A defect of MySQL, or an answer that depends on its plan | 71 |
+| An earlier statement that only one server accepted | 52 |
+| Malformed or extreme times, the year 0, rounding to midnight | 47 |
+| Extreme numbers | 34 |
+| Unspecified order of rows or ties | 27 |
+| Gaps in AUTO_INCREMENT values | 23 |
+| The setup: account names, time zone tables, the MEMORY engine | 12 |
+| Displayed scale, or the sign of zero | 11 |
+| BIT in `GROUP_CONCAT` | 10 |
+| JSON paths and `JSON_TABLE` | 7 |
+| Quoted integers (6), user variables (6), mixed temporal branches (6), invalid ENUM values (4) | 22 |
+| `FOUND_ROWS()` after a write (3), `LAST_INSERT_ID()` through a view (3), `ROLLUP` (2), a copied default, a row `IN` list, a binary `REGEXP` | 11 |
+
+| Why MySQL refuses a statement that BlipDB accepted | Count |
+|---|---|
+| Fixed: a key changed through one of two aliases (3), an overflowing variance (2) | 5 |
+| A restriction on the form of a query | 101 |
+| A restriction on a definition or storage option | 55 |
+| An invalid value, mostly a constant that BlipDB never evaluates | 37 |
+| An extreme number | 19 |
+| A defect in MySQL's views or derived column types | 17 |
+| Conflicting collations | 12 |
+| An ambiguous name or grouping | 11 |
+| The setup, or an earlier difference | 3 |
+
+After those fixes, the 114 files that had differences give 328 differing results and 255 accepted statements. One result is new: MySQL answers one `BETWEEN` of a string
+and a date differently with and without an index, and BlipDB now matches the answer without.
 
 ### Unseen seeds
 
 Of 150 short seeds from 44000 (1,528 test cases), two differed and are fixed: a varying string is cast to DATE for a comparison, and the selected
-branch of `IF` is converted directly. A run from 45000 was stopped after 1,055 test cases. Two differed, and both have the form of a documented
-defect of MySQL, but were not reduced: a row comparison above an outer join (45070), and a TIME parameter rounded by the index of a derived table (45051).
+branch of `IF` is converted directly. A run from 45000 was stopped after 1,055 test cases. Two differed. Both reduce to cases in which
+MySQL contradicts itself, so the seeds still fail:
+
+- 45051: a TIME column holding `01:02:03` equals the parameter `'01:02:03.456789'` through the automatic index of a derived table, but not in the select list or on the table itself.
+- 45070: with `v = 1` and an empty `b`, `a LEFT JOIN b ON TRUE WHERE (v, s) NOT IN ((2, 2), (3, 3))` returns no row, although the condition is 1 in the select list.
+  With `COALESCE` around the seed's condition, MySQL returns BlipDB's rows.
 
 ### Wrong guesses
 
