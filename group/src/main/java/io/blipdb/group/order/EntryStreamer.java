@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pushes the sequencer's new entries, encoded once, to every member that keeps up. It never retransmits and tracks no
@@ -41,21 +42,44 @@ public final class EntryStreamer {
             queuesByMemberId.clear();
             return;
         }
-        context.peers().getRemotes().forEach(peer -> getQueue(peer).sendFrames(peer));
-        encodeNewEntries().forEach(this::streamFrame);
+        List<byte[]> frames = encodeNewEntries();
+        for (Peer peer : context.peers().getRemotes()) {
+            FrameQueue queue = getQueue(peer);
+            if (queue.sizeBytes > MAX_QUEUED_BYTES || !peer.isHeard()) {
+                queue.clear();
+            }
+            if (peer.getStatus().acceptingStream()) {
+                frames.forEach(queue::addFrame);
+            }
+        }
+        for (byte[] frame = findOldestSendableFrame(); frame != null; frame = findOldestSendableFrame()) {
+            multicastFrame(frame);
+        }
     }
 
-    /** The members that have no backlog get one multicast, which crosses a link once even if they are relayed. */
-    private void streamFrame(byte[] frame) {
+    /** Serving the longest queue first lets it merge with the others that share its link. */
+    private byte @Nullable [] findOldestSendableFrame() {
+        byte[] oldestFrame = null;
+        long longestQueueBytes = 0;
+        for (Peer peer : context.peers().getRemotes()) {
+            FrameQueue queue = getQueue(peer);
+            if (queue.sizeBytes > longestQueueBytes && context.messenger().isWritable(peer.getId())) {
+                longestQueueBytes = queue.sizeBytes;
+                oldestFrame = queue.frames.getFirst();
+            }
+        }
+        return oldestFrame;
+    }
+
+    /**
+     * A multicast crosses a link once even if several members are relayed over it. Separate copies would multiply the
+     * traffic on a link that is already full, and keep it so.
+     */
+    private void multicastFrame(byte[] frame) {
         long memberMask = 0;
         for (Peer peer : context.peers().getRemotes()) {
-            if (!peer.getStatus().acceptingStream()) {
-                continue;
-            }
-            if (getQueue(peer).isEmpty() && context.messenger().isWritable(peer.getId())) {
+            if (context.messenger().isWritable(peer.getId()) && getQueue(peer).removeIfFirst(frame)) {
                 memberMask |= 1L << peer.getId();
-            } else {
-                getQueue(peer).addFrame(frame);
             }
         }
         context.messenger().sendBulkFrame(memberMask, frame);
@@ -84,28 +108,27 @@ public final class EntryStreamer {
     }
 
     /** Absorbs a burst that exceeds what the transport buffers for one member. */
-    private final class FrameQueue {
+    private static final class FrameQueue {
         private final Deque<byte[]> frames = new ArrayDeque<>();
         private long sizeBytes;
-
-        boolean isEmpty() {
-            return frames.isEmpty();
-        }
 
         void addFrame(byte[] frame) {
             frames.add(frame);
             sizeBytes += frame.length;
         }
 
-        void sendFrames(Peer peer) {
-            while (!frames.isEmpty() && context.messenger().isWritable(peer.getId())) {
-                sizeBytes -= frames.getFirst().length;
-                context.messenger().sendBulkFrame(1L << peer.getId(), frames.removeFirst());
+        @SuppressWarnings("ReferenceEquality") // All queues share the array of a frame.
+        boolean removeIfFirst(byte[] frame) {
+            if (frames.peekFirst() != frame) {
+                return false;
             }
-            if (sizeBytes > MAX_QUEUED_BYTES || !peer.isHeard()) {
-                frames.clear();
-                sizeBytes = 0;
-            }
+            sizeBytes -= frames.removeFirst().length;
+            return true;
+        }
+
+        void clear() {
+            frames.clear();
+            sizeBytes = 0;
         }
     }
 }
