@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** A partial cut under a load that takes about two thirds of each remaining link. */
 class SimulatedRelayLoadTest {
-    private static final int NODE_COUNT = 9;
+    private static final int MEMBER_COUNT = 9;
     private static final long LINK_BYTES_PER_SECOND = 28_000_000;
     private static final int INSERTS_PER_MILLISECOND = 3;
     private static final Operation INSERT = new Operation(Operation.Kind.INSERT, 0, 6000, 0);
@@ -24,9 +24,10 @@ class SimulatedRelayLoadTest {
         try (var test = new ScriptedCluster(createProfile(), Variant.PRODUCTION)) {
             submitInserts(test, 300);
             int endId = test.getSequencer().getId();
-            Runnable repair = test.network.cutLinks((senderId, receiverId) -> Math.abs(
-                            Math.floorMod(senderId - endId, NODE_COUNT) - Math.floorMod(receiverId - endId, NODE_COUNT))
-                    > 1);
+            Runnable repair = test.network.cutLinks(
+                    (senderId, receiverId) -> Math.abs(Math.floorMod(senderId - endId, MEMBER_COUNT)
+                                    - Math.floorMod(receiverId - endId, MEMBER_COUNT))
+                            > 1);
 
             submitInserts(test, 1000);
 
@@ -37,7 +38,7 @@ class SimulatedRelayLoadTest {
     }
 
     private static ClusterProfile createProfile() {
-        ClusterProfile defaults = ClusterProfile.createDefault(NODE_COUNT);
+        ClusterProfile defaults = ClusterProfile.createDefault(MEMBER_COUNT);
         return new ClusterProfile(
                 defaults.weights(),
                 new NetworkProfile(MILLISECONDS.toNanos(4), LINK_BYTES_PER_SECOND, 0),
@@ -50,7 +51,7 @@ class SimulatedRelayLoadTest {
 
     private static void submitInserts(ScriptedCluster test, int durationMillis) {
         for (int index = 1; index <= durationMillis * INSERTS_PER_MILLISECOND; index++) {
-            test.simulation.getWorkload().submitTransaction(test.cluster.getNode(index % NODE_COUNT), INSERT);
+            test.simulation.getWorkload().submitTransaction(test.cluster.getNode(index % MEMBER_COUNT), INSERT);
             if (index % INSERTS_PER_MILLISECOND == 0) {
                 test.runForMillis(1);
             }
