@@ -46,4 +46,4 @@ many unrelated changes.
 | Flapping links | 93, 68, 83 | 124, 101, 73 |
 
 The first blip was worse in all three runs, and so was the time before it, while the nodes were still compiling. The runs do not separate the
-fault from its position, and the cause is not known.
+fault from its position. The difference [did not reproduce on three other VMs](first-blip.md).
