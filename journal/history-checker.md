@@ -89,3 +89,5 @@ Wrong guesses: spilling a NULL group key, and rolling back across the creation o
   retention, and the output shows the transfer count. Even that does not force a copy every time.
 - Namespaces had no connectivity on the VMs. The first guess, another `ip` program, was wrong: with `arp_ignore=1` the kernel
   answered no ARP request for a point-to-point address.
+
+[Later changes](independent-check.md) were checked with more workloads.
