@@ -58,6 +58,9 @@ final class WaitingReasons {
     private String describeMissingQuorum() {
         String absent = listNames(peer -> !isPresent(peer));
         if (context.replica().getMembership().clusterId() == Membership.NO_CLUSTER) {
+            if (absent.isEmpty()) {
+                return "waiting for the cluster to form; every member is present";
+            }
             return "waiting for %s, because this member's disk is empty: it needs a running cluster, or every member to form a new one"
                     .formatted(absent);
         }
