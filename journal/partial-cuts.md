@@ -47,3 +47,27 @@ many unrelated changes.
 
 The first blip was worse in all three runs, and so was the time before it, while the nodes were still compiling. The runs do not separate the
 fault from its position. The difference [did not reproduce on three other VMs](first-blip.md).
+
+## A chain of nine under load
+
+On nine separate machines at 14,400 transactions a second, all eight chains missed the target, with a blip p99 of 252 to 4,460 ms, while the
+p99 before them was 87 to 369. So not every high figure is the machine's. `SimulatedRelayLoadTest` reproduces it: 18 MB/s of writesets, and links
+with 4 ms of delay. The table gives the slowest transaction of a 2.2 s chain in ms, and the MiB that were fetched.
+
+| Variant | Links of 23 MB/s | 28 MB/s |
+|---|--:|--:|
+| Before | 2,373; 122 | 2,265; 64 |
+| Fetch from direct neighbors first | 2,319; 137 | 2,128; 127 |
+| Wait five times as long for a relayed stream before fetching | 2,899; 112 | 2,694; 45 |
+| Both, and one fetch at a time through a relay | 2,976; 92 | 2,804; 65 |
+| Both, and any source's reply counts as progress | 2,790; 96 | 2,728; 58 |
+| **Multicast the sequencer's queued frames** (`d93f8b04`) | 368; 6 | 312; 5 |
+| That, and direct neighbors first | 354; 4 | 322; 7 |
+| That, and the longer wait | 419; 5 | 559; 5 |
+
+The wrong guess was that duplicate fetches caused the congestion; they were its result. The sequencer multicast a frame only to members
+without a queue. The burst after a handover filled one link, after which each of the four members behind it got a copy of its own, so the link
+never drained. Five members, or links of 40 MB/s, did not show it. The variants for fetches were not committed.
+
+Twice in the same run the deposed sequencer alone stalled until its one-way cut or lossy links ended, for 10 and 4 s. Both times its only
+good link led to the same slow machine. The simulator does not reproduce that, even with a 200 ms outage of the link, and the cause is unknown.
