@@ -1,12 +1,137 @@
 # Comparison with Galera and Group Replication
 
-## Four-core nodes
-
-Commit `77c55a0` on an otherwise idle 32-vCPU AMD EPYC VM: five nodes with 4 cores each and 12 cores for the client. Three runs
-of each system, alternating, each on a new cluster. Cells list runs in order. The runs are short (4 s of warm-up, 8 s measured).
+The first five sections use 32-vCPU AMD EPYC VMs that run nothing else: five nodes with 4 cores each and 12 cores for the client.
+Each comparison is three alternating runs of each side on one VM, each run on a new cluster. Cells list runs in order.
+"vCPU wait" is the time for which the VM's CPUs waited for the host. Throughput runs measure only 8 s, and all data fits in memory.
 
 The sections from "Method" onward are earlier measurements on five-core nodes with 7 client cores. There, a client
 utilization of 85 to 86% meant that all six of the client's threads were saturated.
+
+## Against Galera at `1c985c83`
+
+```sh
+hot=general_admission,best_available,lock_and_count,chosen_seat,foreign_key
+./blipdb compare --rounds 1 --warmup 4 --duration 8 --systems galera --workloads \
+  onsale:256,onsale_fixed_rate,$hot,oltp_write_only:96,oltp_update_non_index:96,oltp_read_write:128,oltp_point_select:32,oltp_point_select:192
+./blipdb compare --rounds 1 --warmup 4 --duration 8 --systems blipdb --workloads \
+  onsale:384,onsale:768,onsale_fixed_rate,$hot,oltp_write_only:256,oltp_update_non_index:256,oltp_read_write:32,oltp_point_select:192
+```
+
+The vCPU wait was 440 / 27 / 8 s in Galera's runs and 215 / 7 / 3 s in BlipDB's, against 3,000 to 3,550 s of CPU used per run.
+The first round is therefore low for both systems, and the difference favors BlipDB.
+
+| Workload | System | Connections per node | Transactions/s | p99, ms | Aborts, % | Server CPU, µs per transaction | Busy client cores of 12 |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `onsale` | BlipDB, warm-up | 384 | 12,376 / 16,639 / 17,675 | 153 / 105 / 100 | 0.8 / 0.7 / 0.7 | 1,317 / 1,088 / 1,017 | 4.7 / 5.8 / 6.1 |
+| | BlipDB | 768 | 14,731 / 22,372 / 22,575 | 247 / 136 / 141 | 1.7 / 1.6 / 1.5 | 1,179 / 838 / 826 | 5.3 / 7.2 / 7.3 |
+| | Galera | 256 | 3,552 / 3,715 / 3,831 | 159 / 117 / 115 | 0.4 | 4,488 / 4,374 / 4,292 | 2.3 |
+| `onsale_fixed_rate` | BlipDB | 32 | 1,993 | 14.0 / 6.8 / 6.3 | 0.0 | 4,497 / 4,117 / 3,970 | 2.1 / 1.8 / 1.7 |
+| | Galera | 32 | 1,994 / 1,994 / 1,993 | 41.8 / 13.4 / 12.9 | 0.1 / 0.0 / 0.1 | 5,421 / 5,670 / 5,203 | 2.0 / 2.0 / 1.8 |
+| `oltp_write_only` | BlipDB | 256 | 27,070 / 33,745 / 36,111 | 79 / 65 / 62 | 0.4 | 577 / 483 / 450 | 9.0 / 9.9 / 9.8 |
+| | Galera | 96 | 5,002 / 5,880 / 6,320 | 227 / 208 / 212 | 0.2 | 2,821 / 2,646 / 2,490 | 2.4 / 2.6 / 2.7 |
+| `oltp_update_non_index` | BlipDB | 256 | 99,371 / 122,186 / 140,260 | 25 / 19 / 17 | 0.0 | 127 / 107 / 92 | 6.9 / 7.6 / 8.0 |
+| | Galera | 96 | 8,701 / 11,308 / 12,661 | 111 / 150 / 167 | 0.0 | 1,473 / 1,326 / 1,178 | 1.1 / 1.3 / 1.4 |
+| `oltp_read_write` | BlipDB | 32 | 7,641 / 8,746 / 10,373 | 56 / 47 / 40 | 8.5 / 8.4 / 8.4 | 2,260 / 2,058 / 1,727 | 8.3 / 8.7 / 8.5 |
+| | Galera | 128 | 2,683 / 3,713 / 3,702 | 332 / 253 / 253 | 0.3 / 0.2 / 0.2 | 5,071 / 4,418 / 4,461 | 4.5 / 4.7 / 4.8 |
+| `oltp_point_select` | BlipDB | 192 | 207,312 / 253,580 / 347,707 | 12.1 / 8.7 / 6.3 | 0.0 | 58 / 54 / 42 | 11.5 / 11.6 / 11.6 |
+| | Galera | 32 | 100,892 / 158,574 / 159,893 | 6.6 / 2.4 / 2.3 | 0.0 | 145 / 120 / 119 | 6.9 / 8.2 / 8.4 |
+| | Galera | 192 | 78,343 / 119,291 / 118,592 | 25.7 / 13.2 / 13.2 | 0.0 | 166 / 136 / 136 | 7.0 / 7.8 / 7.9 |
+| `general_admission` | BlipDB | 32 | 18,926 / 22,826 / 22,513 | 16 / 10 / 10 | 0.0 | 411 / 316 / 321 | 6.8 / 7.5 / 7.4 |
+| | Galera | 32 | 459 / 501 / 568 | 2,929 / 119 / 312 | 96.4 / 96.6 / 96.3 | 19,296 / 19,654 / 16,967 | 4.4 / 5.0 / 5.0 |
+| `best_available` | BlipDB | 32 | 14,238 / 15,751 / 14,928 | 21 / 17 / 19 | 0.1 / 0.0 / 0.1 | 813 / 731 / 784 | 6.0 / 6.4 / 6.3 |
+| | Galera | 32 | 350 / 314 / 454 | 2,843 / 3,869 / 3,924 | 47.7 / 52.6 / 49.6 | 43,489 / 50,081 / 33,991 | 0.6 / 0.5 / 0.6 |
+| `lock_and_count` | BlipDB | 32 | 756 / 859 / 711 | 259 / 220 / 279 | 0.3 / 0.2 / 0.3 | 10,351 / 9,176 / 11,010 | 0.6 |
+| | Galera | 32 | 471 / 664 / 669 | 1,604 / 1,249 / 1,220 | 97.5 / 97.7 / 97.7 | 21,562 / 18,748 / 18,830 | 4.8 / 6.4 / 6.4 |
+| `chosen_seat` | BlipDB | 32 | 62,205 / 63,308 / 62,799 | 4.4 / 4.1 / 4.1 | 0.0 | 172 / 169 / 172 | 6.5 |
+| | Galera | 32 | 13,803 / 18,782 / 20,139 | 31 / 18 / 17 | 0.0 | 663 / 648 / 603 | 2.2 / 2.9 / 3.0 |
+| `foreign_key` | BlipDB | 32 | 23,426 / 23,900 / 23,948 | 11.2 / 9.4 / 9.4 | 0.0 | 234 / 219 / 218 | 6.2 / 6.2 / 6.1 |
+| | Galera | 32 | 9,436 / 9,502 / 10,419 | 33 / 29 / 28 | 0.0 | 1,537 / 1,579 / 1,470 | 3.1 / 3.3 / 3.5 |
+
+| Workload | Target | Ratio of medians | BlipDB's worst run over Galera's best | Verdict |
+|---|---|--:|--:|---|
+| `onsale` | 3x | 6.0x | 3.8x | Met, at a higher median p99 (141 against 117 ms) |
+| `onsale_fixed_rate` | Lower p99 | 6.8 against 13.4 ms | 14.0 against 12.9 ms | Met in each round |
+| `oltp_write_only` | 3x | 5.7x | 4.3x | Met |
+| `oltp_update_non_index` | 3x | 10.8x | 7.8x | Met |
+| `oltp_read_write` | 2x | 2.4x | 2.06x | Met, with 8.4% aborts against 0.2% |
+| `oltp_point_select` | 2x | 1.60x | 1.30x | **Missed**, at 45% of the server CPU per read |
+| `general_admission` | 20x, and 10,000/s | 45x | 33x | Met |
+| `best_available` | 10x; under 2% aborts | 43x | 31x | Met |
+| `lock_and_count` | Galera's rate; under 2% aborts | 1.14x | 1.06x | Met |
+| `chosen_seat` | One winner; no 1213 | 3.3x | 3.1x | Met |
+| `foreign_key` | No conflicts | 2.5x | 2.2x | Met |
+
+The client limits BlipDB's `oltp_point_select`: sysbench uses 11.6 of its 12 cores, and the servers 12 to 15 of their 20.
+The ratio is against Galera's better connection count, 32; by round it is 2.05x, 1.60x and 2.17x. With 192 for both, it is 2.1x.
+No other workload uses more than 9.9 client cores.
+
+Every command exited with status 0, and every hot-event and fixed-rate run passed verification. The summary lines of the
+closed-loop `onsale` runs were not kept.
+
+BlipDB's medians for `oltp_write_only` and `oltp_read_write` are 14% and 12% below those at `77c55a0` (see below), whereas Galera's
+are within 4%. The VM and the order of workloads differ, and no alternating run checked whether that is a regression.
+
+## One blip at `dda5d30a`
+
+The commands are those of [One blip](#one-blip). Galera ran from a checkout of `c761dfd`, which has the same load generator and faults.
+All six runs passed verification with no failed request.
+
+| Figure | BlipDB | Galera |
+|---|--:|--:|
+| Blip p99, ms | 25 / 15 / 16 | 4,477 / 4,305 / 5,149 |
+| p99 including the isolated node's clients, ms | 2,732 / 2,705 / 2,804 | 4,461 / 4,301 / 5,145 |
+| Commit gap, ms | 49 / 69 / 40 | 4,559 / 4,308 / 5,193 |
+| Recovery, ms | 256 / 238 / 237 | 1,499 / 1,317 / 2,178 |
+| Rate, % | 100 | 1 |
+| View changes, full copies | 0 | 0 |
+| vCPU wait, s | 0.4 / 0.4 / 1.1 | 1.0 / 2.7 / 0.7 |
+
+Unlike the throughput workloads, `blip` gives each node 5 cores and the client 7.
+
+## `dda5d30a` against `c761dfd`
+
+```sh
+./blipdb compare --rounds 1 --warmup 8 --duration 8 --systems blipdb --workloads onsale:384,onsale:768,onsale:768
+```
+
+| Connections per node | Commit | Transactions/s | p99, ms | Server CPU, µs per transaction |
+|---|---|--:|--:|--:|
+| 384, first load after the start | `c761dfd` | 17,434 / 19,672 / 18,226 | 80 / 67 / 76 | 1,010 / 894 / 983 |
+| | `dda5d30a` | 17,431 / 18,576 / 17,747 | 93 / 86 / 87 | 1,045 / 981 / 1,023 |
+| 768, mean of the two loads | `c761dfd` | 20,763 / 24,409 / 23,192 | 142 / 111 / 124 | 881 / 757 / 793 |
+| | `dda5d30a` | 23,675 / 24,970 / 24,042 | 100 / 93 / 106 | 784 / 750 / 777 |
+
+The two loads at 768 differ by less than 5% in every run. The client used at most 7.8 cores. All runs passed verification with no failed request.
+
+The median rate at 768 is 4% higher, which is **not a measured gain**: it lies within the old commit's range, and the old commit had
+more vCPU wait (22 / 4 / 34 s against 4 / 3 / 10 s). The p99 at 768 is 19% lower, and the ranges do not overlap.
+The p99 of the first load is **14% higher**, also without overlap; the cause was not investigated.
+
+## `b28dc9c6` against the tag `baseline`
+
+Each commit runs its own load generator. At `baseline`, the warm-up equals `--duration` and the client gets 7 cores, so one edit
+gives it the same allocation of cores.
+
+```sh
+# At baseline:
+sed -i 's|cores.size() / 6|12|' testkit/src/main/java/io/blipdb/testkit/fault/host/CoreAllocation.java
+./blipdb compare --systems blipdb --workloads onsale --connections 384,768 --rounds 1 --duration 8
+# At b28dc9c6:
+./blipdb compare --systems blipdb --workloads onsale --connections 384,768 --rounds 1 --duration 8 --warmup 8
+```
+
+| Connections per node | Commit | Transactions/s | p99, ms | Server CPU, µs per transaction |
+|---|---|--:|--:|--:|
+| 384, first load after the start | `baseline` | 9,663 / 12,566 / 13,981 | 186 / 145 / 123 | 1,632 / 1,369 / 1,266 |
+| | `b28dc9c6` | 13,068 / 18,010 / 19,459 | 145 / 85 / 70 | 1,235 / 984 / 935 |
+| 768 | `baseline` | 11,368 / 11,516 / 12,981 | 311 / 335 / 311 | 1,518 / 1,536 / 1,408 |
+| | `b28dc9c6` | 20,899 / 24,330 / 25,221 | 136 / 102 / 100 | 839 / 753 / 733 |
+
+The ratio of medians is 1.4x at 384, 2.1x at 768, and **1.9x** with each commit at its better count.
+The vCPU wait was 59 / 6 / 0 s for `baseline` and 107 / 11 / 12 s for `b28dc9c6`, against 970 to 1,110 s of CPU used per run.
+All runs passed verification with no failed request.
+
+## Against Galera at `77c55a0`
 
 ```sh
 ./blipdb compare --rounds 1 --warmup 4 --duration 8 --systems galera --workloads \
@@ -182,9 +307,3 @@ The CPUs waited 136 s for the host (2,628 s used, BlipDB's first blip included),
 | `oltp_update_non_index` | 3,348 | 1,836 | 0.0 | 5,205 |
 | `oltp_read_write` | 1,558 | 502 | 0.2 | 11,852 |
 | `oltp_point_select` | 37,527 | 24 | 0.0 | 362 |
-
-## Against the tag `baseline`
-
-These runs include no alternating comparison with `baseline`. The nearest figures are `onsale` at 384 connections per node:
-15,024 to 16,291/s at 1,361 to 1,441 µs in [baseline.md](baseline.md), and 18,286 to 19,364/s at 1,102 to 1,153 µs here.
-They come from different VMs, with 20 s of warm-up there and 4 s here, so their ratio is not a measured gain.
