@@ -72,3 +72,72 @@ Open questions:
 The customer's cases name a rate of 95% and at most two handovers. `BlipTest` was run on two cores that other work also used, to see
 whether it could assert them: the partial cuts gave 82 to 99%, and a plain isolation took two handovers. Both figures measure the test
 machine there, so `SimulatedCustomerFailureTest` asserts them in virtual time, and `BlipTest` keeps the claims that hold at any speed.
+
+## Tables
+
+These runs precede `c761dfd`.
+
+### At 15,000 transactions a second on separate machines
+
+| The sequencer for 8 s, five blips each | Blip p99, ms | All clients' p99, s | Longest gap, ms | Current reads after, s |
+|---|---|--:|--:|--:|
+| Paused | 62, 58, 59, 52, 60 | 9.7 to 11.0 | 80 | 2.0 to 3.0 |
+| Isolated | 60, 72, 61, 76, 72 | 8.6 to 9.7 | 84 | 0.9 to 1.7 |
+
+The p99 just before these blips was 46 to 65 ms. None changed the view or failed a request.
+
+### The fault matrix
+
+Each fault lasts 1, 1.9, 3 and 8 s, aimed at the sequencer and at another member (Small; `faults --rate 2000 --seeds 1,2,3,4,5`
+and `faults --nodes 9 --rate 800`). Each seed ran on different VMs. None of the 768 blips caused a view change, a failed request, a
+wrong answer, a full copy or more than two handovers. Every median is within 250 ms; **17 single blips are not, and 8 have a gap
+above 300 ms**. Times are in ms.
+
+| Fault | 5 nodes: blip p99, worst median | Worst run | All clients, worst run | Longest gap | 9 nodes: worst run | Longest gap |
+|---|--:|--:|--:|--:|--:|--:|
+| Bridge | 73 | 149 | 149 | 181 | 71 | 225 |
+| Chain | 145 | 689 | 689 | 199 | 121 | 205 |
+| CPU starvation | 106 | 363 | 7,705 | 383 | 100 | 335 |
+| Disk stall | 65 | 323 | 478 | 127 | 83 | 146 |
+| Flapping links | 118 | 191 | 191 | 212 | 89 | 183 |
+| Flapping node | 63 | 208 | 1,919 | 223 | 86 | 151 |
+| Inbound cut | 76 | 137 | 8,266 | 293 | 106 | 177 |
+| Lossy links | 127 | 310 | 310 | 466 | 69 | 132 |
+| Lossy node | 103 | 206 | 206 | 118 | 94 | 140 |
+| Node isolation | 85 | 128 | 8,122 | 276 | 98 | 158 |
+| One-way cut | 131 | 470 | 470 | 316 | 92 | 199 |
+| Outbound cut | 101 | 317 | 8,294 | 386 | 125 | 191 |
+| Pause | 67 | 286 | 8,659 | 285 | 124 | 309 |
+| Star | 78 | 147 | 147 | 76 | 146 | 229 |
+| Zone isolation | 121 | 343 | 8,380 | 479 | 127 | 212 |
+
+After a cut of all links, commits resumed within 106 ms on five nodes and 194 ms on nine. Every node served current reads
+within 0.9 s of a blip's end.
+
+### At 17,000 transactions a second
+
+Each fault ran once for each target (Large; `faults --rate 17000 --durations 8`). **Four of 30 blips miss 250 ms.** The load generator
+uses 6 of its 7 cores, and the p99 often exceeds 50 ms without any fault. No blip caused a view change, a failed request or a full
+copy. The longest gap was 102 ms, every node served current reads within 2.5 s, and commits resumed within 54 ms after a cut of all
+links. An affected node needs up to 22 s to serve the requests that its own clients queued meanwhile.
+
+| Fault | Blip p99 in ms, aimed at the sequencer / at a member | All clients, worse run |
+|---|--:|--:|
+| Bridge | 149 / 243 | 243 |
+| Chain | 80 / 151 | 151 |
+| CPU starvation | 76 / 105 | 9,282 |
+| Disk stall | 129 / 101 | 5,349 |
+| Flapping links | **296** / 69 | 296 |
+| Flapping node | 63 / 174 | 4,252 |
+| Inbound cut | 92 / 245 | 9,224 |
+| Lossy links | **346** / **442** | 442 |
+| Lossy node | 81 / 31 | 81 |
+| Node isolation | 145 / 158 | 9,388 |
+| One-way cut | **596** / 227 | 596 |
+| Outbound cut | 64 / 87 | 9,388 |
+| Pause | 132 / 114 | 10,502 |
+| Star | 89 / 184 | 184 |
+| Zone isolation | 63 / 80 | 9,028 |
+
+Two more runs on the sequencer gave 147 and 227 ms for the one-way cut, 130 and 101 for lossy links, and 151 and 152 for the
+outbound cut.

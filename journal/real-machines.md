@@ -181,8 +181,58 @@ measure a gain over the first series**. Each figure is one run.
 | 15,000/s for 600 s on 7 GB of history | p99 142, 75, 84, 165, 88; merged 115 | |
 | Closed loop without the two slowest | 18,786/s | |
 
-Ten 8 s blips on the sequencer at 15,000/s, 40 s apart, are in `docs/performance.md`. A first attempt missed its start time and ran no load.
+Ten 8 s blips on the sequencer at 15,000/s, 40 s apart, are in [fault-matrix.md](fault-matrix.md#tables). A first attempt missed its start time and ran no load.
 
 The ten minutes had five handovers with no injected fault. Loading the history from all five machines at once was much worse: 23
 handovers from the cluster's start to the end of the warm-up, links reported as silent, and single `INSERT`s of up to 37 s. No view changed.
 Nothing shares a saturated link fairly among origins; whether that is the cause was not examined.
+
+## Third series
+
+A single node with its client reached 5,458 to 13,031 transactions a second on 25 new VMs. The fastest five measured capacity, the next
+five the matrix, and nine slower ones the matrix on nine nodes. Clients have 1,536 connections. **The choice did not last**: within half an
+hour, three of the fastest five were at times unable to serve 4,000 a second.
+
+### Connections and scheduling
+
+On five other VMs, `c761dfd` reached 24,450/s with 1,024 connections a node and its data on a loop volume, with a quarter of the cores idle.
+With 1,536 on the root disk it reached 29,700. So the second series' 26,373 was probably bound by its connections. Switching every 5 s:
+
+| Event loops | Default | Loops and client at nice 10 | Each loop on one core | Both |
+|---|--:|--:|--:|--:|
+| 6 | 29,701 | 29,482 | 28,288 | 29,900 |
+| 3 | 30,155 | 30,370 | 30,472 | 30,768 |
+
+None was adopted.
+
+### Capacity
+
+| Run | Result |
+|---|---|
+| Closed loop, `f91d24d7` | 30,479/s; 3,494 to 7,775 by node |
+| 20,000, 25,000 and 30,000/s for 25 s | p99 by node 54, 56, 84, 226, 48; then 1,781, 1,040, 155, 4,428, 74; then 10,224, 3,723, 144, 2,177, 130 |
+| 22,000/s for 30 s, alternating | `c761dfd`: p99 224 / 7,703 / 902. `f91d24d7`: 30,673 / 159 / 204. One machine caused each figure above 900. |
+| 20,000/s for 600 s, `3f861b5d` | p99 100, 220 and 747. Two nodes, with about half a core stolen, fell 70 s behind. They were not verified, because the next run's script wiped their peers. |
+| Closed loop afterwards, one node losing 2.5 cores | 24,511 and 25,296/s; 36,483 without reads; 18,558 without the first zone |
+
+### The matrix
+
+A script outside the repository applies the rig's faults on each machine at fixed times, 11.5 s apart or 19.6 s after an 8 s outage. Unlike the rig,
+it does not wait for queued requests, so one blip's backlog can count toward the next. Its commit gaps ignore requests that arrived over 20 s before a blip,
+which overstates them on a node that is further behind. The medians and misses leave out the cuts of all links.
+
+| Nodes, commit | Faults | Median blip p99 | Above 250 ms | Of those, already before the blip |
+|---|---|--:|--:|--:|
+| 5, `f91d24d7` | Pause, starvation, isolations, one-way, chain, lossy and flapping links | 4,870 | 36 of 64 | 36 |
+| 5, `3f861b5d` | The others | 179 | 21 of 56 | 18 |
+| 5, `d93f8b04` | One-way, chain, lossy and flapping links again | 241 | 16 of 32 | 10 |
+| 9, `f91d24d7` | As in the first row | 83 | 12 of 64 | 3 |
+| 9, `3f861b5d` | The others | 61 | 0 of 56 | |
+| 9, `d93f8b04` | One-way, chain, lossy links and star again | 75 | 0 of 32 | |
+
+In the first run one machine lost about two cores for ten minutes and fell 215 s behind. Its client ended with 3.8 million unserved requests, which count
+as failed, and the machine was replaced. No other run had a failed request. The backlogs of the second run began when one machine and then another
+lost one to two cores. The third run's steal was recorded only for its first half, where it reached 1.3 cores. 16,000/s is too much for these five machines.
+
+The first run on nine nodes exposed [a collapse of relayed links](partial-cuts.md#a-chain-of-nine-under-load). With the fix, the chain's blip p99 on the same
+machines was 91 to 125 ms, against 252 to 4,460. The two stalls of a deposed sequencer did not recur in eight such blips.
