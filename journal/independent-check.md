@@ -42,10 +42,13 @@ the first was stopped for the fix, and the second for lack of time.
 | Commit | Nodes | Minutes | Scope | Seed | Rounds | Million operations | Violations |
 |---|--:|--:|---|--:|--:|--:|--:|
 | `16d0a180` | 5 | 24 | All | 906111 | 18 | 1.2 | **2** |
+| `16d0a180` | 3 | 60 | All | 598340 | 68 | 3.0 | 0 |
 | `16d0a180` | 3 | 10 | Blips; four of the extended workloads and schema changes | 8816 | 41 | 1.4 | 0 |
 | `696385b4` | 3 | 16 | Blips; schema changes beside each of eight workloads | Various | 64 | 0.5 | 0 |
+| `12e1a632` | 5 | 39 | All | 268557 | 44 | 3.0 | 0 |
+| `b28dc9c6` | 5 | 12 | All | 761363 | 10 | 0.6 | 0 |
 
-Simulator seeds 9,000,000 to 9,099,999 passed on `16d0a180`. The simulator never skips the barrier.
+Simulator seeds 9,000,000 to 9,099,999 passed on `16d0a180`, and 9,200,000 to 9,219,999 on `d93f8b04`. The simulator never skips the barrier.
 
 ## Power loss on separate machines
 
