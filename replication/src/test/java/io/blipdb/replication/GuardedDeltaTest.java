@@ -8,6 +8,7 @@ import static io.blipdb.replication.testing.Rows.readValue;
 import static io.blipdb.replication.testing.Rows.writeRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.testing.ClusterFixture;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -80,6 +81,24 @@ class GuardedDeltaTest extends ClusterFixture {
         Transaction transaction = subtractOn(0, 10);
         transaction.rollbackTo(new Savepoint(0));
         writeRow(transaction, 2, 1);
+        assertCommits(subtractOn(1, 1));
+
+        assertConflicts(transaction);
+    }
+
+    @Test
+    void guardOfARolledBackDeltaBeyondTheStepLimitIsCertifiedAsARead() {
+        Transaction transaction = subtractOn(0, -1);
+        for (int stepCount = 1; stepCount < GuardedDelta.MAX_STEP_COUNT; stepCount++) {
+            transaction.addDelta(createKey(1), createRow(1), FIRST_COLUMN);
+        }
+        Savepoint savepoint = transaction.createSavepoint();
+        long remaining = 10 + GuardedDelta.MAX_STEP_COUNT;
+        cluster.executeStatement(
+                transaction,
+                _ -> assertThat(transaction.addDelta(createKey(1), createRow(-remaining), FIRST_COLUMN))
+                        .isTrue());
+        transaction.rollbackTo(savepoint);
         assertCommits(subtractOn(1, 1));
 
         assertConflicts(transaction);

@@ -4,12 +4,15 @@ import com.google.common.collect.Iterables;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.ConflictWindow;
+import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.lock.ContentionTracker;
 import io.blipdb.replication.metrics.Counter;
 import io.blipdb.replication.metrics.Counters;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.SharedSnapshot;
+import io.blipdb.storage.CacheMissException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -57,6 +60,36 @@ public final class Validator {
     /** Like {@link #tryValidate}, for any size and age, on a worker. {@code accesses} must not change meanwhile. */
     public CompletableFuture<Long> validateOnWorker(AccessSet accesses, SharedSnapshot snapshot) {
         return validateAfter(0, accesses, snapshot, MAX_COMPARISON_COUNT);
+    }
+
+    /**
+     * Throws {@link TransactionException} if a guard of {@code deltas} is false in {@code snapshot}. Returns false if
+     * the check needs {@link #checkGuardsOnWorker}.
+     */
+    public boolean tryCheckGuards(List<GuardedDelta> deltas, SharedSnapshot snapshot) {
+        if (deltas.size() > MAX_INLINE_LOOKUP_COUNT) {
+            return false;
+        }
+        try {
+            checkGuards(deltas, snapshot, true);
+            return true;
+        } catch (CacheMissException _) {
+            return false;
+        }
+    }
+
+    /** Like {@link #tryCheckGuards}, on a worker. {@code snapshot} must stay open until the future completes. */
+    public CompletableFuture<?> checkGuardsOnWorker(List<GuardedDelta> deltas, SharedSnapshot snapshot) {
+        return CompletableFuture.runAsync(() -> checkGuards(deltas, snapshot, false), workerExecutor);
+    }
+
+    private void checkGuards(List<GuardedDelta> deltas, SharedSnapshot snapshot, boolean cacheOnly) {
+        for (GuardedDelta delta : deltas) {
+            byte[] row = snapshot.getContents().get(delta.key(), cacheOnly);
+            if (GuardedDelta.applySteps(rowFormat, row, delta.steps()) == null) {
+                throw reportConflict(Access.ofKey(AccessKind.DELTA, delta.key(), 0), Counter.VALIDATION_FAILURES);
+            }
+        }
     }
 
     /** Counts a conflict on {@code access} in {@code counter}, and returns the exception that reports it. */

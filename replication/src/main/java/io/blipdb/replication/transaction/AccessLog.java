@@ -3,6 +3,7 @@ package io.blipdb.replication.transaction;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.commit.AccessSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,13 +23,24 @@ final class AccessLog {
     private record CoveringKey(int keyspaceId, AccessKind kind) {}
 
     private AccessSet accesses = new AccessSet(new ArrayList<>());
+    private final List<GuardedDelta> deltas = new ArrayList<>(0);
     private int statementStartIndex;
+    private int statementStartDeltaCount;
     private long weightBytes;
     private int newPlainReadCount;
     private long compactionThresholdBytes = 2 * MAX_READ_WEIGHT_BYTES;
 
     AccessSet getAccessSet() {
         return accesses;
+    }
+
+    /** Returns the deltas whose guards the client was told to hold. An access of kind DELTA does not cover those. */
+    List<GuardedDelta> getDeltas() {
+        return deltas;
+    }
+
+    void addDelta(GuardedDelta delta) {
+        deltas.add(delta);
     }
 
     long getWeightBytes() {
@@ -62,6 +74,7 @@ final class AccessLog {
 
     void beginStatement() {
         statementStartIndex = accesses.getAccesses().size();
+        statementStartDeltaCount = deltas.size();
     }
 
     /** Forgets the current statement's accesses, since it is executed again and its results were discarded. */
@@ -69,6 +82,7 @@ final class AccessLog {
         List<Access> all = accesses.getAccesses();
         weightBytes -= sumWeights(all.subList(statementStartIndex, all.size()));
         accesses.truncateTo(statementStartIndex);
+        deltas.subList(statementStartDeltaCount, deltas.size()).clear();
     }
 
     private void compactAccesses(long maxReadWeightBytes) {

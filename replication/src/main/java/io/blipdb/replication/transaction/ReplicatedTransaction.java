@@ -93,7 +93,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         }
         CompletableFuture<@Nullable Void> barrier = services.barrier().awaitBarrier(executor);
         return snapshot.isPresent()
-                ? snapshot.advanceAfter(barrier, getData().getAccessLog().getAccessSet())
+                ? snapshot.advanceAfter(barrier, getData().getAccessLog())
                 : snapshot.takeLatestAfter(barrier);
     }
 
@@ -116,8 +116,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
             getData().getLocks().releaseAll(0, completions);
         }
         return snapshot.advanceAfter(
-                services.barrier().awaitBarrier(executor),
-                getData().getAccessLog().getAccessSet());
+                services.barrier().awaitBarrier(executor), getData().getAccessLog());
     }
 
     @Override

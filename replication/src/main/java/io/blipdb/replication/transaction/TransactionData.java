@@ -124,8 +124,7 @@ final class TransactionData {
         } catch (RestartStatementException wait) {
             // Unless the snapshot can advance, the scan also passes over the rows that were taken during the wait.
             discardStatement();
-            throw new RestartStatementException(
-                    wait.getReadyFuture().thenCompose(_ -> snapshot.tryAdvance(accessLog.getAccessSet())));
+            throw new RestartStatementException(wait.getReadyFuture().thenCompose(_ -> snapshot.tryAdvance(accessLog)));
         }
         return locks.beginReservation(rowCount, kind);
     }
@@ -163,6 +162,10 @@ final class TransactionData {
         if (previous != null) {
             GuardedDelta earlier = previous.delta();
             if (earlier == null || earlier.steps().size() == GuardedDelta.MAX_STEP_COUNT) {
+                if (earlier != null) {
+                    // The result depends on the snapshot's row, also after a rollback of this write.
+                    recordAccess(Access.ofKey(AccessKind.READ, key, ColumnMask.ALL));
+                }
                 Access write = Access.ofKey(AccessKind.WRITE, key, columnMask);
                 locks.lockKey(write, LockWaitPolicy.WAIT);
                 addWrite(write, result, null);
@@ -173,19 +176,22 @@ final class TransactionData {
         steps.add(step);
         Access access = Access.ofKey(AccessKind.DELTA, key, columnMask & ~ColumnMask.EXISTENCE);
         locks.lockKey(access, LockWaitPolicy.WAIT);
-        addWrite(
-                access, null, new GuardedDelta(key, steps, snapshot.getCurrent().getSeqno(), result));
+        var delta = new GuardedDelta(key, steps, snapshot.getCurrent().getSeqno(), result);
+        accessLog.addDelta(delta);
+        addWrite(access, null, delta);
         services.counters().increment(Counter.GUARDED_DELTAS);
         return true;
     }
 
-    /** The guard of a discarded delta is never evaluated again, so the value on which it held becomes a read. */
+    /**
+     * The guard of a discarded delta is not evaluated at commit, so the row on which it holds becomes a read. That is
+     * the row of the current snapshot, and all of it, because a guard may use columns that the delta does not change.
+     */
     void rollbackTo(int writeCount) {
         while (writes.getWriteCount() > writeCount) {
             Access discarded = writes.removeLastWrite().access();
             if (discarded.kind() == AccessKind.DELTA) {
-                discardedDeltaReads.add(
-                        Access.ofKey(AccessKind.READ, discarded.key(), discarded.columnMask() | ColumnMask.EXISTENCE));
+                discardedDeltaReads.add(Access.ofKey(AccessKind.READ, discarded.key(), ColumnMask.ALL));
             }
         }
     }
@@ -250,7 +256,7 @@ final class TransactionData {
         // The cursors must be closed before the snapshot under them is.
         discardStatement();
         CompletableFuture<@Nullable Void> applied = services.appliedState().awaitSeqno(seqno, executor);
-        lastAdvance = snapshot.advanceAfter(applied, accessLog.getAccessSet());
+        lastAdvance = snapshot.advanceAfter(applied, accessLog);
         return new RestartStatementException(lastAdvance);
     }
 

@@ -3,6 +3,7 @@ package io.blipdb.replication.transaction;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.WouldBlockException;
+import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.commit.AccessSet;
 import io.blipdb.replication.commit.Validator;
 import io.blipdb.replication.snapshot.SharedSnapshot;
@@ -11,6 +12,7 @@ import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.StorageException;
 import io.blipdb.storage.StoreCursor;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshot that one transaction reads. It moves forward only when nothing that the transaction has accessed has
- * changed, so that the transaction is as if it had run on the newer snapshot from its start.
+ * changed and the guards of its deltas still hold, so that the transaction is as if it had run on the newer snapshot
+ * from its start.
  */
 final class TransactionSnapshot {
 
@@ -112,7 +115,7 @@ final class TransactionSnapshot {
     }
 
     /** After {@code prerequisite}, moves to the latest snapshot, or fails if that conflicts with {@code accesses}. */
-    CompletableFuture<@Nullable Void> advanceAfter(CompletableFuture<@Nullable Void> prerequisite, AccessSet accesses) {
+    CompletableFuture<@Nullable Void> advanceAfter(CompletableFuture<@Nullable Void> prerequisite, AccessLog accesses) {
         var waiter = new Waiter(executor);
         int expectedGeneration = generation;
         prerequisite.whenComplete((_, failure) -> {
@@ -130,7 +133,7 @@ final class TransactionSnapshot {
     }
 
     /** Moves to the latest snapshot unless that conflicts with {@code accesses}, and reports whether it did. */
-    CompletableFuture<Boolean> tryAdvance(AccessSet accesses) {
+    CompletableFuture<Boolean> tryAdvance(AccessLog accesses) {
         return advanceAfter(CompletableFuture.<@Nullable Void>completedFuture(null), accesses)
                 .handle((_, failure) -> failure == null);
     }
@@ -159,11 +162,13 @@ final class TransactionSnapshot {
     }
 
     /** Returns false if a worker has taken over, and completes {@code waiter} later. */
-    private synchronized boolean startAdvance(AccessSet accesses, int expectedGeneration, Waiter waiter) {
+    private synchronized boolean startAdvance(AccessLog accesses, int expectedGeneration, Waiter waiter) {
         checkGeneration(expectedGeneration);
         try (SharedSnapshot latest = services.appliedState().acquireSnapshot()) {
-            if (services.validator().tryValidate(accesses, getCurrent().getSeqno()) == Validator.NEEDS_WORKER) {
-                advanceOnWorker(new AccessSet(new ArrayList<>(accesses.getAccesses())), latest.retain(), waiter);
+            Validator validator = services.validator();
+            if (validator.tryValidate(accesses.getAccessSet(), getCurrent().getSeqno()) == Validator.NEEDS_WORKER
+                    || !validator.tryCheckGuards(accesses.getDeltas(), latest)) {
+                advanceOnWorker(accesses, latest.retain(), waiter);
                 return false;
             }
             replaceSnapshot(latest, expectedGeneration);
@@ -171,9 +176,14 @@ final class TransactionSnapshot {
         }
     }
 
-    private void advanceOnWorker(AccessSet accesses, SharedSnapshot target, Waiter waiter) {
+    private void advanceOnWorker(AccessLog accessLog, SharedSnapshot target, Waiter waiter) {
         int expectedGeneration = generation;
-        services.validator().validateOnWorker(accesses, getCurrent()).whenComplete((_, failure) -> {
+        var accesses = new AccessSet(new ArrayList<>(accessLog.getAccessSet().getAccesses()));
+        List<GuardedDelta> deltas = List.copyOf(accessLog.getDeltas());
+        CompletableFuture<?> validation = services.validator()
+                .validateOnWorker(accesses, getCurrent())
+                .thenCompose(_ -> services.validator().checkGuardsOnWorker(deltas, target));
+        validation.whenComplete((_, failure) -> {
             try (target) {
                 if (failure == null) {
                     replaceSnapshot(target, expectedGeneration);

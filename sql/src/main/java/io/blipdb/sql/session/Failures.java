@@ -27,6 +27,17 @@ final class Failures {
                 || hasReason(failure, TransactionException.Reason.DEADLOCK);
     }
 
+    /**
+     * Returns whether {@code error} tells the client to run the whole transaction again. The transaction must then be
+     * rolled back, or the BEGIN of the next attempt would commit its first half.
+     */
+    static boolean endsTransaction(SqlException error) {
+        return switch (error.getCode()) {
+            case LOCK_DEADLOCK, UNKNOWN_COM_ERROR, TABLE_DEF_CHANGED -> true;
+            default -> false;
+        };
+    }
+
     static boolean hasReason(Throwable failure, TransactionException.Reason reason) {
         return failure instanceof TransactionException exception && exception.getReason() == reason;
     }

@@ -312,7 +312,11 @@ public final class Session implements AutoCloseable {
             if (failure == null) {
                 resultHandler.accept(result);
             } else if (!isClosed) {
-                errorHandler.accept(Failures.toSqlException(failure));
+                SqlException error = Failures.toSqlException(failure);
+                if (Failures.endsTransaction(error)) {
+                    state.getTransaction().rollback();
+                }
+                errorHandler.accept(error);
             }
         }));
     }

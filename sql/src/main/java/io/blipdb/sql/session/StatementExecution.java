@@ -349,7 +349,8 @@ final class StatementExecution {
     }
 
     private void sendError(Throwable cause) {
-        if (Failures.isConflict(cause) || (transaction.isOpen() && transaction.isAutocommitted())) {
+        SqlException error = Failures.toSqlException(cause);
+        if (Failures.endsTransaction(error) || (transaction.isOpen() && transaction.isAutocommitted())) {
             transaction.rollback();
         } else if (!transaction.hasSnapshot()) {
             transaction.discardSnapshot();
@@ -357,7 +358,6 @@ final class StatementExecution {
             transaction.getTransaction().cancelStatement();
         }
         attempt.restoreAutocommit();
-        SqlException error = Failures.toSqlException(cause);
         session.getState().setRowCount(-1);
         session.getState().getDiagnostics().addError(error);
         client.finishWithError(error);

@@ -87,6 +87,14 @@ class TransactionControlTest {
     }
 
     @Test
+    void errorThatAsksForARetryOfTheTransactionRollsItBack() {
+        first.execute("BEGIN; DELETE FROM seat WHERE id = 1");
+        second.execute("CREATE TABLE other (id INT)");
+        assertThat(first.getErrorNumber("INSERT INTO other VALUES (1)")).isEqualTo(1412);
+        assertThat(first.query("BEGIN; SELECT id FROM seat")).containsExactly("1", "2");
+    }
+
+    @Test
     void showDoesNotStartTheSnapshot() {
         first.execute("SET autocommit = 0; SHOW TABLES");
         second.execute("DELETE FROM seat");

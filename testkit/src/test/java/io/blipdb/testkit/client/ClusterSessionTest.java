@@ -38,9 +38,11 @@ class ClusterSessionTest {
     void nodeWithoutAQuorumFollowsTheErrorContract() throws Exception {
         try (Connection writer = database.connect(0);
                 Connection reader = database.connect(0);
+                Connection interrupted = database.connect(0);
                 Connection lockHolder = database.connect(0)) {
             execute(lockHolder, "DO GET_LOCK('quorum', 0)");
             execute(writer, "BEGIN; INSERT INTO booking VALUES (1, NULL)");
+            execute(interrupted, "BEGIN; INSERT INTO booking VALUES (2, NULL)");
             try (AutoCloseable _ = pauseNode(1);
                     AutoCloseable _ = pauseNode(2)) {
                 Future<String> commit = submitFailingStatement(writer, "COMMIT");
@@ -60,10 +62,16 @@ class ClusterSessionTest {
                                     .get())
                             .isEqualTo("1047/08S01");
                 }
+                assertThat(submitFailingStatement(interrupted, "INSERT INTO booking VALUES (3, NULL)")
+                                .get())
+                        .isEqualTo("1047/08S01");
             }
+            database.getCluster().start();
+            assertThat(database.execute("SELECT GET_LOCK('quorum', 120)")).containsExactly("1");
+            assertThat(execute(interrupted, "BEGIN; SELECT id FROM booking WHERE id > 1"))
+                    .as("error 1047 rolls the transaction back")
+                    .isEmpty();
         }
-        database.getCluster().start();
-        assertThat(database.execute("SELECT GET_LOCK('quorum', 120)")).containsExactly("1");
     }
 
     @Test

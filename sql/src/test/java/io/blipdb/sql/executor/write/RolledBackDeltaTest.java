@@ -1,0 +1,59 @@
+package io.blipdb.sql.executor.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.sql.testing.TestConnection;
+import io.blipdb.sql.testing.TestDatabase;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The row count of a guarded delta is a read, which a rollback to a savepoint does not undo. */
+class RolledBackDeltaTest {
+    private static final String SELL = "UPDATE event SET sold = sold + 1 WHERE id = 1 AND sold + 1 <= capacity";
+
+    @AutoClose
+    private final TestDatabase database = new TestDatabase();
+
+    private final TestConnection first = database.connect();
+    private final TestConnection second = database.connect();
+
+    @BeforeEach
+    void createTables() {
+        first.execute("""
+                CREATE TABLE event (id INT PRIMARY KEY, sold INT, capacity INT);
+                CREATE TABLE flag (id INT PRIMARY KEY, is_set INT);
+                CREATE TABLE hold (id INT PRIMARY KEY);
+                INSERT INTO event VALUES (1, 0, 1);
+                INSERT INTO flag VALUES (1, 0)""");
+    }
+
+    @Test
+    void guardColumnThatTheDeltaDoesNotChangeStaysCertified() {
+        first.execute("BEGIN; SAVEPOINT s; " + SELL + "; ROLLBACK TO s");
+        second.execute(
+                "BEGIN; SELECT COUNT(*) FROM hold; UPDATE event SET capacity = capacity - 1 WHERE id = 1; COMMIT");
+
+        assertThat(first.getErrorNumber("INSERT INTO hold VALUES (1); COMMIT")).isEqualTo(1213);
+    }
+
+    @Test
+    void snapshotDoesNotAdvanceToAStateInWhichTheGuardIsFalse() {
+        first.execute("BEGIN; SAVEPOINT s; " + SELL);
+        second.execute("BEGIN; " + SELL + "; UPDATE flag SET is_set = 1; COMMIT");
+
+        assertThat(first.getErrorNumber("SELECT is_set FROM flag WHERE id = 1 FOR UPDATE"))
+                .isEqualTo(1213);
+    }
+
+    @Test
+    void snapshotAdvancesToAStateInWhichTheGuardStillHolds() {
+        first.execute("UPDATE event SET capacity = 2; BEGIN; SAVEPOINT s; " + SELL);
+        second.execute("BEGIN; " + SELL + "; UPDATE flag SET is_set = 1; COMMIT");
+
+        assertThat(first.queryRow("SELECT is_set FROM flag WHERE id = 1 FOR UPDATE"))
+                .isEqualTo("1");
+        assertThat(first.getErrorNumber("ROLLBACK TO s; INSERT INTO hold VALUES (1); COMMIT"))
+                .isZero();
+    }
+}
