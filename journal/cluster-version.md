@@ -33,12 +33,17 @@ The uncertified deletion of a released keyspace is safe only if every node valid
 decides by the ranges in the heartbeats, the log stays at 1, and a downgrade remains possible. A member that is outside the view and
 was never heard does not count, or one dead machine would make `DROP INDEX` fail under load.
 
-## What a release with a new format or verdict must do
+That gate was removed with version 3: no release ever supported only version 1.
 
-1. Support 1 to 3, and write every format and decide every writeset as version 1 while the delivered membership says 1.
-2. Append a membership with version 3 only when all configured members advertise it, preferably at an operator's command, since it
-   ends the possibility of a downgrade.
-3. Switch certification at that entry's seqno, and from then on advertise 3 to 3, so that an earlier release is refused at the
-   handshake with a message.
+## Version 3
+
+1. The release supports 1 to 3, and writes every format and decides every writeset as version 1 while the delivered membership says 1.
+2. The sequencer appends a membership with version 3 when it hears every member that the log lists, and all advertise it. The first plan
+   was an operator's command, since the entry ends the possibility of a downgrade. It lost because the fixes that depend on version 3
+   would stay off in every cluster whose operator did not read the changelog. Keeping one node on the old release keeps the way back open.
+3. The entry is delivered as a `VersionChange`, and the certifier switches at its seqno. The store's recovery point starts with the version,
+   in the byte that was its format version. Reading it from the group's resume point would be wrong: that point is before the store's
+   seqno while a fragmented message is incomplete, and the entry is not delivered again.
+4. A node whose log has the entry advertises 3 to 3, so an earlier release is refused at the handshake, with a message on both sides.
 
 `VerdictStabilityTest`, `CollationTest.storedSortKeysNeverChange` and the data directory fixture fail if version 1 changes by accident.

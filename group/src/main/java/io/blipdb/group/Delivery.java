@@ -30,4 +30,10 @@ public sealed interface Delivery {
 
     /** A new view, in which all later messages are delivered. */
     record ViewChange(long seqno, View view) implements Delivery {}
+
+    /**
+     * The cluster version of all later messages; see {@link VersionRange}. An empty store has the newest supported
+     * version, so the first entry of an older log lowers it. Afterwards it only increases.
+     */
+    record VersionChange(long seqno, int clusterVersion) implements Delivery {}
 }

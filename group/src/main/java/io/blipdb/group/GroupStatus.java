@@ -40,12 +40,4 @@ public record GroupStatus(
             long durableSeqno,
             long appliedSeqno,
             VersionRange supportedVersions) {}
-
-    /** Ignores only a member that is outside the view and was never heard, because it may be gone for good. */
-    public boolean isSupportedByAllMembers(int version) {
-        return members.stream()
-                .allMatch(status -> status.supportedVersions().equals(VersionRange.UNKNOWN)
-                        ? !view.memberIds().contains(status.member().id())
-                        : status.supportedVersions().newest() >= version);
-    }
 }

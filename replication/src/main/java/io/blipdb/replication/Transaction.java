@@ -163,8 +163,7 @@ public interface Transaction extends AutoCloseable {
 
     /**
      * Like {@link #deleteRange}, in conflict with nothing, so that it also commits while the range is written without a
-     * break. The caller writes a key that every user of the range records. Members that support only cluster version 1
-     * do not record it for plain reads, so the deletion is certified while there is one.
+     * break. The caller writes a key that every user of the range records.
      */
     void deleteRangeUncertified(byte[] from, byte[] to);
 

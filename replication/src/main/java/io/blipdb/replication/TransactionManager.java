@@ -25,6 +25,12 @@ public interface TransactionManager {
     /** Returns the catalog version of the latest local snapshot. */
     long getLocalCatalogVersion();
 
+    /**
+     * Returns the cluster version at the latest local snapshot. While the node is primary it never decreases, and
+     * whatever the node broadcasts afterwards is ordered under that version or a later one.
+     */
+    int getClusterVersion();
+
     int getLocalMemberId();
 
     /** Returns whether this node is in the primary component. */

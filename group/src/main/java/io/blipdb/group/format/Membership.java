@@ -35,7 +35,7 @@ public record Membership(
                 .map(member -> new Voter(member.id(), Voter.UNASSIGNED_INCARNATION, member.weight()))
                 .toList();
         return new Membership(
-                VersionRange.SUPPORTED.oldest(),
+                VersionRange.SUPPORTED.newest(),
                 clusterId,
                 0,
                 members,

@@ -1,6 +1,7 @@
 package io.blipdb.group.membership;
 
 import io.blipdb.group.Member;
+import io.blipdb.group.VersionRange;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Role;
@@ -67,6 +68,9 @@ public final class MembershipPlanner {
         VoterSet current = membership.voterSets().getLast();
         if (membership.isJoint()) {
             return membership.withVoterSets(List.of(current));
+        }
+        if (membership.clusterVersion() < VersionRange.SUPPORTED.newest() && peers.isNewestVersionSupported()) {
+            return membership.withClusterVersion(VersionRange.SUPPORTED.newest());
         }
         VoterSet planned = voterPlanner.planVoters(membership);
         if (!planned.equals(current)) {

@@ -126,7 +126,7 @@ final class DeliveryFilter {
     }
 
     private @Nullable Delivery processMembership(LogEntry entry) {
-        long previousViewId = membership.viewId();
+        Membership previous = membership;
         encodedMembership = entry.payload();
         membership = MembershipCodec.decode(encodedMembership);
         for (int memberId = 0; memberId < Member.ID_LIMIT; memberId++) {
@@ -137,7 +137,11 @@ final class DeliveryFilter {
                 partialMessages.remove(memberId);
             }
         }
-        return membership.viewId() == previousViewId
+        if (membership.clusterVersion() != previous.clusterVersion()) {
+            checkState(membership.viewId() == previous.viewId(), "entry %s changes version and view", entry.seqno());
+            return new Delivery.VersionChange(entry.seqno(), membership.clusterVersion());
+        }
+        return membership.viewId() == previous.viewId()
                 ? null
                 : new Delivery.ViewChange(entry.seqno(), membership.getView());
     }

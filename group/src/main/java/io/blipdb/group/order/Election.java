@@ -1,6 +1,7 @@
 package io.blipdb.group.order;
 
 import io.blipdb.group.Member;
+import io.blipdb.group.VersionRange;
 import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Membership;
@@ -144,7 +145,12 @@ public final class Election {
         Membership membership = replica.getMembership();
         if (membership.clusterId() == Membership.NO_CLUSTER) {
             long knownId = replica.getClusterId();
-            membership = membership.withClusterId(knownId == Membership.NO_CLUSTER ? context.generateId() : knownId);
+            membership = membership
+                    .withClusterId(knownId == Membership.NO_CLUSTER ? context.generateId() : knownId)
+                    .withClusterVersion(
+                            peers.isNewestVersionSupported()
+                                    ? VersionRange.SUPPORTED.newest()
+                                    : VersionRange.VERSION_1);
         }
         return membership.withVoterSets(membership.voterSets().stream()
                 .map(set -> set.mapVoters(voter ->

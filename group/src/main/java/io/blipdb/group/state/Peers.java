@@ -3,6 +3,7 @@ package io.blipdb.group.state;
 import com.google.common.collect.Sets;
 import io.blipdb.group.GroupConfig;
 import io.blipdb.group.Member;
+import io.blipdb.group.VersionRange;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Voter;
 import io.blipdb.group.transport.PeerAddress;
@@ -118,6 +119,15 @@ public final class Peers {
         return isQuorum(condition) || isUnanimous(condition);
     }
 
+    /** Returns whether every member that the log lists is present and advertises this release's newest version. */
+    public boolean isNewestVersionSupported() {
+        return replica.getMembership().listAllMembers().stream()
+                .map(member -> peersById[member.id()])
+                .allMatch(peer -> peer.isLocal()
+                        || (peer.isHeard()
+                                && peer.getStatus().supportedVersions().newest() >= VersionRange.SUPPORTED.newest()));
+    }
+
     public long findHighestCommittedSeqno() {
         long seqno = replica.getCommitted().seqno();
         for (Peer peer : remotes) {
@@ -143,6 +153,10 @@ public final class Peers {
             return;
         }
         connectedMembership = membership;
+        transport.requireClusterVersion(
+                membership.clusterId() == Membership.NO_CLUSTER
+                        ? VersionRange.SUPPORTED.oldest()
+                        : membership.clusterVersion());
         Map<Integer, Member> merged = mergeMembers(membership);
         if (!merged.equals(membersById)) {
             membersById = merged;

@@ -7,6 +7,9 @@ public interface Links {
     /** Sets the members to dial. */
     void setPeers(List<PeerAddress> peers);
 
+    /** See {@link Transport#requireClusterVersion}. */
+    void requireClusterVersion(int clusterVersion);
+
     /**
      * Queues {@code header} followed by {@code body} as one packet, or drops it. Neither array changes afterwards. A
      * bulk packet may share the control connection unless {@code body} is empty, as that of a probe is.

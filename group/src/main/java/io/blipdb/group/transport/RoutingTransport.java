@@ -102,6 +102,11 @@ public final class RoutingTransport implements Transport, LinkListener {
     }
 
     @Override
+    public void requireClusterVersion(int clusterVersion) {
+        links.requireClusterVersion(clusterVersion);
+    }
+
+    @Override
     public void multicast(long memberMask, TrafficClass trafficClass, byte[] frame) {
         checkArgument(frame.length <= MAX_FRAME_BYTES, "frame of %s bytes exceeds %s", frame.length, MAX_FRAME_BYTES);
         long reachableMask = topology.getReachableMask();

@@ -19,6 +19,9 @@ public interface Transport {
     /** Sets the members to dial. An entry for the local member is ignored. */
     void setPeers(List<PeerAddress> peers);
 
+    /** Refuses new connections with releases that do not support {@code clusterVersion} or a later version. */
+    void requireClusterVersion(int clusterVersion);
+
     /**
      * Queues {@code frame} for the other members in {@code memberMask}, one bit per id; the caller must not modify it
      * afterwards. All frames queued in one iteration of the event loop share one write per connection.

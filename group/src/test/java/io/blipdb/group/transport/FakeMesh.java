@@ -89,6 +89,9 @@ final class FakeMesh {
         }
 
         @Override
+        public void requireClusterVersion(int clusterVersion) {}
+
+        @Override
         public void setPeers(List<PeerAddress> peers) {}
 
         @Override

@@ -90,7 +90,8 @@ public final class Applier {
         this.certifier = state.certifier();
         this.position = state.position();
         this.viewMemberIds = state.viewMemberIds();
-        this.snapshot = new SharedSnapshot(store.createSnapshot(), position.seqno(), certifier.getCatalogVersion());
+        this.snapshot = new SharedSnapshot(
+                store.createSnapshot(), position.seqno(), certifier.getCatalogVersion(), certifier.getClusterVersion());
         this.appliedState = new AppliedState(snapshot, certifier.getWindow());
     }
 
@@ -200,6 +201,8 @@ public final class Applier {
                 sizeBytes += message.payload().length;
             } else if (delivery instanceof Delivery.ViewChange change) {
                 viewMemberIds = change.view().memberIds();
+            } else if (delivery instanceof Delivery.VersionChange change) {
+                certifier.setClusterVersion(change.clusterVersion());
             }
         }
         return sizeBytes;
@@ -242,7 +245,7 @@ public final class Applier {
     }
 
     private void publishSnapshot(long seqno, long catalogVersion, CompletionBatch completions) {
-        snapshot = new SharedSnapshot(store.createSnapshot(), seqno, catalogVersion);
+        snapshot = new SharedSnapshot(store.createSnapshot(), seqno, catalogVersion, certifier.getClusterVersion());
         appliedState.publishSnapshot(snapshot, certifier.getWindow(), completions);
     }
 }

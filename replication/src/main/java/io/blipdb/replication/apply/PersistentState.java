@@ -1,6 +1,7 @@
 package io.blipdb.replication.apply;
 
 import io.blipdb.group.DeliveryPosition;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.certification.Certifier;
 import io.blipdb.replication.codec.BinaryReader;
@@ -10,8 +11,6 @@ import java.util.List;
 
 /** What a flush stores with the data, and a checkpoint carries: a position in the log and the state there. */
 public record PersistentState(DeliveryPosition position, List<Integer> viewMemberIds, Certifier certifier) {
-    private static final int FORMAT_VERSION = 1;
-
     /** {@code windowCapacityBytes} applies only to an empty store; afterwards it is part of the state. */
     static PersistentState decode(RecoveryPoint point, DeltaEvaluator deltaEvaluator, long windowCapacityBytes) {
         if (point.seqno() == 0) {
@@ -19,21 +18,21 @@ public record PersistentState(DeliveryPosition position, List<Integer> viewMembe
                     DeliveryPosition.INITIAL, List.of(), new Certifier(deltaEvaluator, windowCapacityBytes));
         }
         var reader = new BinaryReader(point.state());
+        // The cluster version also fixes the format of the rest.
+        int clusterVersion = reader.readByte();
+        VersionRange.checkSupported(clusterVersion);
         return new PersistentState(
-                readPosition(point, reader),
+                new DeliveryPosition(point.seqno(), reader.readArray()),
                 reader.readList(reader::readByte),
-                Certifier.readFrom(reader, deltaEvaluator));
+                Certifier.readFrom(reader, deltaEvaluator, clusterVersion));
     }
 
     RecoveryPoint encode() {
         var writer = new BinaryWriter(certifier.estimateEncodedBytes());
-        writer.writeByte(FORMAT_VERSION).writeArray(position.groupState()).writeList(viewMemberIds, writer::writeByte);
+        writer.writeByte(certifier.getClusterVersion())
+                .writeArray(position.groupState())
+                .writeList(viewMemberIds, writer::writeByte);
         certifier.writeTo(writer);
         return new RecoveryPoint(position.seqno(), writer.toByteArray());
-    }
-
-    private static DeliveryPosition readPosition(RecoveryPoint point, BinaryReader reader) {
-        reader.requireVersion("replication state of the store", FORMAT_VERSION);
-        return new DeliveryPosition(point.seqno(), reader.readArray());
     }
 }

@@ -2,6 +2,7 @@ package io.blipdb.replication.certification;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.Keys;
@@ -21,6 +22,7 @@ public final class Certifier {
 
     private final DeltaEvaluator deltaEvaluator;
     private final ConflictWindow window;
+    private int clusterVersion = VersionRange.SUPPORTED.newest();
     private long catalogVersion;
     private long runningHash;
 
@@ -56,6 +58,15 @@ public final class Certifier {
         return window;
     }
 
+    /** Returns the cluster version that applies to the next writeset. */
+    public int getClusterVersion() {
+        return clusterVersion;
+    }
+
+    public void setClusterVersion(int clusterVersion) {
+        this.clusterVersion = clusterVersion;
+    }
+
     public long getCatalogVersion() {
         return catalogVersion;
     }
@@ -74,8 +85,9 @@ public final class Certifier {
         writer.writeVarint(catalogVersion).writeLong(runningHash);
     }
 
-    public static Certifier readFrom(BinaryReader reader, DeltaEvaluator deltaEvaluator) {
+    public static Certifier readFrom(BinaryReader reader, DeltaEvaluator deltaEvaluator, int clusterVersion) {
         var certifier = new Certifier(deltaEvaluator, ConflictWindow.readFrom(reader));
+        certifier.clusterVersion = clusterVersion;
         certifier.catalogVersion = reader.readVarint();
         certifier.runningHash = reader.readLong();
         return certifier;

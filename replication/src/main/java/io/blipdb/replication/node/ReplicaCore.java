@@ -99,7 +99,6 @@ public final class ReplicaCore {
                         () -> applier.getViewMemberIds().size()),
                 counters,
                 uniqueIds,
-                group::getStatus,
                 guard::reportFailure);
         verifier = new ReplicaVerifier(group, appliedState, workers, ticker);
         transfer = new StateTransfer(new TransferContext(

@@ -47,6 +47,11 @@ record ReplicaTransactionManager(
     }
 
     @Override
+    public int getClusterVersion() {
+        return services.appliedState().getClusterVersion();
+    }
+
+    @Override
     public int getLocalMemberId() {
         return group.getLocalMemberId();
     }

@@ -52,6 +52,10 @@ public final class AppliedState implements AutoCloseable {
         return latest.getCatalogVersion();
     }
 
+    public int getClusterVersion() {
+        return latest.getClusterVersion();
+    }
+
     public ConflictWindow getWindow() {
         return window;
     }

@@ -12,14 +12,16 @@ public final class SharedSnapshot implements AutoCloseable {
     private final StoreSnapshot contents;
     private final long seqno;
     private final long catalogVersion;
+    private final int clusterVersion;
 
     /** Every event loop writes the count, so it has a cache line of its own: the middle of this array. */
     private final AtomicIntegerArray paddedReferenceCount = new AtomicIntegerArray(2 * COUNT_INDEX);
 
-    public SharedSnapshot(StoreSnapshot contents, long seqno, long catalogVersion) {
+    public SharedSnapshot(StoreSnapshot contents, long seqno, long catalogVersion, int clusterVersion) {
         this.contents = contents;
         this.seqno = seqno;
         this.catalogVersion = catalogVersion;
+        this.clusterVersion = clusterVersion;
         paddedReferenceCount.set(COUNT_INDEX, 1);
     }
 
@@ -33,6 +35,10 @@ public final class SharedSnapshot implements AutoCloseable {
 
     public long getCatalogVersion() {
         return catalogVersion;
+    }
+
+    public int getClusterVersion() {
+        return clusterVersion;
     }
 
     /** Adds a reference. The caller must already hold one. */

@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 /** Implements the life cycle of a {@link Transaction}, and maps its operations to kinds of access. */
 public final class ReplicatedTransaction implements Transaction, CommitRequest {
     private static final long MAX_INLINE_ENCODING_BYTES = 256 << 10;
-    private static final int UNCERTIFIED_RANGE_DELETION_VERSION = 2;
     private static final Duration DEFAULT_LOCK_WAIT_TIMEOUT = Duration.ofSeconds(50);
     private static final MergingCursor.Range CATALOG_RANGE = new MergingCursor.Range(
             Keys.getKeyspaceStart(Keys.CATALOG_KEYSPACE_ID), Keys.getKeyspaceEnd(Keys.CATALOG_KEYSPACE_ID), false);
@@ -271,8 +270,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public void deleteRangeUncertified(byte[] from, byte[] to) {
-        boolean isSupported = services.groupStatus().get().isSupportedByAllMembers(UNCERTIFIED_RANGE_DELETION_VERSION);
-        addRangeDeletion(isSupported ? AccessKind.UNCERTIFIED_WRITE : AccessKind.WRITE, from, to);
+        addRangeDeletion(AccessKind.UNCERTIFIED_WRITE, from, to);
     }
 
     private void addRangeDeletion(AccessKind kind, byte[] from, byte[] to) {

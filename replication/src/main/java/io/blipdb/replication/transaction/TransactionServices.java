@@ -1,6 +1,5 @@
 package io.blipdb.replication.transaction;
 
-import io.blipdb.group.GroupStatus;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.commit.Committer;
 import io.blipdb.replication.commit.Validator;
@@ -10,7 +9,6 @@ import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.ReadBarrier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /**
  * The parts of a node that all its transactions share.
@@ -28,5 +26,4 @@ public record TransactionServices(
         Counters counters,
 
         LongSupplier transactionIds,
-        Supplier<GroupStatus> groupStatus,
         Consumer<Throwable> failureHandler) {}

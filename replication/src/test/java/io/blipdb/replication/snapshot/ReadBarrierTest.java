@@ -3,6 +3,7 @@ package io.blipdb.replication.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.group.BarrierCallback;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.certification.Certifier;
 import io.blipdb.replication.testing.Rows;
 import io.blipdb.storage.memory.MemoryStore;
@@ -43,7 +44,7 @@ class ReadBarrierTest {
 
     private static AppliedState createPrimaryState() {
         var state = new AppliedState(
-                new SharedSnapshot(new MemoryStore().createSnapshot(), 0, 0),
+                new SharedSnapshot(new MemoryStore().createSnapshot(), 0, 0, VersionRange.VERSION_3),
                 new Certifier(new Rows(), 1 << 20).getWindow());
         try (var completions = new CompletionBatch()) {
             state.setPrimary(true, completions);

@@ -47,7 +47,6 @@ public final class FakeGroup implements Group {
     private boolean awaitingSnapshot;
     private int rejectedBroadcastCount;
     private int pinCount;
-    private VersionRange supportedVersions = VersionRange.SUPPORTED;
 
     FakeGroup(Shared shared, int memberId, Scheduler scheduler) {
         this.shared = shared;
@@ -163,14 +162,22 @@ public final class FakeGroup implements Group {
                         member.connected,
                         0,
                         member.deliveredSeqno,
-                        member.supportedVersions))
+                        VersionRange.SUPPORTED))
                 .toList();
         var view = new View(1, List.copyOf(shared.members.keySet()));
-        return new GroupStatus(1, 1, primary, "", view, 1, shared.sequencerId, shared.log.size(), 0, 0, false, members);
-    }
-
-    public void setSupportedVersions(VersionRange supportedVersions) {
-        this.supportedVersions = supportedVersions;
+        return new GroupStatus(
+                1,
+                VersionRange.SUPPORTED.newest(),
+                primary,
+                "",
+                view,
+                1,
+                shared.sequencerId,
+                shared.log.size(),
+                0,
+                0,
+                false,
+                members);
     }
 
     private void deliverEntries() {

@@ -54,6 +54,8 @@ class DataDirectoryTest {
                     .containsExactly("1", "Zoë", "49.50", "2027-01-02 03:04:05", "{\"row\": 7}");
             assertThat(executeSql(node, "SELECT * FROM shop.seats WHERE id = 2"))
                     .containsExactly("2", "Ada", "0.01", "1999-12-31 23:59:59", "[]");
+            assertThat(executeSql(node, "SHOW STATUS LIKE 'blipdb_cluster_version'"))
+                    .containsExactly("blipdb_cluster_version", Integer.toString(VersionRange.SUPPORTED.newest()));
         }
     }
 

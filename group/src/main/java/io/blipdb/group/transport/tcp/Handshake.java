@@ -17,7 +17,13 @@ import java.nio.ByteBuffer;
  * @param rejection why the sender refuses the connection; empty if it does not
  */
 record Handshake(
-        int senderId, int receiverId, TrafficClass trafficClass, long processId, long repairToken, String rejection) {
+        VersionRange versions,
+        int senderId,
+        int receiverId,
+        TrafficClass trafficClass,
+        long processId,
+        long repairToken,
+        String rejection) {
     static final int MAX_BYTES = 1024;
 
     private static final int FIXED_BYTES = VersionRange.SIZE_BYTES + 3 + 2 * Long.BYTES;
@@ -25,7 +31,7 @@ record Handshake(
     byte[] encode() {
         byte[] text = rejection.getBytes(UTF_8);
         ByteBuffer output = ByteBuffer.allocate(FIXED_BYTES + text.length);
-        VersionRange.SUPPORTED.writeTo(output);
+        versions.writeTo(output);
         return output.put((byte) senderId)
                 .put((byte) receiverId)
                 .put((byte) trafficClass.ordinal())
@@ -40,11 +46,6 @@ record Handshake(
             throw new MalformedPacketException("handshake is shorter than " + FIXED_BYTES + " bytes");
         }
         VersionRange versions = VersionRange.readFrom(input);
-        if (!versions.overlapsRange(VersionRange.SUPPORTED)) {
-            throw new MalformedPacketException(
-                    "the peer supports cluster version %s, and this node %s; upgrade the earlier release"
-                            .formatted(versions, VersionRange.SUPPORTED));
-        }
         int senderId = Byte.toUnsignedInt(input.get());
         int receiverId = Byte.toUnsignedInt(input.get());
         int classIndex = Byte.toUnsignedInt(input.get());
@@ -52,11 +53,20 @@ record Handshake(
             throw new MalformedPacketException("invalid member id " + senderId + " or traffic class " + classIndex);
         }
         return new Handshake(
+                versions,
                 senderId,
                 receiverId,
                 TrafficClass.values()[classIndex],
                 input.getLong(),
                 input.getLong(),
                 UTF_8.decode(input).toString());
+    }
+
+    /** Returns why the sender cannot be in one cluster with a node that runs {@code localVersions}, or an empty string. */
+    String findVersionMismatch(VersionRange localVersions) {
+        return versions.overlapsRange(localVersions)
+                ? ""
+                : "member id %d supports cluster version %s, and member id %d needs %s; upgrade the earlier release"
+                        .formatted(senderId, versions, receiverId, localVersions);
     }
 }

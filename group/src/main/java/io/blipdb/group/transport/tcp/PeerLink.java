@@ -136,6 +136,11 @@ final class PeerLink {
         if (!handshake.rejection().isEmpty()) {
             return "refused by the peer: " + handshake.rejection();
         }
+        String versionMismatch =
+                handshake.findVersionMismatch(context.versions().get());
+        if (!versionMismatch.isEmpty()) {
+            return versionMismatch;
+        }
         if (handshake.senderId() != neighborId
                 || handshake.receiverId() != context.localId()
                 || neighborId == context.localId()) {
@@ -158,7 +163,13 @@ final class PeerLink {
     private void sendHandshake(Channel channel, String rejection) {
         long repairToken = channel.pipeline().get(RepairHandler.class).getToken();
         byte[] packet = new Handshake(
-                        context.localId(), neighborId, trafficClass, context.processId(), repairToken, rejection)
+                        context.versions().get(),
+                        context.localId(),
+                        neighborId,
+                        trafficClass,
+                        context.processId(),
+                        repairToken,
+                        rejection)
                 .encode();
         channel.writeAndFlush(channel.alloc().buffer().writeInt(packet.length).writeBytes(packet));
     }

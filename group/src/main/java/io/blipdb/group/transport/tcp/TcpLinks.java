@@ -2,6 +2,7 @@ package io.blipdb.group.transport.tcp;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.group.VersionRange;
 import io.blipdb.group.transport.LinkListener;
 import io.blipdb.group.transport.Links;
 import io.blipdb.group.transport.PeerAddress;
@@ -35,6 +36,7 @@ public final class TcpLinks implements Links {
     private final List<Neighbor> neighbors = new ArrayList<>();
     private final RepairSocket repairSocket = new RepairSocket(SocketBackend.createDatagramChannel());
     private @Nullable LinkContext context;
+    private VersionRange versions = VersionRange.SUPPORTED;
 
     public TcpLinks(int localId, PeerTls tls, EventLoop eventLoop, TransferLinks transferLinks) {
         this.localId = localId;
@@ -48,7 +50,15 @@ public final class TcpLinks implements Links {
         Bootstrap bootstrap = Channels.createBootstrap(eventLoop, address.getAddress());
         ThrottledWarnings warnings = new ThrottledWarnings();
         context = new LinkContext(
-                localId, new SecureRandom().nextLong(), tls, bootstrap, repairSocket, RESOLVER, listener, warnings);
+                localId,
+                new SecureRandom().nextLong(),
+                () -> versions,
+                tls,
+                bootstrap,
+                repairSocket,
+                RESOLVER,
+                listener,
+                warnings);
         return new ServerBootstrap()
                 .group(eventLoop)
                 .channelFactory((ChannelFactory<ServerChannel>) SocketBackend::createServerChannel)
@@ -77,6 +87,11 @@ public final class TcpLinks implements Links {
                 getNeighbor(peer.memberId()).setAddress(peer);
             }
         }
+    }
+
+    @Override
+    public void requireClusterVersion(int clusterVersion) {
+        versions = new VersionRange(clusterVersion, VersionRange.SUPPORTED.newest());
     }
 
     @Override

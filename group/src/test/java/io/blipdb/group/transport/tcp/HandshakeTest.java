@@ -1,7 +1,6 @@
 package io.blipdb.group.transport.tcp;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.blipdb.group.VersionRange;
 import io.blipdb.group.transport.MalformedPacketException;
@@ -14,16 +13,18 @@ import org.junit.jupiter.api.Test;
 class HandshakeTest {
     @Test
     void peerWithoutACommonClusterVersionIsRefusedWithBothRanges() {
-        assertThatThrownBy(() -> Handshake.decode(encodeHandshake(new VersionRange(8, 9))))
-                .hasMessageContaining(
-                        "the peer supports cluster version 8 to 9, and this node " + VersionRange.SUPPORTED);
+        Handshake handshake = Handshake.decode(encodeHandshake(new VersionRange(1, 2)));
+
+        assertThat(handshake.findVersionMismatch(new VersionRange(3, 3)))
+                .contains("supports cluster version 1 to 2", "needs 3", "upgrade the earlier release");
     }
 
     @Test
     void laterReleaseThatStillSupportsTheLocalVersionIsAccepted() {
         ByteBuffer packet = encodeHandshake(new VersionRange(VersionRange.SUPPORTED.newest(), 9));
 
-        assertThat(Handshake.decode(packet).senderId()).isEqualTo(1);
+        assertThat(Handshake.decode(packet).findVersionMismatch(VersionRange.SUPPORTED))
+                .isEmpty();
     }
 
     @Property(seed = "1")
@@ -39,8 +40,6 @@ class HandshakeTest {
     }
 
     private static ByteBuffer encodeHandshake(VersionRange versions) {
-        byte[] packet = new Handshake(1, 2, TrafficClass.BULK, 3, 4, "").encode();
-        versions.writeTo(ByteBuffer.wrap(packet));
-        return ByteBuffer.wrap(packet);
+        return ByteBuffer.wrap(new Handshake(versions, 1, 2, TrafficClass.BULK, 3, 4, "").encode());
     }
 }

@@ -61,6 +61,9 @@ final class NodeTransport implements Transport, Links {
     }
 
     @Override
+    public void requireClusterVersion(int clusterVersion) {}
+
+    @Override
     public void setPeers(List<PeerAddress> peers) {
         peerIds.clear();
         peers.forEach(peer -> peerIds.set(peer.memberId()));

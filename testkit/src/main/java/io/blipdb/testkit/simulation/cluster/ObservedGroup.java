@@ -81,6 +81,7 @@ final class ObservedGroup extends ForwardingGroup {
     private static OrderedEvent describeDelivery(Delivery delivery) {
         return switch (delivery) {
             case Delivery.ViewChange change -> new OrderedEvent.NewView(change.view());
+            case Delivery.VersionChange change -> new OrderedEvent.NewVersion(change.clusterVersion());
             case Delivery.Message message ->
                 new OrderedEvent.Broadcast(
                         message.originId(), Longs.fromByteArray(message.payload()), Arrays.hashCode(message.payload()));

@@ -31,6 +31,7 @@ public record GroupInvariants(
     /** Checks an event when the first node delivers it. */
     public void checkNewEvent(long seqno, OrderedEvent event) {
         switch (event) {
+            case OrderedEvent.NewVersion _ -> {}
             case OrderedEvent.NewView(View view) -> {
                 onePrimaryComponent.checkView(seqno, view);
                 sameViewDelivery.recordView(seqno, view);

@@ -9,4 +9,7 @@ public sealed interface OrderedEvent {
 
     /** A view change. */
     record NewView(View view) implements OrderedEvent {}
+
+    /** A change of the cluster version. */
+    record NewVersion(int clusterVersion) implements OrderedEvent {}
 }
