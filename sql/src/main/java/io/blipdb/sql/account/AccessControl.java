@@ -19,11 +19,11 @@ public final class AccessControl {
 
     public static void checkPrivilege(Account account, RequiredPrivilege required) {
         PrivilegeScope scope = required.scope();
-        if (account.hasPrivilege(required.privilege(), scope)) {
+        if (account.hasPrivilege(required)) {
             return;
         }
         AccountName name = account.name();
-        String privilegeName = required.privilege().getSqlName();
+        String privilegeName = required.commandName();
         throw switch (scope.getLevel()) {
             case GLOBAL -> new SqlException(ErrorCode.SPECIFIC_ACCESS_DENIED_ERROR, privilegeName);
             case DATABASE -> createDatabaseAccessError(account, scope.database());

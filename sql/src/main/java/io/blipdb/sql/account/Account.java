@@ -13,41 +13,67 @@ import org.jspecify.annotations.Nullable;
 /**
  * A login and its privileges. As in MySQL, a role is a locked account that is granted to others.
  *
+ * @param id distinguishes the account from earlier ones with its name; {@link #NO_ID} for the initial root, and for an
+ *     account that an earlier release has written
  * @param locked whether logins are refused
  * @param tlsRequired whether logins without TLS are refused
  * @param grants at most one non-empty grant per scope
  */
 public record Account(
         AccountName name,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int id,
         Credential credential,
         boolean locked,
         boolean tlsRequired,
         List<Grant> grants,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<RoleGrant> roles) {
+    public static final int NO_ID = 0;
+
     public Account {
         roles = List.copyOf(roles);
         grants = List.copyOf(grants);
     }
 
     /** Creates an account without privileges. */
-    public Account(AccountName name, Credential credential, boolean locked) {
-        this(name, credential, locked, false, List.of(), List.of());
+    public Account(AccountIdentity identity, Credential credential, boolean locked) {
+        this(identity.name(), identity.id(), credential, locked, false, List.of(), List.of());
     }
 
     /** Creates {@code root@%} with every privilege. */
     public static Account createRoot(Credential credential) {
         Grant grant = new Grant(PrivilegeScope.GLOBAL, EnumSet.allOf(Privilege.class));
-        return new Account(AccountName.ROOT, credential, false, false, List.of(grant), List.of());
+        return new Account(AccountName.ROOT, NO_ID, credential, false, false, List.of(grant), List.of());
     }
 
+    public AccountIdentity getIdentity() {
+        return new AccountIdentity(name, id);
+    }
+
+    public Account withIdentity(AccountIdentity identity) {
+        return new Account(identity.name(), identity.id(), credential, locked, tlsRequired, grants, roles);
+    }
+
+    /** As in MySQL, only the most specific of the database-level grants that match {@code object} applies. */
     public boolean hasPrivilege(Privilege privilege, PrivilegeScope object) {
+        Grant databaseGrant = null;
         for (int index = 0; index < grants.size(); index++) {
             Grant grant = grants.get(index);
-            if (grant.privileges().contains(privilege) && grant.scope().containsScope(object)) {
-                return true;
+            PrivilegeScope scope = grant.scope();
+            if (scope.getLevel() != Privilege.Level.DATABASE) {
+                if (grant.privileges().contains(privilege) && scope.containsScope(object)) {
+                    return true;
+                }
+            } else if (scope.containsScope(object)
+                    && (databaseGrant == null || scope.isMoreSpecificThan(databaseGrant.scope()))) {
+                databaseGrant = grant;
             }
         }
-        return false;
+        return databaseGrant != null && databaseGrant.privileges().contains(privilege);
+    }
+
+    public boolean hasPrivilege(RequiredPrivilege required) {
+        return hasPrivilege(required.privilege(), required.scope())
+                || required.alternatives().stream().anyMatch(privilege -> hasPrivilege(privilege, required.scope()));
     }
 
     /** Returns whether the account holds a privilege on {@code database} or on a table in it. */
@@ -76,7 +102,7 @@ public record Account(
 
     /** Returns this account, with {@code replacement} if its credential is a configured one. */
     public Account withConfiguredCredential(Credential replacement) {
-        return credential.configured() ? new Account(name, replacement, locked, tlsRequired, grants, roles) : this;
+        return credential.configured() ? new Account(name, id, replacement, locked, tlsRequired, grants, roles) : this;
     }
 
     public Account withPrivileges(PrivilegeScope scope, Set<Privilege> privileges) {
@@ -90,7 +116,7 @@ public record Account(
     }
 
     public Account withGrants(List<Grant> newGrants, List<RoleGrant> newRoles) {
-        return new Account(name, credential, locked, tlsRequired, newGrants, newRoles);
+        return new Account(name, id, credential, locked, tlsRequired, newGrants, newRoles);
     }
 
     public @Nullable RoleGrant findRole(AccountName role) {

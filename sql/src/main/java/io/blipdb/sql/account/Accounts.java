@@ -29,13 +29,21 @@ public final class Accounts {
         return accountsByName.get(name);
     }
 
+    /**
+     * Returns null once the account is dropped or renamed. During an upgrade, a node of an earlier release removes the id
+     * of each account that it changes, so an account without one is matched by its name.
+     */
+    public @Nullable Account findAccount(AccountIdentity identity) {
+        Account account = findAccount(identity.name());
+        return account != null && (account.id() == identity.id() || account.id() == Account.NO_ID) ? account : null;
+    }
+
     /** Returns the account of {@code user} with the most specific host pattern that matches {@code clientAddress}. */
     public @Nullable Account findAccount(String user, InetAddress clientAddress) {
         return accountsByName.values().stream()
                 .filter(account -> account.name().user().equals(user))
                 .filter(account -> HostPattern.matchesAddress(account.name().host(), clientAddress))
-                .max(Comparator.comparingInt(
-                        account -> HostPattern.getSpecificity(account.name().host())))
+                .max(Comparator.comparing(account -> account.name().host(), HostPattern.SPECIFICITY))
                 .orElse(null);
     }
 

@@ -1,5 +1,7 @@
 package io.blipdb.sql.account;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.CharMatcher;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,11 @@ public record PrivilegeScope(
         boolean widensEscape = database != null && granted.table == null && database.contains("\\");
         return containsScope(granted)
                 && (database == null || database.equals(granted.database) || !(isPattern || widensEscape));
+    }
+
+    /** Compares two database-level scopes. */
+    boolean isMoreSpecificThan(PrivilegeScope other) {
+        return WildcardPattern.SPECIFICITY.compare(requireNonNull(database), requireNonNull(other.database)) > 0;
     }
 
     /** As in MySQL, the database name is a pattern only in a database-level grant. */

@@ -1,7 +1,28 @@
 package io.blipdb.sql.account;
 
-/** A privilege that a planned statement needs. The session checks it on each execution with {@link AccessControl}. */
-public record RequiredPrivilege(Privilege privilege, PrivilegeScope scope) {
+import java.util.List;
+
+/**
+ * A privilege that a planned statement needs. The session checks it on each execution with {@link AccessControl}.
+ *
+ * @param alternatives privileges of which any one suffices instead of {@code privilege}
+ * @param commandName what error 1142 says is denied
+ */
+public record RequiredPrivilege(
+        Privilege privilege, PrivilegeScope scope, List<Privilege> alternatives, String commandName) {
+    public RequiredPrivilege(Privilege privilege, PrivilegeScope scope) {
+        this(privilege, scope, List.of(), privilege.getSqlName());
+    }
+
+    /** Returns what FOR UPDATE needs besides SELECT, since it blocks the table's writers. */
+    public static RequiredPrivilege ofExclusiveRead(String database, String table) {
+        return new RequiredPrivilege(
+                Privilege.UPDATE,
+                new PrivilegeScope(database, table),
+                List.of(Privilege.DELETE, Privilege.LOCK_TABLES),
+                "SELECT with locking clause");
+    }
+
     public static RequiredPrivilege ofGlobal(Privilege privilege) {
         return new RequiredPrivilege(privilege, PrivilegeScope.GLOBAL);
     }

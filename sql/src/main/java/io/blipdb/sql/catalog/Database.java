@@ -24,6 +24,11 @@ public record Database(String name, Collation collation) {
 
     /** Returns whether {@code account} may see and USE the database {@code name}, whether or not it exists. */
     public static boolean isAccessible(String name, Account account) {
-        return (isSystemName(name) && !name.equals(MYSQL)) || account.canAccessDatabase(name);
+        return isPublicName(name) || account.canAccessDatabase(name);
+    }
+
+    /** Returns whether the database {@code name} always exists and every account may use it. */
+    public static boolean isPublicName(String name) {
+        return isSystemName(name) && !name.equals(MYSQL);
     }
 }

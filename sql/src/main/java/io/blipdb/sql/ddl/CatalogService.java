@@ -86,7 +86,9 @@ public final class CatalogService implements AutoCloseable {
         Account root = Account.createRoot(
                 Credential.ofPassword(AuthenticationPlugin.CACHING_SHA2_PASSWORD, AccountName.ROOT.user(), password));
         transactions.executeEdit(editor -> {
-            editor.putAccount(root);
+            Account existing = editor.findAccount(root.name());
+            editor.putAccount(root.withIdentity(
+                    existing != null ? existing.getIdentity() : editor.allocateIdentity(root.name())));
             return root;
         });
     }

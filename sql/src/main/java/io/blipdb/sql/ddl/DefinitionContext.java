@@ -123,7 +123,10 @@ record DefinitionContext(
     <T> T computeEdit(Function<CatalogEditor, T> body) {
         while (true) {
             try {
-                return transactions.executeEdit(body);
+                return transactions.executeEdit(editor -> {
+                    checkAccountExists(editor);
+                    return body.apply(editor);
+                });
             } catch (PendingChangeException _) {
                 sleep(PENDING_CHANGE_POLL_INTERVAL);
             }
@@ -135,6 +138,13 @@ record DefinitionContext(
             body.accept(editor);
             return true;
         });
+    }
+
+    /** The session of a dropped account would otherwise pass as the owner of a new account with its name. */
+    private void checkAccountExists(CatalogEditor editor) {
+        if (editor.getOriginalCatalog().getAccounts().findAccount(getAccount().getIdentity()) == null) {
+            throw new SqlException(ErrorCode.SPECIFIC_ACCESS_DENIED_ERROR, Privilege.CREATE_USER.getSqlName());
+        }
     }
 
     private void checkTablePrivilege(QualifiedName name, Privilege privilege) {

@@ -50,18 +50,23 @@ final class GrantStatements {
         }
         PrivilegeScope scope = resolveScope(statement.level(), context);
         Set<Privilege> privileges = parsePrivileges(statement.privileges(), scope.getLevel());
+        boolean revokesAll = statement.privileges().contains("ALL");
         AccessControl.checkGrantable(context.getAccount(), privileges, scope);
         context.executeEdit(editor -> {
             for (UserName user : statement.users()) {
                 Account account = getGrantee(editor, context, user, ErrorCode.NONEXISTING_GRANT);
                 Set<Privilege> granted = account.getGrantedPrivileges(scope);
-                if (granted.isEmpty() && scope.database() != null) {
+                if (scope.database() != null
+                        && (granted.isEmpty() || !(revokesAll || granted.containsAll(privileges)))) {
                     throw scope.table() == null
                             ? new SqlException(ErrorCode.NONEXISTING_GRANT, user.user(), user.host())
                             : new SqlException(
                                     ErrorCode.NONEXISTING_TABLE_GRANT, user.user(), user.host(), scope.table());
                 }
-                editor.putAccount(account.withPrivileges(scope, Sets.difference(granted, privileges)));
+                editor.putAccount(
+                        revokesAll && scope.database() == null
+                                ? account.withGrants(List.of(), account.roles())
+                                : account.withPrivileges(scope, Sets.difference(granted, privileges)));
             }
         });
     }

@@ -36,13 +36,20 @@ final class MaintainTableStatement implements ExecutableStatement {
         this.catalog = planning.getCatalog();
         for (QualifiedName name : names) {
             planning.requirePrivilege(RequiredPrivilege.ofTable(Privilege.SELECT, name.database(), name.name()));
-            planning.requirePrivilege(RequiredPrivilege.ofTable(Privilege.INSERT, name.database(), name.name()));
+            if (!operation.equals("check")) {
+                planning.requirePrivilege(RequiredPrivilege.ofTable(Privilege.INSERT, name.database(), name.name()));
+            }
         }
     }
 
     @Override
     public Kind getKind() {
         return Kind.READ;
+    }
+
+    @Override
+    public boolean commitsFirst() {
+        return true;
     }
 
     @Override

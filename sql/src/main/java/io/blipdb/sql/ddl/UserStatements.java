@@ -49,7 +49,9 @@ final class UserStatements {
                         } else {
 
                             editor.putAccount(applySpecification(
-                                    new Account(name, Credential.NO_PASSWORD, false), user, statement.options()));
+                                    new Account(editor.allocateIdentity(name), Credential.NO_PASSWORD, false),
+                                    user,
+                                    statement.options()));
                             statement
                                     .defaultRoles()
                                     .forEach(role -> RoleStatements.addRole(
@@ -65,8 +67,9 @@ final class UserStatements {
     static void alterUsers(AccountStatement.AlterUser statement, DefinitionContext context) {
         boolean changesOwnPassword = statement.options().equals(new AccountOptions(null, null))
                 && statement.users().stream()
-                        .allMatch(user -> context.resolveAccount(user.user())
-                                .equals(context.getAccount().name()));
+                        .allMatch(user -> user.plugin() == null
+                                && context.resolveAccount(user.user())
+                                        .equals(context.getAccount().name()));
         if (!changesOwnPassword) {
             checkAdministrator(context);
         }
@@ -108,13 +111,7 @@ final class UserStatements {
                 }
                 findManagedAccount(editor, context, rename.oldName(), skippedNames)
                         .ifPresent(account -> {
-                            editor.putAccount(new Account(
-                                    newName,
-                                    account.credential(),
-                                    account.locked(),
-                                    account.tlsRequired(),
-                                    account.grants(),
-                                    account.roles()));
+                            editor.putAccount(account.withIdentity(editor.allocateIdentity(newName)));
                             editor.removeAccount(account.name());
                         });
             }
@@ -169,6 +166,7 @@ final class UserStatements {
     private static Account applySpecification(Account account, UserSpecification user, AccountOptions options) {
         return new Account(
                 account.name(),
+                account.id(),
                 createCredential(user, account),
                 requireNonNullElse(options.locked(), account.locked()),
                 requireNonNullElse(options.requireTls(), account.tlsRequired()),

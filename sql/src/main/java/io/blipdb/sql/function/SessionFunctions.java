@@ -1,5 +1,6 @@
 package io.blipdb.sql.function;
 
+import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercibility;
@@ -71,6 +72,12 @@ public final class SessionFunctions {
         registry.define("last_insert_id", 0, 1, SessionFunctions::bindLastInsertId);
         registry.define("sleep", 1, SessionFunctions::bindSleep);
         registerNamedLocks(registry);
+    }
+
+    /** Returns CURRENT_USER() within a view that has the privileges of {@code definer}. */
+    public static Expression createCurrentUser(AccountName definer) {
+        String name = definer.user() + "@" + definer.host();
+        return createProperty(NAME_TYPE, (_, _) -> name);
     }
 
     private static void registerNamedLocks(FunctionRegistry registry) {

@@ -101,6 +101,7 @@ public final class ShowPlanner {
         String defaultDatabase = planning.getDefaultDatabase();
         QualifiedName name = new NameResolver(defaultDatabase).resolveTable(viewName);
         Catalog catalog = planning.getCatalog();
+        planning.requirePrivilege(RequiredPrivilege.ofTable(Privilege.SELECT, name.database(), name.name()));
         planning.requirePrivilege(RequiredPrivilege.ofTable(Privilege.SHOW_VIEW, name.database(), name.name()));
         return new ShowPlan(
                 Kind.READ,
@@ -127,7 +128,7 @@ public final class ShowPlanner {
         return new ShowPlan(Kind.READ, createTextColumns(label), (context, rows) -> {
             Account reader = context.getSessionMetadata().getAccount();
             AccountName name = user == null ? reader.name() : new AccountName(user.user(), user.host());
-            if (!name.equals(reader.name())) {
+            if (!name.equals(reader.name()) || catalog.getAccounts().findAccount(reader.getIdentity()) == null) {
                 AccessControl.checkPrivilege(reader, AccountRows.READ_ACCOUNTS);
             }
             Account account = catalog.getAccounts().findAccount(name);

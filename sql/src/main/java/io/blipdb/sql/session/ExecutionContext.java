@@ -338,7 +338,7 @@ final class ExecutionContext implements CommandContext {
                 .getLocalCatalog()
                 .getLatest(control.canBlock())
                 .getAccounts();
-        return Objects.requireNonNullElse(accounts.findAccount(getAccount().name()), getAccount());
+        return Objects.requireNonNullElse(accounts.findAccount(getAccount().getIdentity()), getAccount());
     }
 
     @Override

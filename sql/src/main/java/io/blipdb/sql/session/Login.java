@@ -2,7 +2,7 @@ package io.blipdb.sql.session;
 
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
-import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.account.AccountIdentity;
 import io.blipdb.sql.account.DigestCache;
 import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.Catalog;
@@ -34,7 +34,7 @@ public record Login(
     public sealed interface Result {}
 
     public record Accepted(
-            AccountName accountName, @Nullable Database database) implements Result {}
+            AccountIdentity account, @Nullable Database database) implements Result {}
 
     /** The client has to repeat its proof with the plugin called {@code pluginName}. */
     public record PluginMismatch(String pluginName) implements Result {}
@@ -64,6 +64,6 @@ public record Login(
             throw AccessControl.createDatabaseAccessError(account, database);
         }
         return new Accepted(
-                account.name(), database == null ? null : catalog.getDatabase(Database.normalizeName(database)));
+                account.getIdentity(), database == null ? null : catalog.getDatabase(Database.normalizeName(database)));
     }
 }

@@ -3,6 +3,7 @@ package io.blipdb.sql.session;
 import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.AccountIdentity;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.account.RoleGrant;
@@ -37,7 +38,8 @@ public final class Session implements AutoCloseable {
      */
     private static final int LOGIN_BARRIER_TIMEOUT_MILLIS = 100;
 
-    private static final AccountName UNAUTHENTICATED = new AccountName("unauthenticated user", "");
+    private static final AccountIdentity UNAUTHENTICATED =
+            new AccountIdentity(new AccountName("unauthenticated user", ""), Account.NO_ID);
 
     /** A volatile write would wait until the statement's new objects have reached the cache. */
     private static final AtomicReferenceFieldUpdater<Session, @Nullable StatementExecution> EXECUTION =
@@ -53,7 +55,7 @@ public final class Session implements AutoCloseable {
     private final WorkerWatchdog watchdog;
 
     private volatile SessionState state;
-    private volatile AccountName accountName = UNAUTHENTICATED;
+    private volatile AccountIdentity accountIdentity = UNAUTHENTICATED;
     private volatile @Nullable StatementExecution execution;
     private Collation loginCollation = Collation.DEFAULT;
     private @Nullable Account account;
@@ -202,15 +204,15 @@ public final class Session implements AutoCloseable {
     }
 
     String getUserName() {
-        return accountName.user();
+        return accountIdentity.name().user();
     }
 
     /** Returns the session's account in {@code catalog}. A dropped account has no privileges. */
     Account getAccount(Catalog catalog) {
         if (account == null || accountCatalogVersion != catalog.getVersion()) {
             Account stored = requireNonNullElse(
-                    catalog.getAccounts().findAccount(accountName),
-                    new Account(accountName, Credential.NO_PASSWORD, true));
+                    catalog.getAccounts().findAccount(accountIdentity),
+                    new Account(accountIdentity, Credential.NO_PASSWORD, true));
             account = catalog.getAccounts().activateRoles(stored, activeRoles);
             accountCatalogVersion = catalog.getVersion();
         }
@@ -278,7 +280,7 @@ public final class Session implements AutoCloseable {
     }
 
     private void acceptLogin(Login login, Login.Accepted accepted) {
-        accountName = accepted.accountName();
+        accountIdentity = accepted.account();
         setActiveRoles(RoleGrant::activeByDefault);
         loginCollation = login.collation();
         replaceState(accepted.database());

@@ -6,7 +6,6 @@ import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.Query;
-import io.blipdb.sql.parser.tree.ShowStatement;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.state.SessionTransaction;
@@ -219,7 +218,7 @@ final class StatementExecution {
                     !predictsLongExecution && shouldSpeculate(plan) && transaction.tryBeginSpeculativeStatement();
             canSpeculate = false;
             awaitedFuture = isSpeculative ? null : transaction.beginStatement(plan.syntax() instanceof Query);
-        } else if (plan.isDefinition() && !isCatalogCurrent) {
+        } else if (!isCatalogCurrent && plan.readsCatalogWithoutSnapshot()) {
             refreshCatalog();
         }
         needsWorker = plan.isDefinition() || request.isLarge() || executesOnWorker || predictsLongExecution;
@@ -236,7 +235,7 @@ final class StatementExecution {
         if (isSpeculative && !transaction.getTransaction().hasWrites()) {
             awaitedFuture = transaction.getTransaction().confirmReads();
         }
-        if (takesFirstSnapshot && !ownsTransaction && request.getPlan().syntax() instanceof ShowStatement) {
+        if (takesFirstSnapshot && !ownsTransaction && request.getPlan().readsOnlyMetadata()) {
             // As in MySQL, the snapshot of a transaction dates from its first statement that reads rows.
             transaction.discardSnapshot();
         }

@@ -22,7 +22,8 @@ class AccountsTest {
         Credential credential = Credential.NO_PASSWORD;
         Accounts accounts =
                 new Accounts(Stream.of("%", "10.%", "10.1.2.0/24", "10.2.0.0/255.255.0.0", "10.1.2.3", "localhost")
-                        .map(host -> new Account(new AccountName("clerk", host), credential, false))
+                        .map(host -> new Account(
+                                new AccountIdentity(new AccountName("clerk", host), Account.NO_ID), credential, false))
                         .toList());
 
         assertThat(accounts.findAccount("clerk", InetAddresses.forString(address))

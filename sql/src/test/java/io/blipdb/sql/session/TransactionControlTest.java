@@ -207,4 +207,16 @@ class TransactionControlTest {
         assertThat(first.getErrorNumber("SET autocommit = 1")).isEqualTo(1213);
         assertThat(first.queryRow("SELECT @@autocommit")).isEqualTo("0");
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ANALYZE", "CHECK", "OPTIMIZE", "REPAIR"})
+    void tableMaintenanceCommitsAndKeepsNoSnapshot(String operation) {
+        TestConnection maintainer = database.connect();
+        maintainer.execute(
+                "CREATE TABLE t (id INT); SET autocommit = 0; INSERT INTO t VALUES (1); " + operation + " TABLE t");
+        database.connect().execute("INSERT INTO t VALUES (2)");
+
+        assertThat(maintainer.queryRow("SELECT COUNT(*) FROM t")).isEqualTo("2");
+        assertThat(maintainer.queryRow("ROLLBACK; SELECT COUNT(*) FROM t")).isEqualTo("2");
+    }
 }

@@ -6,6 +6,7 @@ import io.blipdb.replication.Cursor;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.AccountIdentity;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Accounts;
 import io.blipdb.sql.account.Credential;
@@ -59,6 +60,10 @@ public final class CatalogEditor {
     public int allocateId() {
         nextId = Math.incrementExact(nextId);
         return nextId - 1;
+    }
+
+    public AccountIdentity allocateIdentity(AccountName name) {
+        return new AccountIdentity(name, allocateId());
     }
 
     public void putDatabase(Database database) {

@@ -2,6 +2,7 @@ package io.blipdb.sql.planner.binder;
 
 import com.google.common.base.Joiner;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.binder.ExpressionBinder;
 import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.catalog.Table;
@@ -13,6 +14,7 @@ import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.expression.Variability;
 import io.blipdb.sql.expression.operator.Logic;
+import io.blipdb.sql.function.SessionFunctions;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.Query;
@@ -136,6 +138,10 @@ class BlockScope implements Scope {
         if (node instanceof ExpressionNode.IsNull test && matchesZeroDate(test)) {
             return Logic.createIsNull(
                     Operand.asDateTime(bindExpression(test.operand())).expression());
+        }
+        if (node instanceof ExpressionNode.FunctionCall call && call.name().equalsIgnoreCase("current_user")) {
+            AccountName definer = environment.findDefiner();
+            return definer == null ? null : SessionFunctions.createCurrentUser(definer);
         }
         if (!SubqueryBinder.isSubquery(node)) {
             return null;

@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.binder;
 
+import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.QualifiedName;
@@ -59,5 +60,15 @@ record Environment(
 
     void requireSelectPrivilege(QualifiedName object, PlanningContext context) {
         context.requireTablePrivilege(Privilege.SELECT, object, views);
+    }
+
+    /** Returns the account whose privileges the query uses, or null if that is the session's. */
+    @Nullable
+    AccountName findDefiner() {
+        return views.reversed().stream()
+                .filter(view -> !view.invokerSecurity())
+                .map(View::definer)
+                .findFirst()
+                .orElse(null);
     }
 }

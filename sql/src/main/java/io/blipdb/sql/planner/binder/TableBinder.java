@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.QualifiedName;
@@ -134,6 +135,10 @@ final class TableBinder {
         Catalog catalog = environment.views().isEmpty()
                 ? context.getCatalog()
                 : context.getCatalog().withTemporarySchema(TemporarySchema.EMPTY);
+        if (locking != null && locking.exclusive() && !locking.equals(environment.inheritedLocking())) {
+            context.requireTablePrivilege(
+                    RequiredPrivilege.ofExclusiveRead(name.database(), name.name()), name, environment.views());
+        }
         View view = catalog.findView(name);
         if (view != null) {
             state.getExplanation().requireViewPrivilege(Privilege.SHOW_VIEW, name);

@@ -36,18 +36,18 @@ public interface PlanningContext extends BindingContext {
     void requirePrivilege(RequiredPrivilege privilege);
 
     /** Requires {@code privilege} from the definer of the last definer view of {@code views}, or else from the user. */
-    default void requireTablePrivilege(Privilege privilege, QualifiedName object, List<View> views) {
+    default void requireTablePrivilege(RequiredPrivilege required, QualifiedName object, List<View> views) {
         if (views.isEmpty() && getCatalog().findTemporaryTable(object) != null) {
             return;
         }
-        RequiredPrivilege required = RequiredPrivilege.ofTable(privilege, object.database(), object.name());
+
         for (View view : views.reversed()) {
             if (!view.invokerSecurity()) {
                 Accounts accounts = getCatalog().getAccounts();
                 Account definer = accounts.findAccount(view.definer());
                 if (definer == null
                         || !accounts.activateRoles(definer, RoleGrant::activeByDefault)
-                                .hasPrivilege(privilege, required.scope())) {
+                                .hasPrivilege(required)) {
                     throw new SqlException(
                             ErrorCode.VIEW_INVALID,
                             view.name().database(),
@@ -57,6 +57,10 @@ public interface PlanningContext extends BindingContext {
             }
         }
         requirePrivilege(required);
+    }
+
+    default void requireTablePrivilege(Privilege privilege, QualifiedName object, List<View> views) {
+        requireTablePrivilege(RequiredPrivilege.ofTable(privilege, object.database(), object.name()), object, views);
     }
 
     /** Records that the statement reads the table or view whose definition is stored under {@code descriptorKey}. */

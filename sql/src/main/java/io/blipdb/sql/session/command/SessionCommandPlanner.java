@@ -6,6 +6,7 @@ import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.account.RoleGrant;
+import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.catalog.QualifiedName;
@@ -83,12 +84,12 @@ public final class SessionCommandPlanner {
     }
 
     private static SessionCommand planUse(String name, PlanningContext planning) {
-        Database database = planning.getCatalog().getDatabase(Database.normalizeName(name));
+        Catalog catalog = planning.getCatalog();
         return SessionCommand.ofLocal(context -> {
-            if (!Database.isAccessible(database.name(), context.getAccount())) {
+            if (!Database.isAccessible(name, context.getAccount())) {
                 throw AccessControl.createDatabaseAccessError(context.getAccount(), name);
             }
-            context.getState().setDatabase(database);
+            context.getState().setDatabase(catalog.getDatabase(name));
         });
     }
 

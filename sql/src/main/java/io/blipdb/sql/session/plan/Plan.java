@@ -2,7 +2,11 @@ package io.blipdb.sql.session.plan;
 
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.parser.tree.SessionStatement;
+import io.blipdb.sql.parser.tree.ShowStatement;
 import io.blipdb.sql.parser.tree.Statement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -79,5 +83,19 @@ public record Plan(
 
     public boolean hasResultSet() {
         return !description.getColumns().isEmpty();
+    }
+
+    public boolean readsOnlyMetadata() {
+        return syntax instanceof ShowStatement || syntax instanceof SchemaStatement.MaintainTable;
+    }
+
+    /** Returns whether the result depends on accounts or schema objects, although no snapshot proves them current. */
+    public boolean readsCatalogWithoutSnapshot() {
+        return !usesTransaction()
+                && (isDefinition()
+                        || !requiredPrivileges.isEmpty()
+                        || syntax instanceof SessionStatement.SetRole
+                        || (syntax instanceof SessionStatement.Use(String database)
+                                && !Database.isPublicName(database)));
     }
 }
