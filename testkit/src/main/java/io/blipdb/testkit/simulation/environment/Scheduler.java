@@ -3,7 +3,9 @@ package io.blipdb.testkit.simulation.environment;
 import java.time.Duration;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
@@ -21,6 +23,8 @@ public final class Scheduler {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private final Thread ownerThread = Thread.currentThread();
+    private final Queue<Runnable> postedActions = new ConcurrentLinkedQueue<>();
     private final SplittableRandom random;
     private long nowNanos;
     private long eventCount;
@@ -58,7 +62,22 @@ public final class Scheduler {
         events.add(new Event(nowNanos + delayNanos, eventCount++, action));
     }
 
+    /**
+     * Runs {@code action} at once, or in the next {@link #runFor} if another thread calls. This is the only thread-safe
+     * method. It is for the SQL layer, which runs schema changes and id reservations on threads of its own.
+     */
+    public void runOnOwnerThread(Runnable action) {
+        if (Thread.currentThread().equals(ownerThread)) {
+            action.run();
+        } else {
+            postedActions.add(action);
+        }
+    }
+
     public void runFor(Duration duration) {
+        while (!postedActions.isEmpty()) {
+            postedActions.remove().run();
+        }
         long endNanos = nowNanos + duration.toNanos();
         while (!events.isEmpty() && events.element().timeNanos() <= endNanos) {
             Event event = events.remove();

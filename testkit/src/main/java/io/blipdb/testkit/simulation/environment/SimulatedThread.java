@@ -27,6 +27,10 @@ public final class SimulatedThread implements Executor {
 
     @Override
     public void execute(Runnable task) {
+        scheduler.runOnOwnerThread(() -> enqueueTask(task));
+    }
+
+    private void enqueueTask(Runnable task) {
         tasks.add(task);
         if (!scheduled) {
             scheduled = true;

@@ -1,0 +1,131 @@
+package io.blipdb.testkit.interleaving;
+
+import io.blipdb.sql.account.AuthenticationPlugin;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.Client;
+import io.blipdb.sql.session.Login;
+import io.blipdb.sql.session.PasswordProof;
+import io.blipdb.sql.session.Session;
+import io.blipdb.sql.session.SqlEngine;
+import io.blipdb.sql.session.UpdateResult;
+import io.blipdb.sql.session.plan.ResultDescription;
+import io.blipdb.sql.type.Collation;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/** A session of root on a simulated node. It takes one statement at a time. */
+final class SimulatedConnection implements Client {
+    private final ScheduledExecutorService eventLoop;
+    private final Session session;
+    private final List<List<String>> rows = new ArrayList<>();
+    private int columnCount;
+    private CompletableFuture<Response> response = new CompletableFuture<>();
+
+    SimulatedConnection(SqlEngine engine, ScheduledExecutorService eventLoop) {
+        this.eventLoop = eventLoop;
+        this.session = engine.openSession(this);
+    }
+
+    CompletableFuture<Login.Result> logIn() {
+        var proof = new PasswordProof(
+                "caching_sha2_password", new byte[AuthenticationPlugin.NONCE_BYTES], new byte[0], null);
+        var result = new CompletableFuture<Login.Result>();
+        session.logIn(
+                new Login("root", proof, null, Collation.DEFAULT, false, false),
+                result::complete,
+                result::completeExceptionally);
+        return result;
+    }
+
+    CompletableFuture<Response> submitStatement(String sql) {
+        response = new CompletableFuture<>();
+        eventLoop.execute(() -> session.executeText(sql));
+        return response;
+    }
+
+    @Override
+    public ScheduledExecutorService getEventLoop() {
+        return eventLoop;
+    }
+
+    @Override
+    public void runOnEventLoop(Runnable task) {
+        eventLoop.execute(task);
+    }
+
+    @Override
+    public InetSocketAddress getAddress() {
+        return new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    }
+
+    @Override
+    public void startResultSet(ResultDescription description) {
+        columnCount = description.getColumns().size();
+        rows.clear();
+    }
+
+    @Override
+    public void addRow(@Nullable Object[] values) {
+        rows.add(Arrays.stream(values, 0, columnCount).map(String::valueOf).toList());
+    }
+
+    @Override
+    public boolean isOutputFull() {
+        return false;
+    }
+
+    @Override
+    public CompletableFuture<?> flushOutput() {
+        return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public void discardResultSet() {
+        rows.clear();
+    }
+
+    @Override
+    public void finishResultSet(boolean hasMoreResults) {
+        response.complete(new Response(0, List.copyOf(rows), describeWarnings()));
+    }
+
+    @Override
+    public void finishUpdate(UpdateResult result, boolean hasMoreResults) {
+        String summary = "changed " + result.affectedRowCount() + ", found " + result.foundRowCount() + ", id "
+                + result.insertId() + ", " + describeWarnings();
+        response.complete(new Response(0, List.of(), summary));
+    }
+
+    @Override
+    public void finishWithError(SqlException error) {
+        response.complete(Response.ofError(error.getCode().getNumber()));
+    }
+
+    @Override
+    public CompletableFuture<List<byte[]>> requestLocalFile(String fileName) {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException("The client has no files"));
+    }
+
+    @Override
+    public void disconnectWithError(SqlException error) {
+        disconnect();
+    }
+
+    @Override
+    public void disconnect() {
+        eventLoop.execute(() -> {
+            session.close();
+            response.complete(Response.ofError(Response.CONNECTION_CLOSED));
+        });
+    }
+
+    private String describeWarnings() {
+        return "warnings " + session.getState().getDiagnostics().getTotalCount();
+    }
+}

@@ -1,0 +1,161 @@
+package io.blipdb.testkit.interleaving;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.group.Group;
+import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
+import io.blipdb.sql.session.Login;
+import io.blipdb.sql.session.SqlEngine;
+import io.blipdb.sql.session.SqlEngineOptions;
+import io.blipdb.testkit.simulation.cluster.ClusterProfile;
+import io.blipdb.testkit.simulation.cluster.ForwardingGroup;
+import io.blipdb.testkit.simulation.cluster.SimulatedCluster;
+import io.blipdb.testkit.simulation.cluster.SimulatedNode;
+import io.blipdb.testkit.simulation.cluster.SimulationContext;
+import io.blipdb.testkit.simulation.cluster.Variant;
+import io.blipdb.testkit.simulation.environment.NetworkProfile;
+import io.blipdb.testkit.simulation.environment.Scheduler;
+import io.blipdb.testkit.simulation.environment.Trace;
+import io.blipdb.testkit.simulation.fault.NetworkFaults;
+import io.blipdb.testkit.simulation.invariant.Progress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Three simulated nodes with the SQL layer on top, on the thread that creates them. Only schema changes and id
+ * reservations use real threads, so only their timing does not follow from the seed.
+ */
+final class SqlCluster implements AutoCloseable {
+    static final int NODE_COUNT = 3;
+
+    private static final long LATENCY_NANOS = MICROSECONDS.toNanos(100);
+    private static final Duration EVICTION_TIMEOUT = Duration.ofMillis(600);
+    private static final Duration POLL_INTERVAL = Duration.ofNanos(LATENCY_NANOS / 2);
+    private static final Duration UNTHROTTLED_WAIT = Duration.ofMillis(50);
+    private static final Duration THROTTLED_POLL_INTERVAL = Duration.ofMillis(1);
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private final Scheduler scheduler;
+    private final SimulatedCluster cluster;
+    private final List<SqlEngine> engines = new ArrayList<>();
+    private final List<SimulatedConnection> connections = new ArrayList<>();
+
+    SqlCluster(long seed) {
+        scheduler = new Scheduler(seed);
+        cluster = new SimulatedCluster(new SimulationContext(
+                scheduler,
+                createProfile(),
+                new ThreadSafeBroadcasts(),
+                new Trace(scheduler, null),
+                new RowDeltaEvaluator()));
+        cluster.getNodes().forEach(cluster::startNode);
+        Progress.awaitCondition(scheduler, "the cluster has formed", cluster::areAllPrimary, cluster);
+        for (SimulatedNode node : cluster.getNodes()) {
+            var options = new SqlEngineOptions(
+                    node.toString(), "", 2, Duration.ofHours(1), Path.of(System.getProperty("java.io.tmpdir")));
+            engines.add(new SqlEngine(node.getProcess().getTransactionManager(), options, Map::of));
+        }
+    }
+
+    SimulatedConnection openConnection(int nodeId) {
+        var eventLoop = new SimulatedEventLoop(
+                scheduler, cluster.getNode(nodeId).getProcess().getClientThread());
+        var connection = new SimulatedConnection(engines.get(nodeId), eventLoop);
+        connections.add(connection);
+        Login.Result result = awaitResult(connection.logIn());
+        checkState(result instanceof Login.Accepted, "The login ended with %s", result);
+        return connection;
+    }
+
+    /** Executes a statement that must succeed. */
+    @CanIgnoreReturnValue
+    Response executeStatement(SimulatedConnection connection, String sql) {
+        Response response = awaitResult(connection.submitStatement(sql));
+        checkState(response.errorNumber() == 0, "%s: %s", sql, response);
+        return response;
+    }
+
+    <T> T awaitResult(CompletableFuture<T> future) {
+        checkState(waitUntil(future::isDone), "No response within %s: %s", TIMEOUT, cluster);
+        return future.join();
+    }
+
+    /** Returns whether {@code condition} became true. A long wait slows virtual time, so that real threads keep up. */
+    boolean waitUntil(BooleanSupplier condition) {
+        long deadlineNanos = scheduler.getNowNanos() + TIMEOUT.toNanos();
+        runUntil(condition, UNTHROTTLED_WAIT);
+        while (!condition.getAsBoolean() && scheduler.getNowNanos() < deadlineNanos) {
+            LockSupport.parkNanos(LATENCY_NANOS);
+            scheduler.runFor(THROTTLED_POLL_INTERVAL);
+        }
+        return condition.getAsBoolean();
+    }
+
+    /** Runs until {@code condition} is true, or for {@code timeout} of virtual time. */
+    void runUntil(BooleanSupplier condition, Duration timeout) {
+        long deadlineNanos = scheduler.getNowNanos() + timeout.toNanos();
+        while (!condition.getAsBoolean() && scheduler.getNowNanos() < deadlineNanos) {
+            scheduler.runFor(POLL_INTERVAL);
+        }
+    }
+
+    /** Keeps a node from applying commits until the returned action runs. */
+    Runnable stallApply(int nodeId) {
+        cluster.getNode(nodeId).getStoreDevice().suspend();
+        return cluster.getNode(nodeId).getStoreDevice()::resume;
+    }
+
+    /** Cuts a node off until it has left the primary component. The returned action lets it rejoin. */
+    Runnable evictNode(int nodeId) {
+        SimulatedNode node = cluster.getNode(nodeId);
+        Runnable repair = new NetworkFaults(cluster).isolateNode(node);
+        Progress.awaitCondition(scheduler, "the isolated node is not primary", () -> !node.isPrimary(), cluster);
+        return () -> {
+            repair.run();
+            // The others may evict the node after it has noticed the repair.
+            scheduler.runFor(EVICTION_TIMEOUT);
+            Progress.awaitCondition(scheduler, "all nodes are primary", cluster::areAllPrimary, cluster);
+        };
+    }
+
+    @Override
+    public void close() {
+        connections.forEach(SimulatedConnection::disconnect);
+        // An engine waits for its threads, which may wait for the simulation.
+        awaitResult(CompletableFuture.runAsync(() -> engines.forEach(SqlEngine::close), Thread::startVirtualThread));
+        cluster.close();
+    }
+
+    private static ClusterProfile createProfile() {
+        ClusterProfile defaults = ClusterProfile.createDefault(NODE_COUNT);
+        return new ClusterProfile(
+                defaults.weights(),
+                new NetworkProfile(LATENCY_NANOS, NetworkProfile.RELIABLE.bytesPerSecond(), 0),
+                false,
+                LATENCY_NANOS,
+                defaults.log(),
+                EVICTION_TIMEOUT,
+                defaults.certificationWindowBytes());
+    }
+
+    /** The simulator observes each broadcast, which it can do only on its own thread. */
+    private final class ThreadSafeBroadcasts implements Variant {
+        @Override
+        public Group decorateGroup(Group group) {
+            return new ForwardingGroup(group) {
+                @Override
+                public void broadcast(byte[] payload, Object context) {
+                    scheduler.runOnOwnerThread(() -> group.broadcast(payload, context));
+                }
+            };
+        }
+    }
+}
