@@ -21,12 +21,16 @@ import java.util.function.Function;
  * connection.
  */
 final class Authenticator {
+    /** utf8mb4_uca1400_ai_ci. The handshake has room only for its low byte, which is 0. */
+    private static final int MARIADB_DEFAULT_COLLATION_ID = 2304;
+
     private final Connection connection;
     private final ConnectionOutput output;
     private final MySqlServerOptions options;
     private final Executor handshakeExecutor;
     private final Challenge challenge = new Challenge();
     private Runnable onAuthenticated = () -> {};
+    private Collation collation = Collation.DEFAULT;
     private boolean isEncrypted;
     private boolean isAuthenticated;
     private boolean hasSentKeyRequest;
@@ -53,6 +57,7 @@ final class Authenticator {
     void changeUser(PayloadReader reader) {
         LoginRequest request = LoginRequest.readChangeUser(reader, getCapabilities());
         isAuthenticated = false;
+        selectCollation(request);
         if (hasSentKeyRequest && !request.isWaitingForNonce()) {
             // Some drivers answer the most recent nonce, which was not a random one.
             repeatChallenge(
@@ -77,7 +82,21 @@ final class Authenticator {
             throw new SqlException(ErrorCode.SECURE_TRANSPORT_REQUIRED);
         } else {
             output.getSession().setMultiStatementsAllowed(capabilities.contains(Capabilities.MULTI_STATEMENTS));
-            startLogin(LoginRequest.readHandshakeResponse(reader, capabilities));
+            LoginRequest request = LoginRequest.readHandshakeResponse(reader, capabilities);
+            selectCollation(request);
+            startLogin(request);
+        }
+    }
+
+    /** A request that names no collation keeps that of the previous login, or of the greeting. */
+    private void selectCollation(LoginRequest request) {
+        int id = request.collationId();
+        if (id == MARIADB_DEFAULT_COLLATION_ID) {
+            collation = Collation.DEFAULT;
+        } else if (id != 0) {
+            collation = Collation.findById(id)
+                    .orElseThrow(() -> SqlException.unsupported(
+                            "the client's character set or collation (id " + id + "); connect with utf8mb4"));
         }
     }
 
@@ -101,7 +120,7 @@ final class Authenticator {
                 request.user(),
                 proof,
                 Strings.emptyToNull(request.database()),
-                Collation.findById(request.collationId()).orElse(Collation.DEFAULT),
+                collation,
                 getCapabilities().contains(Capabilities.INTERACTIVE),
                 isEncrypted);
         output.getSession()

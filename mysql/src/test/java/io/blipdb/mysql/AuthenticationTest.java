@@ -1,5 +1,6 @@
 package io.blipdb.mysql;
 
+import com.google.common.primitives.Bytes;
 import static io.blipdb.mysql.JdbcClient.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -82,6 +83,27 @@ class AuthenticationTest {
             client.sendPayload(AuthenticationPlugin.CACHING_SHA2_PASSWORD.computeResponse(
                     password, challenge.readBytes(AuthenticationPlugin.NONCE_BYTES)));
 
+            assertThat(client.readErrorNumber()).isEqualTo(expectedErrorNumber);
+        }
+    }
+
+    /** The ids are those of gbk, of latin1_german1_ci, of no collation, of latin1 and of MariaDB's default. */
+    @ParameterizedTest
+    @CsvSource({"28, 1235", "5, 1235", "252, 1235", "8, 0", "2304, 0"})
+    void unsupportedCharacterSetIsRefusedAtLoginAndChangeOfUser(int collationId, int expectedErrorNumber)
+            throws Exception {
+        try (RawClient client = new RawClient(server.getPort())) {
+            byte[] login = RawClient.encodeLogin();
+            login[2 * Integer.BYTES] = (byte) collationId;
+            client.readPayload();
+            client.sendPayload(login);
+            assertThat(client.readErrorNumber()).isEqualTo(expectedErrorNumber);
+        }
+        try (RawClient client = new RawClient(server.getPort())) {
+            client.logIn();
+            client.sendPayload(Bytes.concat(
+                    RawClient.encodeCommand(COM_CHANGE_USER, "guest\0\0test\0"),
+                    new byte[] {(byte) collationId, (byte) (collationId >> Byte.SIZE)}));
             assertThat(client.readErrorNumber()).isEqualTo(expectedErrorNumber);
         }
     }

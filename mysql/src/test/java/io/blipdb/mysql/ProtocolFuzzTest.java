@@ -66,7 +66,7 @@ class ProtocolFuzzTest {
                     login[1] &= (byte) ~(Capabilities.SSL >> Byte.SIZE);
                 }
                 client.sendPayload(login);
-                assertThat(client.readErrorNumber()).isIn(0, 1043, 1044, 1045, 1049, 1251, 1835);
+                assertThat(client.readErrorNumber()).isIn(0, 1043, 1044, 1045, 1049, 1235, 1251, 1835);
             }
         }
     }
