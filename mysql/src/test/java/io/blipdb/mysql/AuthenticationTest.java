@@ -1,9 +1,9 @@
 package io.blipdb.mysql;
 
-import com.google.common.primitives.Bytes;
 import static io.blipdb.mysql.JdbcClient.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import com.mysql.cj.NativeSession;
 import com.mysql.cj.jdbc.JdbcConnection;
 import io.blipdb.mysql.packet.Capabilities;

@@ -1,6 +1,7 @@
 package io.blipdb.replication;
 
 import io.blipdb.group.BusyPolling;
+import io.blipdb.group.VersionRange;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -30,6 +31,11 @@ public interface TransactionManager {
      * whatever the node broadcasts afterwards is ordered under that version or a later one.
      */
     int getClusterVersion();
+
+    /** Returns whether every member reads the formats of cluster version 3. Once true, it stays true. */
+    default boolean hasReachedVersion3() {
+        return getClusterVersion() >= VersionRange.VERSION_3;
+    }
 
     int getLocalMemberId();
 

@@ -1,6 +1,7 @@
 package io.blipdb.sql.catalog;
 
 import io.blipdb.replication.ColumnMask;
+import io.blipdb.sql.type.CollationVersion;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
@@ -93,6 +94,10 @@ public record Column(
     public Column withType(SqlType newType, boolean isNullable) {
         return new Column(
                 name, slot, newType, isNullable, source, onUpdateExpression, visibility, comment, encodedMissingValue);
+    }
+
+    public Column atCollationVersion(CollationVersion version) {
+        return withType(type.atCollationVersion(version), nullable);
     }
 
     public Column withSource(ValueSource newSource) {

@@ -26,6 +26,10 @@ public record Index(
         return name.equals(PRIMARY_NAME);
     }
 
+    public Index withKeyspaceId(int newKeyspaceId) {
+        return new Index(name, newKeyspaceId, unique, parts, visible, implicit, comment);
+    }
+
     public List<Integer> getColumnPositions() {
         return parts.stream().map(IndexPart::columnPosition).toList();
     }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param validatedForeignKeys the names of the foreign keys of {@code target} that existing rows must be checked
  *     against
  * @param keepsZeroIds whether that session had NO_AUTO_VALUE_ON_ZERO; null in the records of earlier releases
+ * @param migrationId identifies the changes of one collation migration, which end together; null for ALTER TABLE
  */
 public record SchemaChange(
         int id,
@@ -20,4 +21,14 @@ public record SchemaChange(
         String timeZoneId,
         long startEpochMillis,
         List<String> validatedForeignKeys,
-        @Nullable Boolean keepsZeroIds) {}
+        @Nullable Boolean keepsZeroIds,
+        @Nullable Integer migrationId) {
+    public boolean isMigration() {
+        return migrationId != null;
+    }
+
+    /** Returns the id that this change shares with those that are published or cancelled together with it. */
+    public int getGroupId() {
+        return migrationId == null ? id : migrationId;
+    }
+}

@@ -1,6 +1,9 @@
 package io.blipdb.sql.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.CollationVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextSlot the slot of the next column to be added
  * @param autoIncrementId identifies the AUTO_INCREMENT counter; a new id invalidates the blocks that nodes have
  *     reserved
+ * @param collationVersion the version of the collations of {@code columns}; absent in the records of release 0.1.0
  */
 public record TableDefinition(
         QualifiedName name,
@@ -23,20 +27,43 @@ public record TableDefinition(
         int nextSlot,
         int autoIncrementId,
         long creationEpochSecond,
-        @Nullable SchemaChange pendingChange) {
+        @Nullable SchemaChange pendingChange,
+        CollationVersion collationVersion,
+        @Nullable MigrationFailure migrationFailure) {
 
     public TableDefinition {
-        columns = List.copyOf(columns);
+        CollationVersion version = requireNonNullElse(collationVersion, CollationVersion.VERSION_1);
+        collationVersion = version;
+        columns = columns.stream()
+                .map(column -> column.atCollationVersion(version))
+                .toList();
         indexes = List.copyOf(indexes);
         foreignKeys = List.copyOf(foreignKeys);
         checks = List.copyOf(checks);
     }
 
     public TableDefinition withPendingChange(@Nullable SchemaChange change) {
+        return withState(indexes, change, collationVersion, migrationFailure);
+    }
+
+    public TableDefinition withMigrationFailure(@Nullable MigrationFailure failure) {
+        return withState(indexes, pendingChange, collationVersion, failure);
+    }
+
+    /** {@code newIndexes} must have empty keyspaces wherever {@code version} changes the keys. */
+    public TableDefinition withCollationVersion(CollationVersion version, List<Index> newIndexes) {
+        return withState(newIndexes, pendingChange, version, null);
+    }
+
+    private TableDefinition withState(
+            List<Index> newIndexes,
+            @Nullable SchemaChange change,
+            CollationVersion version,
+            @Nullable MigrationFailure failure) {
         return new TableDefinition(
                 name,
                 columns,
-                indexes,
+                newIndexes,
                 foreignKeys,
                 checks,
                 collation,
@@ -44,6 +71,8 @@ public record TableDefinition(
                 nextSlot,
                 autoIncrementId,
                 creationEpochSecond,
-                change);
+                change,
+                version,
+                failure);
     }
 }

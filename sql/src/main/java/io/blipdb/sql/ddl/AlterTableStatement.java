@@ -74,7 +74,8 @@ final class AlterTableStatement {
                 session.getTimeZone().getId(),
                 session.getStatementTime().toEpochMilli(),
                 validatedKeys,
-                session.hasSqlMode(RowConverter.KEEP_ZERO_MODE));
+                session.hasSqlMode(RowConverter.KEEP_ZERO_MODE),
+                null);
     }
 
     /** Existing rows would hold the zero date in a new NOT NULL column that has no default. */

@@ -10,6 +10,7 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.TableEdits;
+import io.blipdb.sql.ddl.table.CollationVersions;
 import io.blipdb.sql.ddl.table.TableDraft;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -140,7 +141,10 @@ final class TableStatements {
                 return false;
             }
             editor.checkAvailableName(name);
-            Table table = buildTable.apply(editor);
+            Table table = CollationVersions.assignVersion(
+                    buildTable.apply(editor),
+                    editor.getOriginalCatalog(),
+                    context.transactions().manager().hasReachedVersion3());
             context.checkNewForeignKeys(editor, name, table.getForeignKeys());
             new TableEdits(editor).storeTable(table);
             return true;

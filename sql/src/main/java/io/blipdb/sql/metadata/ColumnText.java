@@ -9,6 +9,7 @@ import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.CollationVersion;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
@@ -62,7 +63,7 @@ final class ColumnText {
     }
 
     private static String formatCollation(SqlType type, Collation tableCollation) {
-        Collation collation = type.collation();
+        Collation collation = type.collation().atVersion(CollationVersion.VERSION_2);
         CharacterSet characterSet = collation.getCharacterSet();
         if (type.family() != TypeFamily.STRING
                 || (collation == tableCollation && collation == characterSet.getDefaultCollation())) {

@@ -25,7 +25,7 @@ final class FeatureRows {
     }
 
     static void addCollations(RowList rows) {
-        Arrays.stream(Collation.values())
+        Collation.SUPPORTED.stream()
                 .sorted(Comparator.comparing(Collation::getName))
                 .forEach(collation -> {
                     CharacterSet set = collation.getCharacterSet();
@@ -41,7 +41,7 @@ final class FeatureRows {
     }
 
     static void addCollationApplicability(RowList rows) {
-        for (Collation collation : Collation.values()) {
+        for (Collation collation : Collation.SUPPORTED) {
             rows.addRow(collation.getName(), collation.getCharacterSet().getName());
         }
     }

@@ -5,10 +5,12 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.PrivilegeScope;
+import io.blipdb.sql.catalog.MigrationFailure;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.online.Progress;
 import io.blipdb.sql.executor.SessionMetadata;
+import io.blipdb.sql.type.CollationVersion;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -59,7 +61,19 @@ final class NodeRows {
                             Instant.ofEpochSecond(TimeUnit.MILLISECONDS.toSeconds(change.startEpochMillis())),
                             progress.phase().name(),
                             progress.rowCount(),
-                            source.estimateIndex(table.getPrimaryIndex()).keyCount());
+                            source.estimateIndex(table.getPrimaryIndex()).keyCount(),
+                            null);
+                } else if (table.getDefinition().collationVersion() == CollationVersion.VERSION_1) {
+                    MigrationFailure failure = table.getDefinition().migrationFailure();
+                    rows.addRow(
+                            null,
+                            table.getDatabaseName(),
+                            table.getName(),
+                            null,
+                            failure == null ? "MIGRATION_QUEUED" : "MIGRATION_FAILED",
+                            0L,
+                            source.estimateIndex(table.getPrimaryIndex()).keyCount(),
+                            failure == null ? null : failure.message());
                 }
             }
         }

@@ -11,7 +11,9 @@ import com.ibm.icu.util.VersionInfo;
 enum CharacterOrder implements StringOrder {
     CODE_POINT,
     LATIN1_BYTE,
-    GENERAL,
+    ASCII_GENERAL,
+    /** {@code general_ci} at {@link CollationVersion#VERSION_1}. */
+    ICU_GENERAL,
     SWEDISH,
     LATIN1_GENERAL,
     LATIN1_GENERAL_CASED;
@@ -59,11 +61,11 @@ enum CharacterOrder implements StringOrder {
 
     private int getWeight(int codePoint) {
         if (codePoint <= Ascii.MAX && this != LATIN1_GENERAL && this != LATIN1_GENERAL_CASED) {
-            return this == GENERAL || this == SWEDISH ? Ascii.toUpperCase((char) codePoint) : codePoint;
+            return this == CODE_POINT || this == LATIN1_BYTE ? codePoint : Ascii.toUpperCase((char) codePoint);
         }
         return switch (this) {
-            case CODE_POINT -> codePoint;
-            case GENERAL -> getGeneralWeight(codePoint);
+            case CODE_POINT, ASCII_GENERAL -> codePoint;
+            case ICU_GENERAL -> getGeneralWeight(codePoint);
             case LATIN1_GENERAL, LATIN1_GENERAL_CASED ->
                 codePoint < 'A' ? codePoint : getLatin1GeneralWeight(codePoint);
             case LATIN1_BYTE, SWEDISH -> {

@@ -1,18 +1,29 @@
 package io.blipdb.sql.type;
 
+import static com.google.common.collect.ImmutableList.toImmutableList;
+import static com.google.common.collect.ImmutableMap.toImmutableMap;
+import static java.util.function.Function.identity;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import java.util.Arrays;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** The supported collations, with MySQL's names and ids. */
+/**
+ * The supported collations, with MySQL's names and ids. A constant that ends in {@code _V1} is the
+ * {@link CollationVersion#VERSION_1} of another, whose name it has. Only the columns of such a table introduce it.
+ */
 @SuppressWarnings("ImmutableEnumChecker") // Every StringOrder is immutable.
 public enum Collation {
     LATIN1_SWEDISH_CI(8, CharacterSet.LATIN1, CharacterOrder.SWEDISH),
-    ASCII_GENERAL_CI(11, CharacterSet.ASCII, CharacterOrder.GENERAL),
-    UTF8MB3_GENERAL_CI(33, CharacterSet.UTF8MB3, CharacterOrder.GENERAL),
-    UTF8MB4_GENERAL_CI(45, CharacterSet.UTF8MB4, CharacterOrder.GENERAL),
+    ASCII_GENERAL_CI(11, CharacterSet.ASCII, CharacterOrder.ASCII_GENERAL),
+    UTF8MB3_GENERAL_CI(33, CharacterSet.UTF8MB3, WeightOrder.GENERAL),
+    UTF8MB4_GENERAL_CI(45, CharacterSet.UTF8MB4, WeightOrder.GENERAL),
     UTF8MB4_BIN(46, CharacterSet.UTF8MB4, CharacterOrder.CODE_POINT),
     LATIN1_BIN(47, CharacterSet.LATIN1, CharacterOrder.LATIN1_BYTE),
     LATIN1_GENERAL_CI(48, CharacterSet.LATIN1, CharacterOrder.LATIN1_GENERAL),
@@ -20,36 +31,69 @@ public enum Collation {
     BINARY(63, CharacterSet.BINARY, CharacterOrder.CODE_POINT),
     ASCII_BIN(65, CharacterSet.ASCII, CharacterOrder.CODE_POINT),
     UTF8MB3_BIN(83, CharacterSet.UTF8MB3, CharacterOrder.CODE_POINT),
-    UTF8MB3_UNICODE_CI(192, CharacterSet.UTF8MB3, UnicodeOrder.VERSION_4_PRIMARY),
-    UTF8MB3_UNICODE_520_CI(214, CharacterSet.UTF8MB3, UnicodeOrder.VERSION_5_PRIMARY),
-    UTF8MB4_UNICODE_CI(224, CharacterSet.UTF8MB4, UnicodeOrder.VERSION_4_PRIMARY),
-    UTF8MB4_UNICODE_520_CI(246, CharacterSet.UTF8MB4, UnicodeOrder.VERSION_5_PRIMARY),
-    UTF8MB4_0900_AI_CI(255, CharacterSet.UTF8MB4, UnicodeOrder.PRIMARY),
-    UTF8MB4_0900_AS_CS(278, CharacterSet.UTF8MB4, UnicodeOrder.TERTIARY),
-    UTF8MB4_0900_AS_CI(305, CharacterSet.UTF8MB4, UnicodeOrder.SECONDARY),
-    UTF8MB4_0900_BIN(309, CharacterSet.UTF8MB4, CharacterOrder.CODE_POINT);
+    UTF8MB3_UNICODE_CI(192, CharacterSet.UTF8MB3, WeightOrder.UNICODE_4),
+    UTF8MB3_UNICODE_520_CI(214, CharacterSet.UTF8MB3, WeightOrder.UNICODE_5),
+    UTF8MB4_UNICODE_CI(224, CharacterSet.UTF8MB4, WeightOrder.UNICODE_4),
+    UTF8MB4_UNICODE_520_CI(246, CharacterSet.UTF8MB4, WeightOrder.UNICODE_5),
+    UTF8MB4_0900_AI_CI(255, CharacterSet.UTF8MB4, WeightOrder.PRIMARY),
+    UTF8MB4_0900_AS_CS(278, CharacterSet.UTF8MB4, WeightOrder.TERTIARY),
+    UTF8MB4_0900_AS_CI(305, CharacterSet.UTF8MB4, WeightOrder.SECONDARY),
+    UTF8MB4_0900_BIN(309, CharacterSet.UTF8MB4, CharacterOrder.CODE_POINT),
+    UTF8MB3_GENERAL_CI_V1(UTF8MB3_GENERAL_CI, CharacterOrder.ICU_GENERAL),
+    UTF8MB4_GENERAL_CI_V1(UTF8MB4_GENERAL_CI, CharacterOrder.ICU_GENERAL),
+    UTF8MB3_UNICODE_CI_V1(UTF8MB3_UNICODE_CI, IcuOrder.VERSION_4_PRIMARY),
+    UTF8MB3_UNICODE_520_CI_V1(UTF8MB3_UNICODE_520_CI, IcuOrder.VERSION_5_PRIMARY),
+    UTF8MB4_UNICODE_CI_V1(UTF8MB4_UNICODE_CI, IcuOrder.VERSION_4_PRIMARY),
+    UTF8MB4_UNICODE_520_CI_V1(UTF8MB4_UNICODE_520_CI, IcuOrder.VERSION_5_PRIMARY),
+    UTF8MB4_0900_AI_CI_V1(UTF8MB4_0900_AI_CI, IcuOrder.PRIMARY),
+    UTF8MB4_0900_AS_CS_V1(UTF8MB4_0900_AS_CS, IcuOrder.TERTIARY),
+    UTF8MB4_0900_AS_CI_V1(UTF8MB4_0900_AS_CI, IcuOrder.SECONDARY);
 
     public static final Collation DEFAULT = UTF8MB4_0900_AI_CI;
+
+    /** The collations that SQL can name. */
+    public static final ImmutableList<Collation> SUPPORTED = Arrays.stream(values())
+            .filter(collation -> !collation.isSuperseded())
+            .collect(toImmutableList());
+
+    private static final ImmutableMap<Collation, Collation> PREDECESSORS = Arrays.stream(values())
+            .filter(Collation::isSuperseded)
+            .collect(toImmutableMap(collation -> collation.atVersion(CollationVersion.VERSION_2), identity()));
 
     private final int id;
     private final CharacterSet characterSet;
     private final StringOrder order;
+
+    /** {@link #order} without padding, under which a space differs from an ignorable character. */
+    private final StringOrder characterOrder;
+
     private final boolean padSpace;
     private final boolean caseInsensitive;
+    private final @Nullable Collation successor;
 
     Collation(int id, CharacterSet characterSet, StringOrder order) {
+        this(id, characterSet, order, null);
+    }
 
+    Collation(Collation successor, StringOrder order) {
+        this(successor.id, successor.characterSet, order, successor);
+    }
+
+    Collation(int id, CharacterSet characterSet, StringOrder order, @Nullable Collation successor) {
         this.id = id;
-        this.caseInsensitive = name().endsWith("_CI");
+        this.successor = successor;
+        this.caseInsensitive = name().contains("_CI");
         this.characterSet = characterSet;
         this.padSpace = characterSet != CharacterSet.BINARY && !name().contains("_0900_");
+        this.characterOrder = order;
         this.order = padSpace ? new SpacePadding(order) : order;
     }
 
     /** Returns the collation called {@code name}, or throws error 1273. */
+    @JsonCreator
     public static Collation forName(String name) {
         String canonicalName = Ascii.toUpperCase(name).replace("UTF8_", "UTF8MB3_");
-        for (Collation collation : values()) {
+        for (Collation collation : SUPPORTED) {
             if (collation.name().equals(canonicalName)) {
                 return collation;
             }
@@ -58,7 +102,7 @@ public enum Collation {
     }
 
     public static Optional<Collation> findById(int id) {
-        return Arrays.stream(values()).filter(collation -> collation.id == id).findFirst();
+        return SUPPORTED.stream().filter(collation -> collation.id == id).findFirst();
     }
 
     public int getId() {
@@ -66,7 +110,23 @@ public enum Collation {
     }
 
     public String getName() {
-        return Ascii.toLowerCase(name());
+        return Ascii.toLowerCase(getStoredName());
+    }
+
+    /** The catalog stores the version once for each table, not in the names of its collations. */
+    @com.fasterxml.jackson.annotation.JsonValue
+    String getStoredName() {
+        return atVersion(CollationVersion.VERSION_2).name();
+    }
+
+    /** Returns whether this is the version 1 of a collation that differs at version 2. */
+    public boolean isSuperseded() {
+        return successor != null;
+    }
+
+    public Collation atVersion(CollationVersion version) {
+        Collation other = version == CollationVersion.VERSION_1 ? PREDECESSORS.get(this) : successor;
+        return other == null ? this : other;
     }
 
     public CharacterSet getCharacterSet() {
@@ -102,11 +162,17 @@ public enum Collation {
         if (leftCodePoint == rightCodePoint) {
             return true;
         }
-        if ((leftCodePoint | rightCodePoint) <= Ascii.MAX) {
+        if (characterOrder.matchesOnlyItself(leftCodePoint) || characterOrder.matchesOnlyItself(rightCodePoint)) {
+            return false;
+        }
+        if ((leftCodePoint | rightCodePoint) <= Ascii.MAX && Math.min(leftCodePoint, rightCodePoint) >= ' ') {
             return caseInsensitive
                     && Ascii.toLowerCase((char) leftCodePoint) == Ascii.toLowerCase((char) rightCodePoint);
         }
-        return compare(Character.toString(leftCodePoint), Character.toString(rightCodePoint)) == 0;
+        return characterOrder.compare(
+                        foldSupplementary(Character.toString(leftCodePoint)),
+                        foldSupplementary(Character.toString(rightCodePoint)))
+                == 0;
     }
 
     public boolean isCaseInsensitive() {
@@ -115,7 +181,7 @@ public enum Collation {
 
     /** {@code utf8mb4_unicode_ci} predates the characters above U+FFFF and treats them all as equal. */
     private String foldSupplementary(String text) {
-        return this == UTF8MB4_UNICODE_CI && Values.countCharacters(text) < text.length()
+        return this == UTF8MB4_UNICODE_CI_V1 && Values.countCharacters(text) < text.length()
                 ? text.replaceAll("[^\\x00-\\uFFFF]", "\uFFFD")
                 : text;
     }

@@ -48,6 +48,9 @@ public final class CommonTypes {
         if (left == right) {
             return left;
         }
+        if (left.getId() == right.getId()) {
+            return left.atVersion(CollationVersion.VERSION_2);
+        }
         if (left == Collation.BINARY || right == Collation.BINARY) {
             return Collation.BINARY;
         }

@@ -11,6 +11,11 @@ interface StringOrder {
         return createSortKey(text);
     }
 
+    /** Returns whether LIKE distinguishes {@code codePoint} even from the characters with the same weights. */
+    default boolean matchesOnlyItself(int codePoint) {
+        return false;
+    }
+
     default byte[] createSortKeyPrefix(String prefix) {
         return createSortKey(prefix);
     }

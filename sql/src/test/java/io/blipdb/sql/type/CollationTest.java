@@ -14,7 +14,6 @@ import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.CharRange;
 import net.jqwik.api.constraints.IntRange;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,7 +21,7 @@ class CollationTest {
     @Provide
     Arbitrary<String> texts() {
         return Arbitraries.strings()
-                .withChars("aAbBsS zZ_-^`09\t\0\1éÉäßøяЯй日本")
+                .withChars("aAbBsS zZ_-^`09\t\0\1éÉäßøяЯй日本\u00A0\u0301’가ｱ")
                 .ofMaxLength(4);
     }
 
@@ -44,8 +43,7 @@ class CollationTest {
 
     @Property(tries = 5_000)
     void asciiFastPathProducesIcuKeys(@ForAll @CharRange(from = ' ', to = '~') String text) {
-        for (UnicodeOrder order :
-                List.of(UnicodeOrder.PRIMARY, UnicodeOrder.VERSION_4_PRIMARY, UnicodeOrder.VERSION_5_PRIMARY)) {
+        for (IcuOrder order : List.of(IcuOrder.PRIMARY, IcuOrder.VERSION_4_PRIMARY, IcuOrder.VERSION_5_PRIMARY)) {
             assertThat(order.createSortKey(text)).isEqualTo(order.createIcuSortKey(text));
         }
     }
@@ -62,6 +60,8 @@ class CollationTest {
         "UTF8MB4_0900_AI_CI, Éa, eA, true",
         "UTF8MB4_0900_AI_CI, ß, ss, true",
         "UTF8MB4_0900_AI_CI, a, 'a ', false",
+        "UTF8MB4_0900_AI_CI, O’Brien, O'Brien, false",
+        "UTF8MB4_0900_AI_CI_V1, O’Brien, O'Brien, true",
         "UTF8MB4_0900_AS_CI, É, é, true",
         "UTF8MB4_0900_AS_CI, e, é, false",
         "UTF8MB4_0900_AS_CS, a, A, false",
@@ -75,9 +75,10 @@ class CollationTest {
         assertThat(collation.compare(left, right) == 0).isEqualTo(expected);
     }
 
-    /** A failure means that existing indexes would be misread, usually after an ICU upgrade. Do not update the hash. */
-    @Test
-    void storedSortKeysNeverChange() {
+    /** A failure means that existing indexes would be misread. Do not update the hash. */
+    @ParameterizedTest
+    @CsvSource({"VERSION_1, a52babbad5eb8eb5216d735688f732c7", "VERSION_2, c760f50d47b14519243838ce9c0c96d4"})
+    void storedSortKeysNeverChange(CollationVersion version, String expectedHash) {
         Hasher hasher = Hashing.murmur3_128().newHasher();
         for (Collation collation : List.of(
                 Collation.UTF8MB4_0900_AI_CI,
@@ -88,9 +89,9 @@ class CollationTest {
                 Collation.LATIN1_SWEDISH_CI,
                 Collation.LATIN1_BIN)) {
             for (int codePoint = 0; codePoint < 0x2_0000; codePoint++) {
-                hasher.putBytes(collation.createSortKey(Character.toString(codePoint)));
+                hasher.putBytes(collation.atVersion(version).createSortKey(Character.toString(codePoint)));
             }
         }
-        assertThat(hasher.hash().toString()).isEqualTo("a52babbad5eb8eb5216d735688f732c7");
+        assertThat(hasher.hash().toString()).isEqualTo(expectedHash);
     }
 }

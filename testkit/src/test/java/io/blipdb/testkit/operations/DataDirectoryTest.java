@@ -54,6 +54,14 @@ class DataDirectoryTest {
                     .containsExactly("1", "Zoë", "49.50", "2027-01-02 03:04:05", "{\"row\": 7}");
             assertThat(executeSql(node, "SELECT * FROM shop.seats WHERE id = 2"))
                     .containsExactly("2", "Ada", "0.01", "1999-12-31 23:59:59", "[]");
+
+            waitUntil(
+                    "the collations are migrated",
+                    () -> executeSql(node, "SELECT phase FROM performance_schema.blipdb_schema_changes")
+                            .isEmpty());
+            executeSql(node, "REPLACE INTO shop.seats (id, buyer) VALUES (3, 'O''Brien'), (4, 'O’Brien')");
+            assertThat(executeSql(node, "SELECT id FROM shop.seats WHERE buyer > 'a' ORDER BY buyer"))
+                    .containsExactly("2", "3", "4", "1");
             assertThat(executeSql(node, "SHOW STATUS LIKE 'blipdb_cluster_version'"))
                     .containsExactly("blipdb_cluster_version", Integer.toString(VersionRange.SUPPORTED.newest()));
         }

@@ -51,7 +51,8 @@ final class BatchExecutor {
                     return writer.isBackfilled(snapshot, key, value) ? 0 : backfillRow(transaction, writer, key, value);
                 }
                 plan.getValidator()
-                        .validateRow(snapshot, plan.getTarget().getLayout().decodeRow(value));
+                        .validateRow(
+                                snapshot, null, plan.getTarget().getLayout().decodeRow(value));
                 return 0;
             });
         }

@@ -6,6 +6,7 @@ import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.ResolvedForeignKey;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.ddl.table.CollationVersions;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.StrictEvaluationContext;
@@ -44,7 +45,11 @@ final class ChangePlan implements RowChangeListener {
                 .map(key -> new PendingForeignKey(
                         ResolvedForeignKey.resolve(key, target, catalog.findTable(key.parentName()))))
                 .toList();
-        this.validator = new RowValidator(source, target, rebuilds, foreignKeys, context);
+        List<MigratedForeignKey> migratedKeys = catalog.getOutgoingForeignKeys(source).stream()
+                .filter(key -> change.isMigration() && CollationVersions.affectsForeignKey(source, key.definition()))
+                .map(MigratedForeignKey::new)
+                .toList();
+        this.validator = new RowValidator(source, target, rebuilds, foreignKeys, migratedKeys, context);
     }
 
     Table getSource() {
@@ -77,7 +82,7 @@ final class ChangePlan implements RowChangeListener {
             StatementContext context, @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
         @Nullable Object[] targetRow = writer.applyWrite(context.getTransaction(), oldRow, newRow);
         if (targetRow != null) {
-            validator.validateRow(context.getTransaction(), targetRow);
+            validator.validateRow(context.getTransaction(), oldRow, targetRow);
         }
     }
 

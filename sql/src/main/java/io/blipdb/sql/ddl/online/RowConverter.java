@@ -14,6 +14,7 @@ import io.blipdb.sql.catalog.HiddenRowId;
 import io.blipdb.sql.catalog.IndexPart;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.ddl.table.CollationVersions;
 import io.blipdb.sql.ddl.table.TableExpressions;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -67,6 +68,11 @@ public final class RowConverter {
         return source.getPrimaryIndex().keyspaceId() != target.getPrimaryIndex().keyspaceId();
     }
 
+    private boolean isMigration() {
+        SchemaChange change = source.getPendingChange();
+        return change != null && change.isMigration();
+    }
+
     /** Returns whether the target has a new AUTO_INCREMENT column, whose values come from the pending change. */
     public boolean numbersRows() {
         return newAutoIncrementPosition >= 0;
@@ -108,7 +114,9 @@ public final class RowConverter {
         }
         SqlType sourceType = source.getColumns().get(mapping.sourcePosition()).type();
         Object value = sourceRow[mapping.sourcePosition()];
-        return !isRebuild() || sourceType.equals(column.type()) ? value : convertValue(column, value, sourceType);
+        return !isRebuild() || isMigration() || sourceType.equals(column.type())
+                ? value
+                : convertValue(column, value, sourceType);
     }
 
     /** Assigns a value to its column's new type, with the few rules and errors that differ from those of INSERT. */
@@ -165,9 +173,12 @@ public final class RowConverter {
         Column column = target.getColumns().get(position);
         int sourcePosition = findSourcePosition(position);
         String text = column.source().expression();
-        boolean computed = isRebuild()
-                && (column.isGenerated()
-                        || (sourcePosition < 0 && !column.source().isCurrentTimestamp(column.type())));
+        // A migration has no session, so it keeps the values that may depend on one's time zone.
+        boolean computed = isMigration()
+                ? isRebuild() && CollationVersions.affectsValue(source, column)
+                : isRebuild()
+                        && (column.isGenerated()
+                                || (sourcePosition < 0 && !column.source().isCurrentTimestamp(column.type())));
         Expression expression = text != null && computed ? TableExpressions.bindText(text, target.getColumns()) : null;
         return new ColumnMapping(column, position, sourcePosition, expression, column.decodeMissingValue());
     }

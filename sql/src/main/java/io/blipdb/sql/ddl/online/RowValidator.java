@@ -5,6 +5,7 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.ddl.table.CollationVersions;
 import io.blipdb.sql.ddl.table.TableExpressions;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -21,6 +22,7 @@ final class RowValidator {
     private final BitSet notNullPositions = new BitSet();
     private final Map<String, Expression> violationsByCheckName = new LinkedHashMap<>();
     private final List<PendingForeignKey> foreignKeys;
+    private final List<MigratedForeignKey> migratedKeys;
     private final EvaluationContext context;
     private final long columnMask;
 
@@ -29,7 +31,11 @@ final class RowValidator {
             Table target,
             boolean rebuilds,
             List<PendingForeignKey> foreignKeys,
+            List<MigratedForeignKey> migratedKeys,
             EvaluationContext context) {
+        this.migratedKeys = migratedKeys;
+        boolean isMigration = source.getDefinition().collationVersion()
+                != target.getDefinition().collationVersion();
         this.foreignKeys = foreignKeys;
         this.context = context;
         List<Integer> nullableSlots = source.getColumns().stream()
@@ -38,11 +44,18 @@ final class RowValidator {
                 .toList();
         for (int position = 0; position < target.getColumns().size(); position++) {
             Column column = target.getColumns().get(position);
-            notNullPositions.set(position, !column.nullable() && (rebuilds || nullableSlots.contains(column.slot())));
+            notNullPositions.set(
+                    position,
+                    !column.nullable()
+                            && ((rebuilds && (!isMigration || column.isGenerated()))
+                                    || nullableSlots.contains(column.slot())));
         }
         BitSet readPositions = (BitSet) notNullPositions.clone();
         for (CheckConstraint check : target.getChecks()) {
-            if (check.enforced() && (rebuilds || !source.getChecks().contains(check))) {
+            boolean canFail = isMigration
+                    ? CollationVersions.affectsExpression(source, check.expression())
+                    : rebuilds || !source.getChecks().contains(check);
+            if (check.enforced() && canFail) {
                 violationsByCheckName.put(
                         check.name(),
                         TableExpressions.bindText("NOT (" + check.expression() + "\n)", target.getColumns()));
@@ -51,6 +64,7 @@ final class RowValidator {
             }
         }
         foreignKeys.forEach(key -> key.getChildPositions().forEach(readPositions::set));
+        migratedKeys.forEach(key -> key.getChildPositions().forEach(readPositions::set));
         this.columnMask = target.getLayout().getColumnMask(readPositions)
                 | (violationsByCheckName.isEmpty() ? 0 : ColumnMask.EXISTENCE);
     }
@@ -64,7 +78,8 @@ final class RowValidator {
         return foreignKeys;
     }
 
-    void validateRow(Transaction transaction, @Nullable Object[] row) {
+    /** Validates {@code row}. {@code oldRow} is the source row that a client has replaced with it, if any. */
+    void validateRow(Transaction transaction, @Nullable Object @Nullable [] oldRow, @Nullable Object[] row) {
         if (notNullPositions.stream().anyMatch(position -> row[position] == null)) {
             throw new SqlException(ErrorCode.INVALID_USE_OF_NULL);
         }
@@ -74,5 +89,10 @@ final class RowValidator {
             }
         });
         foreignKeys.forEach(key -> key.checkParentExists(transaction, row));
+        for (MigratedForeignKey key : migratedKeys) {
+            if (oldRow == null || !key.hasSameKey(oldRow, row)) {
+                key.checkParentMatches(transaction, row);
+            }
+        }
     }
 }

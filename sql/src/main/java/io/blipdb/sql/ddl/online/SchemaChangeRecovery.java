@@ -6,10 +6,13 @@ import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
+import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -19,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Continues the schema changes that have stopped making progress, as when the node that started one dies. Every node
- * runs it. A needless takeover is harmless, and ends as soon as another runner commits a batch.
+ * runs it. A needless takeover is harmless, and ends as soon as another runner commits a batch. It also
+ * executes the {@link CollationMigration}, for which no session waits.
  */
 public final class SchemaChangeRecovery implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SchemaChangeRecovery.class);
@@ -27,6 +31,7 @@ public final class SchemaChangeRecovery implements AutoCloseable {
 
     private final CatalogTransactions transactions;
     private final LoadProbe loadProbe;
+    private final CollationMigration migration;
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("schema-change-recovery").daemon().factory());
     private Map<Integer, Long> previousBatchCounts = Map.of();
@@ -35,6 +40,7 @@ public final class SchemaChangeRecovery implements AutoCloseable {
     public SchemaChangeRecovery(CatalogTransactions transactions, LoadProbe loadProbe, Duration stallTimeout) {
         this.transactions = transactions;
         this.loadProbe = loadProbe;
+        this.migration = new CollationMigration(transactions, Clock.systemUTC());
         executor.scheduleWithFixedDelay(
                 this::resumeStalledChanges, stallTimeout.toMillis(), stallTimeout.toMillis(), TimeUnit.MILLISECONDS);
     }
@@ -47,6 +53,7 @@ public final class SchemaChangeRecovery implements AutoCloseable {
                     Maps.difference(previousBatchCounts, batchCounts).entriesInCommon();
             previousBatchCounts = batchCounts;
             stalledChanges.forEach(this::resumeChange);
+            migrateCollations();
         } catch (TransactionException failure) {
             LOGGER.info("Cannot resume a schema change now: {}", failure.getMessage());
         } catch (RuntimeException failure) {
@@ -54,11 +61,25 @@ public final class SchemaChangeRecovery implements AutoCloseable {
         }
     }
 
-    private void resumeChange(int changeId, long initialBatchCount) {
-        LOGGER.info("Resuming schema change {} after batch {}", changeId, initialBatchCount);
-        SchemaChangeRunner runner = new SchemaChangeRunner(transactions, changeId, loadProbe);
+    private void migrateCollations() {
+        while (!executor.isShutdown() && transactions.manager().getStatus().isReady()) {
+            OptionalInt groupId = migration.startNextGroup();
+            if (groupId.isEmpty()) {
+                return;
+            }
+            executeChange(groupId.getAsInt(), 0);
+        }
+    }
+
+    private void resumeChange(int groupId, long initialBatchCount) {
+        LOGGER.info("Resuming schema change {} after batch {}", groupId, initialBatchCount);
+        executeChange(groupId, initialBatchCount);
+    }
+
+    private void executeChange(int groupId, long initialBatchCount) {
+        SchemaChangeRunner runner = new SchemaChangeRunner(transactions, groupId, loadProbe);
         while (!executor.isShutdown() && runner.executeStep()) {
-            if (readBatchCounts().getOrDefault(changeId, 0L) > initialBatchCount + runner.getCommittedBatchCount()) {
+            if (readBatchCounts().getOrDefault(groupId, 0L) > initialBatchCount + runner.getCommittedBatchCount()) {
                 return;
             }
         }
@@ -68,10 +89,11 @@ public final class SchemaChangeRecovery implements AutoCloseable {
         Map<Integer, Long> batchCounts = new TreeMap<>();
         try (Transaction snapshot = transactions.manager().beginLocalRead()) {
             for (Table table : transactions.cache().getCatalog(snapshot).getChangingTables()) {
-                int changeId = requireNonNull(table.getPendingChange()).id();
-                batchCounts.put(
-                        changeId,
-                        requireNonNull(Progress.readFrom(snapshot, changeId)).batchCount());
+                SchemaChange change = requireNonNull(table.getPendingChange());
+                batchCounts.merge(
+                        change.getGroupId(),
+                        requireNonNull(Progress.readFrom(snapshot, change.id())).batchCount(),
+                        Long::sum);
             }
         }
         return batchCounts;

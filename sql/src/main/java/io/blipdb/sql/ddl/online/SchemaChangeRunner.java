@@ -11,35 +11,38 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.CatalogKeys;
+import io.blipdb.sql.catalog.MigrationFailure;
+import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Drives one pending change to its end, a transaction at a time. Runners on several nodes are safe together, because
+ * Drives one group of pending changes to its end, a transaction at a time. Runners on several nodes are safe together, because
  * every batch certifies the {@link Progress} that it continues from.
  */
 final class SchemaChangeRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(SchemaChangeRunner.class);
 
     private final CatalogTransactions transactions;
-    private final int changeId;
+    private final int groupId;
     private final BatchExecutor batchExecutor;
     private final BatchPacer pacer;
     private long committedBatchCount;
     private long pauseNanos;
 
-    SchemaChangeRunner(CatalogTransactions transactions, int changeId, LoadProbe loadProbe) {
+    SchemaChangeRunner(CatalogTransactions transactions, int groupId, LoadProbe loadProbe) {
         this.transactions = transactions;
-        this.changeId = changeId;
+        this.groupId = groupId;
         this.batchExecutor = new BatchExecutor(transactions.manager());
         this.pacer = new BatchPacer(loadProbe, Ticker.systemTicker());
     }
@@ -77,10 +80,18 @@ final class SchemaChangeRunner {
     /** Discards the target and its data, unless the change has ended already. */
     void cancelChange(SqlException error) {
         endChange("cancelled with error " + error.getCode().getNumber(), (editor, table) -> {
-            editor.putTable(new Table(table.getDefinition().withPendingChange(null)));
-            requireNonNull(Progress.readFrom(editor.getTransaction(), changeId))
-                    .withFailure(error)
-                    .writeTo(editor.getTransaction(), changeId);
+            SchemaChange change = requireNonNull(table.getPendingChange());
+            TableDefinition definition = table.getDefinition().withPendingChange(null);
+            if (change.isMigration()) {
+                var failure = new MigrationFailure(requireNonNull(error.getMessage()), System.currentTimeMillis());
+                editor.putTable(new Table(definition.withMigrationFailure(failure)));
+                editor.getTransaction().delete(CatalogKeys.encodeProgressKey(change.id()));
+            } else {
+                editor.putTable(new Table(definition));
+                requireNonNull(Progress.readFrom(editor.getTransaction(), change.id()))
+                        .withFailure(error)
+                        .writeTo(editor.getTransaction(), change.id());
+            }
         });
     }
 
@@ -109,44 +120,50 @@ final class SchemaChangeRunner {
 
     private boolean executeBatch(Transaction transaction) {
         Catalog catalog = transactions.cache().getCatalog(transaction);
-        Table table = findChangingTable(catalog);
-        Progress progress = Progress.readFrom(transaction, changeId);
-        if (table == null || progress == null || progress.phase() == Progress.Phase.PUBLISH) {
-            return false;
+        for (Table table : findChangingTables(catalog)) {
+            int changeId = requireNonNull(table.getPendingChange()).id();
+            Progress progress = Progress.readFrom(transaction, changeId);
+            if (progress != null && progress.phase() != Progress.Phase.PUBLISH) {
+                transaction.requireUnchanged(table.getDescriptorKey());
+                batchExecutor
+                        .executeBatch(transaction, new ChangePlan(table, catalog), progress, pacer.getMaxRowCount())
+                        .writeTo(transaction, changeId);
+                return true;
+            }
         }
-        transaction.requireUnchanged(table.getDescriptorKey());
-        batchExecutor
-                .executeBatch(transaction, new ChangePlan(table, catalog), progress, pacer.getMaxRowCount())
-                .writeTo(transaction, changeId);
-        return true;
+        return false;
     }
 
     private void publishChange() {
         endChange("published", (editor, table) -> {
             SchemaChange change = requireNonNull(table.getPendingChange());
-            SchemaChanges.publishTarget(editor, table, change);
-            editor.getTransaction().delete(CatalogKeys.encodeProgressKey(changeId));
+            if (change.isMigration()) {
+                // Its foreign keys are valid again only once all tables of the group are replaced.
+                editor.putTable(new Table(change.target()));
+            } else {
+                SchemaChanges.publishTarget(editor, table, change);
+            }
+            editor.getTransaction().delete(CatalogKeys.encodeProgressKey(change.id()));
         });
     }
 
     private void endChange(String outcome, BiConsumer<CatalogEditor, Table> edit) {
-        boolean ended = transactions.executeEdit(editor -> {
-            Table table = findChangingTable(editor.getOriginalCatalog());
-            if (table != null) {
+        List<QualifiedName> endedNames = transactions.executeEdit(editor -> {
+            List<Table> tables = findChangingTables(editor.getOriginalCatalog());
+            for (Table table : tables) {
                 editor.endPendingChange(table.getQualifiedName());
                 edit.accept(editor, table);
             }
-            return table != null;
+            return tables.stream().map(Table::getQualifiedName).toList();
         });
-        if (ended) {
-            LOGGER.info("Schema change {} was {}", changeId, outcome);
+        if (!endedNames.isEmpty()) {
+            LOGGER.info("Schema change {} was {}: {}", groupId, outcome, endedNames);
         }
     }
 
-    private @Nullable Table findChangingTable(Catalog catalog) {
+    private List<Table> findChangingTables(Catalog catalog) {
         return catalog.getChangingTables().stream()
-                .filter(table -> requireNonNull(table.getPendingChange()).id() == changeId)
-                .findFirst()
-                .orElse(null);
+                .filter(table -> requireNonNull(table.getPendingChange()).getGroupId() == groupId)
+                .toList();
     }
 }

@@ -109,6 +109,11 @@ public final class ForeignKeyRules {
 
     /** A value of either type must be a valid key value of the other. */
     private static boolean areCompatible(SqlType child, SqlType parent) {
+        if (child.collation() != parent.collation()
+                && child.collation().getId() == parent.collation().getId()) {
+            throw SqlException.unsupported("a foreign key on text while only one of its tables awaits its collation"
+                    + " migration; see performance_schema.blipdb_schema_changes");
+        }
         if (child.isString() && parent.isString() && !child.hasMembers() && !parent.hasMembers()) {
             return child.collation() == parent.collation();
         }

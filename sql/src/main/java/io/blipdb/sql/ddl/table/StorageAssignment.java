@@ -53,14 +53,7 @@ final class StorageAssignment {
         for (Index index : indexes) {
             List<Integer> candidates = reusableIds.get(EntryFormat.of(index, columns));
             int keyspaceId = candidates.isEmpty() ? idAllocator.getAsInt() : candidates.removeFirst();
-            assigned.add(new Index(
-                    index.name(),
-                    keyspaceId,
-                    index.unique(),
-                    index.parts(),
-                    index.visible(),
-                    index.implicit(),
-                    index.comment()));
+            assigned.add(index.withKeyspaceId(keyspaceId));
         }
         return assigned;
     }

@@ -24,6 +24,7 @@ import io.blipdb.sql.parser.tree.TableElement.ForeignKeyDefinition;
 import io.blipdb.sql.parser.tree.TableElement.IndexDefinition;
 import io.blipdb.sql.parser.tree.TableOptions;
 import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.CollationVersion;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +45,7 @@ public final class TableDraft {
     private final Set<String> explicitlyNullableColumns = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     private QualifiedName name;
     private Collation collation;
+    private CollationVersion collationVersion = CollationVersion.VERSION_2;
     private String comment = "";
     private int nextSlot;
     private boolean resetsAutoIncrement;
@@ -61,6 +63,7 @@ public final class TableDraft {
                 .forEach(index -> draft.constraints.indexes.add(IndexDraft.of(index, table.getColumns())));
         draft.constraints.foreignKeys.addAll(definition.foreignKeys());
         draft.constraints.checks.addAll(definition.checks());
+        draft.collationVersion = definition.collationVersion();
         draft.comment = definition.comment();
         draft.nextSlot = definition.nextSlot();
         return draft;
@@ -81,6 +84,7 @@ public final class TableDraft {
     public static TableDraft copyOf(Table table, QualifiedName name) {
         TableDraft draft = of(table);
         draft.name = name;
+        draft.collationVersion = CollationVersion.VERSION_2;
         draft.constraints.prepareCopy(name.name());
         return draft;
     }
@@ -136,6 +140,7 @@ public final class TableDraft {
         checkColumns();
         FunctionalKeyParts.addColumns(this, source);
         completePrimaryKey(source);
+        columns.replaceAll(column -> column.atCollationVersion(collationVersion));
         List<Index> indexes = IndexRules.resolveIndexes(constraints.indexes, columns);
         constraints.renameColumns(column -> columns.get(Identifiers.findByName(columns, Column::name, column))
                 .name());
@@ -153,6 +158,8 @@ public final class TableDraft {
                 source == null
                         ? Instant.now().getEpochSecond()
                         : source.getDefinition().creationEpochSecond(),
+                null,
+                collationVersion,
                 null));
         ExpressionRules.checkExpressions(table);
         ForeignKeyRules.checkChild(table);

@@ -7,19 +7,19 @@ import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
+import io.blipdb.sql.type.CaseMapping;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Values;
 import java.util.function.BinaryOperator;
-import java.util.function.IntUnaryOperator;
 
 /** Functions that return a part of a string or a transformation that is no longer than it. */
 public final class StringSlicing {
     private StringSlicing() {}
 
     public static void registerAll(FunctionRegistry registry) {
-        defineMapping(registry, "upper, ucase", Character::toUpperCase);
-        defineMapping(registry, "lower, lcase", Character::toLowerCase);
+        defineMapping(registry, "upper, ucase", CaseMapping::toUpperCase);
+        defineMapping(registry, "lower, lcase", CaseMapping::toLowerCase);
         registry.define(
                 "reverse",
                 1,
@@ -79,15 +79,19 @@ public final class StringSlicing {
                 : text.substring(text.offsetByCodePoints(0, from), text.offsetByCodePoints(0, to));
     }
 
+    @FunctionalInterface
+    private interface CharacterMapper {
+        int mapCharacter(int codePoint, Collation collation);
+    }
+
     /** Case conversion maps one character to one, and leaves binary strings unchanged. */
-    private static void defineMapping(FunctionRegistry registry, String names, IntUnaryOperator mapping) {
+    private static void defineMapping(FunctionRegistry registry, String names, CharacterMapper mapper) {
         registry.define(names, 1, call -> {
-            IntUnaryOperator effective =
-                    call.resolveCollation(0) == Collation.BINARY ? IntUnaryOperator.identity() : mapping;
+            Collation collation = call.resolveCollation(0);
             return derivePart(call).apply(asSubject(call, 0), (text, _) -> {
                 StringBuilder mapped = new StringBuilder(text.length());
                 while (mapped.length() < text.length()) {
-                    mapped.appendCodePoint(effective.applyAsInt(text.codePointAt(mapped.length())));
+                    mapped.appendCodePoint(mapper.mapCharacter(text.codePointAt(mapped.length()), collation));
                 }
                 return mapped.toString();
             });

@@ -56,6 +56,7 @@ record IndexedExpressions(BlockScope scope) {
     }
 
     private static boolean hasSameOrder(SqlType left, SqlType right) {
-        return left.family() == right.family() && left.collation() == right.collation();
+        return left.family() == right.family()
+                && left.collation().getId() == right.collation().getId();
     }
 }

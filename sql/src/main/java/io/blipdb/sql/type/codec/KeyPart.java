@@ -20,7 +20,10 @@ public record KeyPart(SqlType type, boolean descending, int prefixLength) {
         return prefixLength == 0
                 && switch (type.kind()) {
                     case TINYINT, SMALLINT, MEDIUMINT, INT, BIGINT, DECIMAL, DATE, DATETIME -> true;
-                    case VARCHAR, ENUM -> type.collation().getCharacterSet() == CharacterSet.UTF8MB4;
+                    // The index of a superseded collation also serves equalities under its successor.
+                    case VARCHAR, ENUM ->
+                        type.collation().getCharacterSet() == CharacterSet.UTF8MB4
+                                && !type.collation().isSuperseded();
                     default -> false;
                 };
     }

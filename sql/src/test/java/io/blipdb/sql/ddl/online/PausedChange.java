@@ -51,7 +51,8 @@ final class PausedChange {
                     "Z",
                     0,
                     Lists.transform(target.getForeignKeys(), ForeignKey::name),
-                    false);
+                    false,
+                    null);
             assertThat(SchemaChanges.startChange(editor, table, change))
                     .as("the change is pending")
                     .isTrue();

@@ -1,10 +1,13 @@
 package io.blipdb.sql.type;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.base.Ascii;
 import com.ibm.icu.text.Collator;
 import com.ibm.icu.text.RawCollationKey;
 import com.ibm.icu.text.RuleBasedCollator;
 import com.ibm.icu.util.ULocale;
+import com.ibm.icu.util.VersionInfo;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -12,16 +15,17 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * The Unicode Collation Algorithm at one strength, from ICU's root collation. ICU changes its sort keys between
- * versions, so the ICU version is part of the data directory format; {@code CollationTest} pins the keys.
+ * The Unicode Collation Algorithm at one strength, from ICU's root collation, for {@link CollationVersion#VERSION_1}.
+ * ICU changes its sort keys between versions, so {@link #checkIcuVersion} refuses any but the one that wrote them.
  */
-final class UnicodeOrder implements StringOrder {
+final class IcuOrder implements StringOrder {
+    private static final int ICU_MAJOR_VERSION = 79;
     private static final VarHandle BIG_ENDIAN_CHAR =
             MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.BIG_ENDIAN);
 
-    static final UnicodeOrder PRIMARY = new UnicodeOrder(Collator.getInstance(ULocale.ROOT), Collator.PRIMARY);
-    static final UnicodeOrder SECONDARY = new UnicodeOrder(Collator.getInstance(ULocale.ROOT), Collator.SECONDARY);
-    static final UnicodeOrder TERTIARY = new UnicodeOrder(Collator.getInstance(ULocale.ROOT), Collator.TERTIARY);
+    static final IcuOrder PRIMARY = new IcuOrder(Collator.getInstance(ULocale.ROOT), Collator.PRIMARY);
+    static final IcuOrder SECONDARY = new IcuOrder(Collator.getInstance(ULocale.ROOT), Collator.SECONDARY);
+    static final IcuOrder TERTIARY = new IcuOrder(Collator.getInstance(ULocale.ROOT), Collator.TERTIARY);
 
     /** Restores the letters that earlier versions of the algorithm keep apart from their base letters. */
     private static final String VERSION_5_RULES =
@@ -30,8 +34,8 @@ final class UnicodeOrder implements StringOrder {
     private static final String VERSION_4_RULES =
             VERSION_5_RULES + " &a < æ <<< Æ &d < đ <<< Đ < ð <<< Ð &h < ħ <<< Ħ &l < ŀ <<< Ŀ < ł <<< Ł &o < ø <<< Ø";
 
-    static final UnicodeOrder VERSION_5_PRIMARY = new UnicodeOrder(compileRules(VERSION_5_RULES), Collator.PRIMARY);
-    static final UnicodeOrder VERSION_4_PRIMARY = new UnicodeOrder(compileRules(VERSION_4_RULES), Collator.PRIMARY);
+    static final IcuOrder VERSION_5_PRIMARY = new IcuOrder(compileRules(VERSION_5_RULES), Collator.PRIMARY);
+    static final IcuOrder VERSION_4_PRIMARY = new IcuOrder(compileRules(VERSION_4_RULES), Collator.PRIMARY);
 
     /**
      * ICU's one- or two-byte primary weight of each ASCII character, left-aligned; 0 for an ignorable character. ASCII
@@ -45,7 +49,8 @@ final class UnicodeOrder implements StringOrder {
 
     private final boolean isPrimary;
 
-    private UnicodeOrder(Collator prototype, int strength) {
+    private IcuOrder(Collator prototype, int strength) {
+        checkIcuVersion();
         prototype.setStrength(strength);
         isPrimary = strength == Collator.PRIMARY;
         collators = ThreadLocal.withInitial(prototype.freeze()::cloneAsThawed);
@@ -101,6 +106,15 @@ final class UnicodeOrder implements StringOrder {
     byte[] createIcuSortKey(String text) {
         RawCollationKey key = collators.get().getRawCollationKey(text, null);
         return Arrays.copyOf(key.bytes, key.size - 1); // The last byte is a terminator.
+    }
+
+    /** A node with other keys would miss rows and accept duplicates, so it must not start. */
+    private static void checkIcuVersion() {
+        checkState(
+                VersionInfo.ICU_VERSION.getMajor() == ICU_MAJOR_VERSION,
+                "Tables at collation version 1 need ICU %s, but the class path has ICU %s",
+                ICU_MAJOR_VERSION,
+                VersionInfo.ICU_VERSION);
     }
 
     private int getAsciiWeight(char character) {

@@ -1,0 +1,129 @@
+package io.blipdb.sql.ddl.online;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.Index;
+import io.blipdb.sql.catalog.MigrationFailure;
+import io.blipdb.sql.catalog.SchemaChange;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.TableDefinition;
+import io.blipdb.sql.ddl.edit.CatalogEditor;
+import io.blipdb.sql.ddl.edit.CatalogTransactions;
+import io.blipdb.sql.ddl.table.CollationVersions;
+import io.blipdb.sql.type.CollationVersion;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts the schema changes that take tables from {@link CollationVersion#VERSION_1} to version 2, one group of
+ * {@linkplain CollationVersions#listGroups linked tables} at a time. A table's comparisons and keys switch together
+ * when its change is published. If version 2 would make two rows duplicates, separate a row from its parent or fail a
+ * check, the change is cancelled like any other, so the group stays whole at version 1.
+ */
+final class CollationMigration {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CollationMigration.class);
+    static final Duration RETRY_INTERVAL = Duration.ofHours(6);
+
+    private final CatalogTransactions transactions;
+    private final Clock clock;
+
+    CollationMigration(CatalogTransactions transactions, Clock clock) {
+        this.transactions = transactions;
+        this.clock = clock;
+    }
+
+    /** Migrates groups until one needs its rows visited, and returns the group id of its pending changes. */
+    OptionalInt startNextGroup() {
+        if (!transactions.manager().hasReachedVersion3()
+                || listDueGroups(transactions.cache().getLocalCatalog()).isEmpty()) {
+            return OptionalInt.empty();
+        }
+        OptionalInt groupId = transactions.executeEdit(editor -> {
+            for (List<Table> group : listDueGroups(editor.getOriginalCatalog())) {
+                OptionalInt startedId = startGroup(editor, group);
+                if (startedId.isPresent()) {
+                    return startedId;
+                }
+            }
+            return OptionalInt.empty();
+        });
+        groupId.ifPresent(id -> LOGGER.info("Schema change {} rebuilds keys for collation version 2", id));
+        return groupId;
+    }
+
+    /** Waiting for all other changes bounds the load, and the disk space of the new keyspaces. */
+    private List<List<Table>> listDueGroups(Catalog catalog) {
+        return catalog.getChangingTables().isEmpty()
+                ? CollationVersions.listGroups(catalog).stream()
+                        .filter(group -> group.stream().anyMatch(this::isDue))
+                        .toList()
+                : List.of();
+    }
+
+    private boolean isDue(Table table) {
+        MigrationFailure failure = table.getDefinition().migrationFailure();
+        return failure == null || clock.millis() - failure.epochMillis() >= RETRY_INTERVAL.toMillis();
+    }
+
+    private OptionalInt startGroup(CatalogEditor editor, List<Table> group) {
+        int groupId = editor.allocateId();
+        List<Table> changingTables = new ArrayList<>();
+        for (Table table : group) {
+            var change = new SchemaChange(
+                    editor.allocateId(),
+                    createTarget(table, editor),
+                    table.getQualifiedName(),
+                    ZoneOffset.UTC.getId(),
+                    clock.millis(),
+                    List.of(),
+                    false,
+                    groupId);
+            changingTables.add(
+                    new Table(table.getDefinition().withMigrationFailure(null).withPendingChange(change)));
+        }
+        boolean isComplete =
+                changingTables.stream().allMatch(table -> findFirstPhase(table, editor) == Progress.Phase.PUBLISH);
+        for (Table table : changingTables) {
+            SchemaChange change = requireNonNull(table.getPendingChange());
+            if (isComplete) {
+                editor.putTable(new Table(change.target()));
+            } else {
+                editor.putTable(table);
+                Progress.startPhase(findFirstPhase(table, editor), 0).writeTo(editor.getTransaction(), change.id());
+            }
+        }
+        return isComplete ? OptionalInt.empty() : OptionalInt.of(groupId);
+    }
+
+    private static Progress.Phase findFirstPhase(Table changingTable, CatalogEditor editor) {
+        return new ChangePlan(changingTable, editor.getOriginalCatalog()).skipEmptyPhases(Progress.Phase.BACKFILL);
+    }
+
+    /** Rows are copied only if their primary key or a generated value depends on the version. */
+    private static TableDefinition createTarget(Table table, CatalogEditor editor) {
+        boolean copiesRows = hasVersionedKeys(table, table.getPrimaryIndex())
+                || table.getColumns().stream().anyMatch(column -> CollationVersions.affectsValue(table, column));
+        List<Index> indexes = new ArrayList<>();
+        for (Index index : table.getIndexes()) {
+            indexes.add(
+                    copiesRows || hasVersionedKeys(table, index) ? index.withKeyspaceId(editor.allocateId()) : index);
+        }
+        return table.getDefinition().withCollationVersion(CollationVersion.VERSION_2, indexes);
+    }
+
+    /** The key of an ENUM or SET value is its number. */
+    private static boolean hasVersionedKeys(Table table, Index index) {
+        return index.getColumnPositions().stream()
+                .map(table.getColumns()::get)
+                .map(Column::type)
+                .anyMatch(type -> type.collation().isSuperseded() && !type.hasMembers());
+    }
+}
