@@ -1,5 +1,6 @@
 package io.blipdb.replication;
 
+
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -197,7 +198,12 @@ public interface Transaction extends AutoCloseable {
      * Ends the transaction. The future completes once the writes are durable on a quorum and certified, or fails with
      * a {@link TransactionException}. Without writes it is complete on return.
      */
-    CompletableFuture<@Nullable Void> commit();
+    default CompletableFuture<@Nullable Void> commit() {
+        return commit(null);
+    }
+
+    /** Commits only while the stream of {@code tag} is not fenced, and otherwise fails with OUTCOME_UNKNOWN. */
+    CompletableFuture<@Nullable Void> commit(@Nullable CommitTag tag);
 
     /** Rolls back, cancels a pending wait, and releases snapshot and locks. No effect after {@link #commit()}. */
     @Override

@@ -1,5 +1,11 @@
 package io.blipdb.replication.apply;
 
+import io.blipdb.replication.channel.ChannelRegistry;
+
+import io.blipdb.replication.channel.ChannelService;
+
+import io.blipdb.replication.channel.ChannelOperation;
+
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ticker;
@@ -67,7 +73,7 @@ public final class Applier {
     private final AtomicLong receiveQueueLength = new AtomicLong();
     private final List<LocalVerdict> localVerdicts = new ArrayList<>();
     private final WritesetDecoder decoder = new WritesetDecoder();
-    private Certifier certifier;
+    private volatile Certifier certifier;
     private DeliveryPosition position;
     private MutationBatch mutations;
     private SharedSnapshot snapshot;
@@ -108,6 +114,11 @@ public final class Applier {
     /** Thread-safe. */
     public List<Integer> getViewMemberIds() {
         return viewMemberIds;
+    }
+
+    /** Thread-safe. A full copy replaces the registry. */
+    public ChannelRegistry getChannels() {
+        return certifier.getChannels();
     }
 
     /** Thread-safe. The group's delivery window bounds the queue. */
@@ -213,6 +224,14 @@ public final class Applier {
             certifier.advanceTo(message.seqno(), mutations);
             writeMutations(listener);
             listener.onMarker(message);
+            return;
+        }
+        if (ChannelOperation.isOperation(message.payload())) {
+            certifier.getChannels().applyOperation(ChannelOperation.decode(message.payload()));
+            certifier.advanceTo(message.seqno(), mutations);
+            if (message.context() instanceof ChannelService.Request request) {
+                request.applied().complete(certifier.getChannels());
+            }
             return;
         }
         Writeset writeset = writesets.next();

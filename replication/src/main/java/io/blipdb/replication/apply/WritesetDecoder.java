@@ -35,7 +35,7 @@ final class WritesetDecoder {
         }
         List<Writeset> writesets = new ArrayList<>(payloads.size());
         for (byte[] payload : payloads) {
-            if (!Writeset.isMarker(payload)) {
+            if (Writeset.isWriteset(payload)) {
                 writesets.add(Writeset.decode(payload));
             }
         }

@@ -1,5 +1,9 @@
 package io.blipdb.replication.certification;
 
+import io.blipdb.replication.channel.ChannelRegistry;
+
+import io.blipdb.replication.CommitTag;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.group.VersionRange;
@@ -23,6 +27,7 @@ public final class Certifier {
     private final DeltaEvaluator deltaEvaluator;
     private final ConflictWindow window;
     private int clusterVersion = VersionRange.SUPPORTED.newest();
+    private final ChannelRegistry channels = new ChannelRegistry();
     private long catalogVersion;
     private long runningHash;
 
@@ -37,9 +42,13 @@ public final class Certifier {
 
     /** Certifies {@code writeset} at {@code seqno} and, if it commits, appends its mutations to {@code batch}. */
     public Verdict certifyWriteset(long seqno, Writeset writeset, MutationBatch batch) {
-        Verdict verdict = checkAccesses(writeset);
+        CommitTag tag = writeset.tag();
+        Verdict verdict = tag == null || channels.admitsCommit(tag) ? checkAccesses(writeset) : Verdict.FENCED;
         if (verdict.outcome() == Verdict.Outcome.COMMITTED) {
             verdict = applyWriteset(seqno, writeset, batch);
+        }
+        if (tag != null && verdict.outcome() == Verdict.Outcome.COMMITTED) {
+            channels.recordCommit(tag);
         }
         mixIntoHash(writeset.transactionId() + verdict.outcome().ordinal());
         advanceTo(seqno, batch);
@@ -65,6 +74,8 @@ public final class Certifier {
 
     public void setClusterVersion(int clusterVersion) {
         this.clusterVersion = clusterVersion;
+    public ChannelRegistry getChannels() {
+        return channels;
     }
 
     public long getCatalogVersion() {
@@ -83,6 +94,9 @@ public final class Certifier {
     public void writeTo(BinaryWriter writer) {
         window.writeTo(writer);
         writer.writeVarint(catalogVersion).writeLong(runningHash);
+        if (clusterVersion >= VersionRange.VERSION_3) {
+            channels.writeTo(writer);
+        }
     }
 
     public static Certifier readFrom(BinaryReader reader, DeltaEvaluator deltaEvaluator, int clusterVersion) {
@@ -90,6 +104,9 @@ public final class Certifier {
         certifier.clusterVersion = clusterVersion;
         certifier.catalogVersion = reader.readVarint();
         certifier.runningHash = reader.readLong();
+        if (clusterVersion >= VersionRange.VERSION_3) {
+            certifier.channels.readFrom(reader);
+        }
         return certifier;
     }
 

@@ -1,5 +1,11 @@
 package io.blipdb.replication.certification;
 
+import org.jspecify.annotations.Nullable;
+
+import io.blipdb.replication.channel.ChannelOperation;
+
+import io.blipdb.replication.CommitTag;
+
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.storage.Mutation;
 import java.util.ArrayList;
@@ -10,16 +16,21 @@ import java.util.List;
  *
  * @param lastSeenSeqno the origin has validated all accesses against every writeset up to this seqno
  * @param transactionId identifies the transaction to its origin and to the lock server
+ * @param tag present if the session is routed
  */
 public record Writeset(
         long lastSeenSeqno,
         long transactionId,
+        @Nullable CommitTag tag,
         List<Access> accesses,
         List<Mutation> mutations,
         List<GuardedDelta> deltas) {
 
     /** Names the encoding and the certification rules. A release that changes either adds a version. */
     static final int FORMAT_VERSION = 1;
+
+    /** Set in the version byte if a {@link CommitTag} follows the header. It needs cluster version 3. */
+    static final int TAGGED_FLAG = 0x40;
 
     /** Returns a message that changes nothing, and marks a seqno at which all nodes compare their data. */
     public static byte[] createMarker() {
@@ -30,11 +41,17 @@ public record Writeset(
         return payload.length == 1 && payload[0] == 0;
     }
 
+    /** Returns whether {@code payload}, a message of the total order, is neither a marker nor a channel operation. */
+    public static boolean isWriteset(byte[] payload) {
+        return !isMarker(payload) && !ChannelOperation.isOperation(payload);
+    }
+
     public static Writeset decode(byte[] payload) {
         var reader = new BinaryReader(payload);
-        reader.requireVersion("writeset", FORMAT_VERSION);
+        int tagFlag = payload.length == 0 ? 0 : payload[0] & TAGGED_FLAG;
+        reader.requireVersion("writeset", FORMAT_VERSION | tagFlag);
         var writeset = new Writeset(
-                reader.readLong(), reader.readLong(), new ArrayList<>(16), new ArrayList<>(), new ArrayList<>());
+                reader.readLong(), reader.readLong(), tagFlag == 0 ? null : CommitTag.readFrom(reader), new ArrayList<>(16), new ArrayList<>(), new ArrayList<>());
         while (reader.hasRemaining()) {
             Access access = Access.readFrom(reader);
             writeset.accesses.add(access);

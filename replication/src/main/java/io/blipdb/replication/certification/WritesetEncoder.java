@@ -1,5 +1,9 @@
 package io.blipdb.replication.certification;
 
+import java.util.Arrays;
+
+import io.blipdb.replication.CommitTag;
+
 import io.blipdb.replication.codec.BinaryWriter;
 import io.blipdb.storage.Varints;
 import java.nio.ByteBuffer;
@@ -21,6 +25,17 @@ public final class WritesetEncoder {
     /** Sets the seqno in an encoded writeset, so that validation can be the last step before the broadcast. */
     public static void setLastSeenSeqno(byte[] payload, long lastSeenSeqno) {
         ByteBuffer.wrap(payload).putLong(LAST_SEEN_SEQNO_OFFSET, lastSeenSeqno);
+    }
+
+    /** Returns a copy of the encoded writeset {@code payload} that carries {@code tag}. */
+    public static byte[] addTag(byte[] payload, CommitTag tag) {
+        var header = new BinaryWriter(2 * HEADER_BYTES + tag.outcome().length).writeBytes(payload, HEADER_BYTES);
+        tag.writeTo(header);
+        int bodyBytes = payload.length - HEADER_BYTES;
+        byte[] tagged = Arrays.copyOf(header.getBackingArray(), header.getSizeBytes() + bodyBytes);
+        System.arraycopy(payload, HEADER_BYTES, tagged, header.getSizeBytes(), bodyBytes);
+        tagged[0] |= Writeset.TAGGED_FLAG;
+        return tagged;
     }
 
     public static int computeReadBytes(Access access) {

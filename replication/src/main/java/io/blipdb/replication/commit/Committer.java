@@ -1,5 +1,7 @@
 package io.blipdb.replication.commit;
 
+import io.blipdb.replication.CommitTag;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
@@ -64,9 +66,9 @@ public final class Committer {
 
     /** Starts a commit, and takes over the caller's reference to {@code snapshot}. */
     public CompletableFuture<@Nullable Void> submitCommit(
-            CommitRequest request, SharedSnapshot snapshot, Executor executor) {
+            CommitRequest request, @Nullable CommitTag tag, SharedSnapshot snapshot, Executor executor) {
         var waiter = new Waiter(executor);
-        var commit = new PendingCommit(request, snapshot, waiter, ticker.read());
+        var commit = new PendingCommit(request, tag, snapshot, waiter, ticker.read());
         if (request.isLarge()) {
             submitOnWorker(commit);
         } else {
@@ -93,6 +95,8 @@ public final class Committer {
                 commit.finish(0, validator.reportConflict(access, Counter.CERTIFICATION_FAILURES), completions);
             }
             case TOO_OLD -> resubmitCommit(commit, completions);
+            // Another node may be committing the same transaction, so it must be neither repeated nor reported as failed.
+            case FENCED -> commit.finish(0, new TransactionException(Reason.OUTCOME_UNKNOWN, "The router has moved the session to another node"), completions);
         }
     }
 

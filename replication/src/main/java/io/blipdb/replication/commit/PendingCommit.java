@@ -1,5 +1,9 @@
 package io.blipdb.replication.commit;
 
+import io.blipdb.replication.certification.WritesetEncoder;
+
+import io.blipdb.replication.CommitTag;
+
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.snapshot.CompletionBatch;
@@ -10,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A commit from its request to its outcome, and the context of its broadcasts. One thread at a time owns it. */
 public final class PendingCommit {
     private final CommitRequest request;
+    private final @Nullable CommitTag tag;
     private final Waiter waiter;
     private final long startNanos;
 
@@ -19,8 +24,9 @@ public final class PendingCommit {
     private CommitRequest.@Nullable Encoded encoded;
     private long rejectedBytes;
 
-    PendingCommit(CommitRequest request, SharedSnapshot snapshot, Waiter waiter, long startNanos) {
+    PendingCommit(CommitRequest request, @Nullable CommitTag tag, SharedSnapshot snapshot, Waiter waiter, long startNanos) {
         this.request = request;
+        this.tag = tag;
         this.snapshot = snapshot;
         this.waiter = waiter;
         this.startNanos = startNanos;
@@ -41,9 +47,16 @@ public final class PendingCommit {
     /** Returns a payload that the group has not seen, so that its header may be changed. */
     CommitRequest.Encoded prepareWriteset() {
         encoded = encoded == null
-                ? request.encodeWriteset()
+                ? encodeWriteset()
                 : new CommitRequest.Encoded(encoded.payload().clone(), encoded.accesses());
         return encoded;
+    }
+
+    private CommitRequest.Encoded encodeWriteset() {
+        CommitRequest.Encoded untagged = request.encodeWriteset();
+        return tag == null
+                ? untagged
+                : new CommitRequest.Encoded(WritesetEncoder.addTag(untagged.payload(), tag), untagged.accesses());
     }
 
     /** Counts a TOO_OLD verdict, and returns the total size of the broadcasts that have received one. */

@@ -1,5 +1,7 @@
 package io.blipdb.replication.node;
 
+import io.blipdb.replication.channel.ChannelService;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -66,6 +68,10 @@ public final class Replica implements AutoCloseable {
 
     public TransactionManager getTransactionManager() {
         return core.getTransactionManager();
+    }
+
+    public ChannelService getChannels() {
+        return core.getChannels();
     }
 
     /** Returns the microseconds from request to verdict of the local commits since the last call. */

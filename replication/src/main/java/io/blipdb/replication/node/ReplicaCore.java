@@ -1,5 +1,7 @@
 package io.blipdb.replication.node;
 
+import io.blipdb.replication.channel.ChannelService;
+
 import com.google.common.base.Ticker;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Channel;
@@ -60,6 +62,7 @@ public final class ReplicaCore {
     private final TransactionServices services;
     private final ReplicaVerifier verifier;
     private final StateTransfer transfer;
+    private final ChannelService channels;
     private final TransactionManager transactionManager;
     private final CoalescedTask applyTask;
     private final List<CoalescedTask> tickTasks;
@@ -101,6 +104,7 @@ public final class ReplicaCore {
                 uniqueIds,
                 guard::reportFailure);
         verifier = new ReplicaVerifier(group, appliedState, workers, ticker);
+        channels = new ChannelService(group, applier::getChannels, services.barrier()::awaitBarrier, () -> group.getStatus().clusterVersion(), ticker);
         transfer = new StateTransfer(new TransferContext(
                 group,
                 store,
@@ -134,11 +138,16 @@ public final class ReplicaCore {
         return transactionManager;
     }
 
+    public ChannelService getChannels() {
+        return channels;
+    }
+
     /** Must be called on the control executor. After a stop it still fails the requests that wait. */
     public void onTick() {
         try {
             services.locks().onTick();
             services.committer().retryDeferredCommits();
+            channels.onTick(appliedState.isPrimary());
             if (!appliedState.isPrimary()) {
                 services.committer().abandonBroadcastCommits();
             }
@@ -210,6 +219,8 @@ public final class ReplicaCore {
         public void onBroadcastFailed(Object context, BroadcastFailure failure) {
             if (context instanceof ReplicaVerifier.Request request) {
                 request.report().completeExceptionally(AppliedState.createNotPrimaryException());
+            } else if (context instanceof ChannelService.Request request) {
+                request.applied().completeExceptionally(AppliedState.createNotPrimaryException());
             } else {
                 services.committer().onBroadcastFailed((PendingCommit) context, failure);
             }

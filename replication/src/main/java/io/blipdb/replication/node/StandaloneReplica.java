@@ -1,5 +1,7 @@
 package io.blipdb.replication.node;
 
+import io.blipdb.replication.channel.ChannelService;
+
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.storage.Store;
@@ -35,6 +37,10 @@ public final class StandaloneReplica implements AutoCloseable {
 
     public TransactionManager getTransactionManager() {
         return replica.getTransactionManager();
+    }
+
+    public ChannelService getChannels() {
+        return replica.getChannels();
     }
 
     @Override

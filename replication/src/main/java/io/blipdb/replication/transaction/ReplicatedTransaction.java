@@ -1,5 +1,7 @@
 package io.blipdb.replication.transaction;
 
+import io.blipdb.replication.CommitTag;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -312,7 +314,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     }
 
     @Override
-    public CompletableFuture<@Nullable Void> commit() {
+    public CompletableFuture<@Nullable Void> commit(@Nullable CommitTag tag) {
         checkState(!ended, "The transaction has ended");
         boolean hasWrites = hasWrites();
         if (!hasWrites || !services.appliedState().isPrimary()) {
@@ -322,7 +324,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         checkState(!localRead && !singleQuery, "A read-only transaction has writes");
         ended = true;
         endLastStatement();
-        return services.committer().submitCommit(this, requireNonNull(snapshot.detach()), executor);
+        return services.committer().submitCommit(this, tag, requireNonNull(snapshot.detach()), executor);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.blipdb.sql.session.temporary;
 
+import io.blipdb.replication.CommitTag;
+
 import com.google.common.primitives.Ints;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.IsolationLevel;
@@ -202,9 +204,9 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
-    public CompletableFuture<@Nullable Void> commit() {
+    public CompletableFuture<@Nullable Void> commit(@Nullable CommitTag tag) {
         store.prepareCommit();
-        return replicated.commit().whenComplete((_, failure) -> store.finishCommit(failure == null));
+        return replicated.commit(tag).whenComplete((_, failure) -> store.finishCommit(failure == null));
     }
 
     @Override

@@ -1,0 +1,144 @@
+package io.blipdb.replication.channel;
+
+import com.google.common.collect.ImmutableMap;
+import io.blipdb.replication.CommitTag;
+import io.blipdb.replication.channel.ChannelOperation.Advertise;
+import io.blipdb.replication.channel.ChannelOperation.Expire;
+import io.blipdb.replication.channel.ChannelOperation.Fence;
+import io.blipdb.replication.channel.ChannelOperation.Open;
+import io.blipdb.replication.codec.BinaryReader;
+import io.blipdb.replication.codec.BinaryWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The open channels of all routers, each with its fence and the latest commit of each of its streams. It is part of the
+ * certification state: it depends on the log alone, and travels with flushes, full copies and backups. Only the apply
+ * thread changes it.
+ */
+public final class ChannelRegistry {
+    private static final class Channel {
+        private final Map<Integer, byte[]> outcomeByStreamId = new HashMap<>();
+        private volatile Fence fence;
+
+        Channel(Fence fence) {
+            this.fence = fence;
+        }
+    }
+
+    private final Map<Long, Channel> channels = new ConcurrentHashMap<>();
+    private final Map<Integer, Advertise> addressByMemberId = new ConcurrentHashMap<>();
+    private volatile byte[] signingKey = {};
+
+    /** Returns whether the stream of {@code tag} may commit. A channel that is not open admits nothing. */
+    public boolean admitsCommit(CommitTag tag) {
+        Channel channel = channels.get(tag.channelId());
+        return channel != null && !channel.fence.isFenced(tag.streamId());
+    }
+
+    /** A stream has one request at a time, and each outcome includes the earlier commits of its request. */
+    public void recordCommit(CommitTag tag) {
+        Channel channel = channels.get(tag.channelId());
+        if (channel != null) {
+            channel.outcomeByStreamId.put(tag.streamId(), tag.outcome());
+        }
+    }
+
+    public void applyOperation(ChannelOperation operation) {
+        switch (operation) {
+            case Open(long channelId, byte[] candidateKey) -> {
+                channels.putIfAbsent(channelId, new Channel(new Fence(channelId, 0, 0, Set.of(), Set.of())));
+                if (signingKey.length == 0) {
+                    signingKey = candidateKey;
+                }
+            }
+            case Fence fence -> applyFence(fence);
+            case Expire(long channelId, long fenceNumber) ->
+                channels.computeIfPresent(
+                        channelId, (_, channel) -> channel.fence.number() == fenceNumber ? null : channel);
+            case Advertise address -> addressByMemberId.put(address.memberId(), address);
+        }
+    }
+
+    /**
+     * Returns the latest outcome of each stream that {@code fence} awaits and that has committed anything, or nothing if
+     * the channel is not open, in which case the outcomes are unknown. Call it after {@code fence} is applied.
+     */
+    public Optional<Map<Integer, byte[]>> findOutcomes(Fence fence) {
+        return Optional.ofNullable(channels.get(fence.channelId()))
+                .map(channel -> fence.awaitedStreamIds().stream()
+                        .filter(channel.outcomeByStreamId::containsKey)
+                        .collect(ImmutableMap.toImmutableMap(id -> id, channel.outcomeByStreamId::get)));
+    }
+
+    /** Returns null if the channel is not open. Thread-safe. */
+    public @Nullable Fence findFence(long channelId) {
+        Channel channel = channels.get(channelId);
+        return channel == null ? null : channel.fence;
+    }
+
+    /** Returns the latest fence of each open channel. Thread-safe. */
+    public List<Fence> listFences() {
+        return channels.values().stream().map(channel -> channel.fence).toList();
+    }
+
+    /** Thread-safe. */
+    public @Nullable Advertise findAddress(int memberId) {
+        return addressByMemberId.get(memberId);
+    }
+
+    /** Returns an empty array until the first channel is opened. Thread-safe. */
+    public byte[] getSigningKey() {
+        return signingKey;
+    }
+
+    /** Writes nothing for a cluster that never had a router, whose state therefore keeps the released format. */
+    public void writeTo(BinaryWriter writer) {
+        if (signingKey.length == 0) {
+            return;
+        }
+        writer.writeArray(signingKey);
+        writer.writeList(addressByMemberId.values(), address -> address.writeTo(writer));
+        writer.writeList(channels.values(), channel -> {
+            channel.fence.writeTo(writer);
+            writer.writeList(
+                    channel.outcomeByStreamId.entrySet(),
+                    entry -> writer.writeVarint(entry.getKey()).writeArray(entry.getValue()));
+        });
+    }
+
+    /** Fills an empty registry from the rest of {@code reader}. */
+    public void readFrom(BinaryReader reader) {
+        if (!reader.hasRemaining()) {
+            return;
+        }
+        signingKey = reader.readArray();
+        reader.readList(() -> Advertise.readFrom(reader)).forEach(this::applyOperation);
+        for (int channelCount = reader.readLength(); channelCount > 0; channelCount--) {
+            var channel = new Channel(Fence.readFrom(reader));
+            for (int outcomeCount = reader.readLength(); outcomeCount > 0; outcomeCount--) {
+                channel.outcomeByStreamId.put(reader.readVarintAsInt(), reader.readArray());
+            }
+            channels.put(channel.fence.channelId(), channel);
+        }
+    }
+
+    private void applyFence(Fence fence) {
+        Channel channel = channels.get(fence.channelId());
+        if (channel == null || fence.number() <= channel.fence.number()) {
+            return;
+        }
+        channel.fence = fence;
+        channel.outcomeByStreamId
+                .keySet()
+                .removeIf(id -> fence.isFenced(id) && !fence.awaitedStreamIds().contains(id));
+        if (fence.closesChannel()) {
+            channels.remove(fence.channelId());
+        }
+    }
+}
