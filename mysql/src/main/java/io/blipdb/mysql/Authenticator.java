@@ -1,7 +1,5 @@
 package io.blipdb.mysql;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Strings;
 import io.blipdb.mysql.authentication.Challenge;
 import io.blipdb.mysql.authentication.LoginRequest;
@@ -13,7 +11,6 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.Login;
 import io.blipdb.sql.session.PasswordProof;
 import io.blipdb.sql.type.Collation;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /**
@@ -27,7 +24,6 @@ final class Authenticator {
     private final Connection connection;
     private final ConnectionOutput output;
     private final MySqlServerOptions options;
-    private final Executor handshakeExecutor;
     private final Challenge challenge = new Challenge();
     private Runnable onAuthenticated = () -> {};
     private Collation collation = Collation.DEFAULT;
@@ -39,7 +35,6 @@ final class Authenticator {
         this.connection = connection;
         this.output = output;
         options = resources.options();
-        handshakeExecutor = resources.handshakeExecutor();
     }
 
     boolean isAuthenticated() {
@@ -77,7 +72,7 @@ final class Authenticator {
         if (capabilities.contains(Capabilities.SSL) && !isEncrypted) {
             isEncrypted = true;
             connection.expectPayload(this::readHandshakeResponse);
-            connection.startTls(requireNonNull(options.tlsContext()), handshakeExecutor);
+            connection.startTls();
         } else if (options.requireTls() && !isEncrypted) {
             throw new SqlException(ErrorCode.SECURE_TRANSPORT_REQUIRED);
         } else {

@@ -8,17 +8,9 @@ import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
-import java.io.IOException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,16 +20,16 @@ import org.slf4j.LoggerFactory;
  * The input side and life cycle of one client connection. It passes on one payload at a time: pipelined requests stay
  * in a bounded buffer until the current response is complete and the client has read enough of it.
  */
-final class Connection extends ChannelInboundHandlerAdapter implements LoginQueue.PendingLogin {
+final class Connection implements LoginQueue.PendingLogin {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_PIPELINED_BYTES = 64 * 1024;
     private static final int MAX_LOGIN_PAYLOAD_BYTES = 64 * 1024;
-    private static final int LINGER_SECONDS = 2;
 
     /** Later requests of a transaction queue too, or sessions that never commit would starve the others. */
     private static final int MAX_PRIORITY_REQUEST_COUNT = 64;
 
-    private final SocketChannel channel;
+    private final Transport transport;
+    private final LoopConnections loop;
     private final RequestQueue requestQueue;
     private final InputBudget inputBudget;
     private final PacketAssembler assembler;
@@ -48,6 +40,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements LoginQueu
     private final ConnectionTimeouts timeouts;
     private final Consumer<byte[]> commandHandler;
 
+    private @Nullable LocalFileReceiver fileReceiver;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     /** Receives the next payload; null while a request is in progress. */
     private @Nullable Consumer<byte[]> payloadHandler;
@@ -55,20 +48,22 @@ final class Connection extends ChannelInboundHandlerAdapter implements LoginQueu
     private long transactionRequestCount;
     private boolean isIdle;
     private boolean isProcessingInput;
-    private boolean isDraining;
     private boolean isClosing;
+    private boolean isClosed;
 
-    Connection(SocketChannel channel, ServerResources resources, RequestQueue requestQueue) {
-        this.requestQueue = requestQueue;
-        this.channel = channel;
+    Connection(Transport transport, LoopConnections loop) {
+        this.transport = transport;
+        this.loop = loop;
+        ServerResources resources = loop.getResources();
+        requestQueue = loop.getRequestQueue();
         inputBudget = new InputBudget(resources.availableInputBytes());
         assembler = new PacketAssembler(inputBudget);
-        output = new ConnectionOutput(this, channel, resources.engine());
+        output = new ConnectionOutput(this, transport, resources.engine());
         session = output.getSession();
         authenticator = new Authenticator(this, output, resources);
         dispatcher = new CommandDispatcher(
                 output, authenticator, resources.engine(), new StatementHandles(resources.availableInputBytes()));
-        timeouts = new ConnectionTimeouts(this, channel, session);
+        timeouts = new ConnectionTimeouts(this, transport, session);
         commandHandler = this::admitCommand;
     }
 
@@ -87,14 +82,23 @@ final class Connection extends ChannelInboundHandlerAdapter implements LoginQueu
     /** Ends the current request. */
     void expectCommand() {
         inputBudget.releaseAll();
+        fileReceiver = null;
         isIdle = true;
         closeIfDrained();
         expectPayload(commandHandler);
     }
 
-    void startDraining() {
-        isDraining = true;
-        closeIfDrained();
+    /** Receives the file of LOAD DATA LOCAL. */
+    CompletableFuture<List<byte[]>> receiveFile() {
+        fileReceiver = new LocalFileReceiver(this);
+        return fileReceiver.receiveFile();
+    }
+
+    void closeIfDrained() {
+        if (loop.isDraining() && isIdle && !session.getState().getTransaction().isOpen()) {
+            isClosing = true;
+            transport.closeForShutdown();
+        }
     }
 
     /** Must be called once a second. */
@@ -121,71 +125,61 @@ final class Connection extends ChannelInboundHandlerAdapter implements LoginQueu
     }
 
     /** Encrypts the connection from here on. Input that has already arrived is the start of the TLS handshake. */
-    void startTls(SslContext context, Executor handshakeExecutor) {
+    void startTls() {
         ByteBuf encryptedInput = input;
         input = Unpooled.EMPTY_BUFFER;
-        SslHandler handler = context.newHandler(channel.alloc(), handshakeExecutor);
-        handler.setHandshakeTimeoutMillis(0); // connect_timeout applies instead.
-        output.startTls(handler);
-        channel.pipeline().addFirst(handler).fireChannelRead(encryptedInput);
+        transport.startTls(encryptedInput);
     }
 
-    /**
-     * Sends {@code error} and closes the connection. Input is discarded for a while first: closing a socket with unread
-     * input resets it, and the client would never see the error.
-     */
+    /** Sends {@code error} and closes the connection. */
     void closeWithError(SqlException error) {
         isClosing = true;
-        channel.config().setAutoRead(true);
         output.getResponses().writeError(error);
-        output.writeToChannel().addListener(_ -> channel.shutdownOutput());
-        channel.eventLoop().schedule(output::disconnect, LINGER_SECONDS, TimeUnit.SECONDS);
+        transport.closeAfter(output.getPackets());
         session.close();
     }
 
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-        ByteBuf bytes = (ByteBuf) message;
+    void closeAfterInternalError(Throwable cause) {
+        LOG.error("Closing connection {} after an internal error", session.getId(), cause);
+        transport.close();
+    }
+
+    /** Takes over the caller's reference to {@code bytes}. */
+    void receiveInput(ByteBuf bytes) {
         if (isClosing) {
             bytes.release();
             return;
         }
-        input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, bytes);
+        input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(bytes.alloc(), input, bytes);
         processInput();
     }
 
-    /** Unlike {@link #channelRead}, this also reports the progress of a TLS handshake. */
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
+    void recordInputActivity() {
         if (isWaitingForInput()) {
             timeouts.recordActivity();
         }
     }
 
-    @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
+    void onWritabilityChanged() {
         timeouts.recordActivity();
         processInput();
     }
 
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
+    /** Releases everything that the connection holds. Further calls have no effect. */
+    void onClosed() {
+        if (isClosed) {
+            return;
+        }
+        isClosed = true;
         isClosing = true;
+        if (fileReceiver != null) {
+            fileReceiver.abort();
+        }
         releaseInput();
         inputBudget.releaseAll();
-
         dispatcher.closeStatements();
         session.close();
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (cause instanceof IOException || cause instanceof DecoderException) {
-            LOG.debug("Connection {} failed: {}", session.getId(), cause.toString());
-        } else {
-            LOG.error("Closing connection {} after an internal error", session.getId(), cause);
-        }
-        channel.close();
+        loop.removeConnection(this);
     }
 
     private void processInput() {
@@ -195,7 +189,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements LoginQueu
         }
         isProcessingInput = true;
         try {
-            while (payloadHandler != null && input.isReadable() && !isClosing && channel.isWritable()) {
+            while (payloadHandler != null && input.isReadable() && !isClosing && transport.isWritable()) {
                 readPayload(payloadHandler);
             }
         } catch (SqlException error) {
@@ -207,10 +201,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements LoginQueu
         if (!input.isReadable() || isClosing) {
             releaseInput();
         }
-        boolean hasBufferSpace = input.readableBytes() < MAX_PIPELINED_BYTES;
-        if (channel.config().isAutoRead() != hasBufferSpace) {
-            channel.config().setAutoRead(hasBufferSpace);
-        }
+        transport.setReading(input.readableBytes() < MAX_PIPELINED_BYTES);
     }
 
     private void readPayload(Consumer<byte[]> handler) {
@@ -243,19 +234,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements LoginQueu
                 dispatcher.dispatchCommand(payload);
             }
         } catch (RuntimeException | Error failure) {
-            channel.pipeline().fireExceptionCaught(failure);
+            closeAfterInternalError(failure);
         }
     }
 
     private void releaseInput() {
         input.release();
         input = Unpooled.EMPTY_BUFFER;
-    }
-
-    private void closeIfDrained() {
-        if (isDraining && isIdle && !session.getState().getTransaction().isOpen()) {
-            isClosing = true;
-            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-        }
     }
 }

@@ -10,12 +10,7 @@ import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.UpdateResult;
 import io.blipdb.sql.session.plan.ResultDescription;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.ssl.SslHandler;
-import java.io.IOException;
+import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,24 +23,19 @@ final class ConnectionOutput implements Client {
     private static final int MAX_BUFFERED_BYTES = 128 * 1024;
 
     private final Connection connection;
-    private final SocketChannel channel;
-    private final InetSocketAddress address;
+    private final Transport transport;
+    private final EventLoop eventLoop;
     private final PacketWriter packets = new PacketWriter();
     private final Session session;
     private final ResponseWriter responses;
-    private @Nullable DirectSocketWriter directWriter;
-
-    /** The latest write through the pipeline, which a direct write must not overtake. */
-    private @Nullable ChannelFuture queuedWrite;
 
     /** Whether rows of the current request were sent, or one of its statements has succeeded. */
     private volatile boolean hasPartialResponse;
 
-    ConnectionOutput(Connection connection, SocketChannel channel, SqlEngine engine) {
+    ConnectionOutput(Connection connection, Transport transport, SqlEngine engine) {
         this.connection = connection;
-        this.channel = channel;
-        address = channel.remoteAddress();
-        directWriter = DirectSocketWriter.forChannel(channel);
+        this.transport = transport;
+        eventLoop = transport.getEventLoop();
         session = engine.openSession(this);
         responses = new ResponseWriter(packets, session);
     }
@@ -64,21 +54,21 @@ final class ConnectionOutput implements Client {
 
     @Override
     public ScheduledExecutorService getEventLoop() {
-        return channel.eventLoop();
+        return eventLoop;
     }
 
     @Override
     public void runOnEventLoop(Runnable task) {
-        if (channel.eventLoop().inEventLoop()) {
+        if (eventLoop.inEventLoop()) {
             task.run();
         } else {
-            channel.eventLoop().execute(task);
+            eventLoop.execute(task);
         }
     }
 
     @Override
     public InetSocketAddress getAddress() {
-        return address;
+        return transport.getAddress();
     }
 
     @Override
@@ -99,9 +89,7 @@ final class ConnectionOutput implements Client {
     @Override
     public CompletableFuture<?> flushOutput() {
         hasPartialResponse = true;
-        CompletableFuture<Boolean> written = new CompletableFuture<>();
-        // A failed write closes the channel, which in turn interrupts the statement.
-        writeToChannel().addListener(result -> written.complete(result.isSuccess()));
+        CompletableFuture<?> written = transport.flushPackets(packets);
         responses.markDiscardOffset();
         return written;
     }
@@ -137,7 +125,7 @@ final class ConnectionOutput implements Client {
         }
         responses.writeLocalFileRequest(fileName);
         sendPackets();
-        return new LocalFileReceiver(connection).receiveFile(channel);
+        return connection.receiveFile();
     }
 
     @Override
@@ -148,14 +136,14 @@ final class ConnectionOutput implements Client {
             ResponseWriter errorWriter = new ResponseWriter(errorPacket, session);
             errorWriter.setCapabilities(responses.getCapabilities());
             errorWriter.writeError(error);
-            channel.writeAndFlush(Unpooled.wrappedBuffer(errorPacket.toByteArray()));
+            transport.sendPackets(errorPacket);
         }
-        channel.close();
+        transport.close();
     }
 
     @Override
     public void disconnect() {
-        channel.close();
+        transport.close();
     }
 
     void finishWithOk() {
@@ -167,7 +155,7 @@ final class ConnectionOutput implements Client {
         if (hasPartialResponse) {
             hasPartialResponse = false;
         }
-        sendPackets();
+        transport.finishRequest(packets);
         packets.releaseBuffer();
         connection.expectCommand();
     }
@@ -180,35 +168,7 @@ final class ConnectionOutput implements Client {
         }
     }
 
-    /** Sends output through the pipeline until the handshake of {@code handler} has succeeded. */
-    void startTls(SslHandler handler) {
-        directWriter = null;
-        handler.handshakeFuture().addListener(handshake -> {
-            if (handshake.isSuccess()) {
-                // The handler may still hold records that it has created but not yet written.
-                channel.eventLoop().execute(() -> directWriter = DirectSocketWriter.forChannel(channel));
-            }
-        });
-    }
-
     void sendPackets() {
-        if (directWriter != null && packets.getSizeBytes() > 0 && (queuedWrite == null || queuedWrite.isSuccess())) {
-            queuedWrite = null;
-            try {
-                directWriter.writeAvailable(packets);
-            } catch (IOException failure) {
-                channel.pipeline().fireExceptionCaught(failure);
-            }
-        }
-        if (packets.getSizeBytes() > 0) {
-            writeToChannel();
-        }
-    }
-
-    ChannelFuture writeToChannel() {
-        ByteBuf bytes = channel.alloc().ioBuffer(packets.getSizeBytes());
-        packets.drainTo(bytes);
-        queuedWrite = channel.writeAndFlush(bytes);
-        return queuedWrite;
+        transport.sendPackets(packets);
     }
 }

@@ -2,7 +2,6 @@ package io.blipdb.mysql;
 
 import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.variable.SystemVariable;
-import io.netty.channel.Channel;
 
 /**
  * Closes a connection whose client does not log in, stays idle or stops reading. A request only resets a counter: one
@@ -13,15 +12,15 @@ final class ConnectionTimeouts {
     private static final int MAX_LOGIN_STEP_COUNT = 5;
 
     private final Connection connection;
-    private final Channel channel;
+    private final Transport transport;
     private final Session session;
 
     private long unauthenticatedSeconds;
     private long inactiveSeconds;
 
-    ConnectionTimeouts(Connection connection, Channel channel, Session session) {
+    ConnectionTimeouts(Connection connection, Transport transport, Session session) {
         this.connection = connection;
-        this.channel = channel;
+        this.transport = transport;
         this.session = session;
     }
 
@@ -33,12 +32,12 @@ final class ConnectionTimeouts {
         inactiveSeconds++;
         unauthenticatedSeconds = connection.isAuthenticated() ? 0 : unauthenticatedSeconds + 1;
         if (isTimedOut()) {
-            channel.close();
+            transport.close();
         }
     }
 
     private boolean isTimedOut() {
-        if (!channel.isWritable()) {
+        if (!transport.isWritable()) {
             return inactiveSeconds > session.getVariables().getInteger(SystemVariable.NET_WRITE_TIMEOUT);
         }
         if (!connection.isWaitingForInput()) {

@@ -2,8 +2,6 @@ package io.blipdb.mysql;
 
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,13 +20,13 @@ final class LocalFileReceiver {
     }
 
     /** The connection's {@link InputBudget} bounds the size of the file. */
-    CompletableFuture<List<byte[]>> receiveFile(Channel channel) {
-        ChannelFutureListener closeListener =
-                _ -> contents.completeExceptionally(new SqlException(ErrorCode.QUERY_INTERRUPTED));
-        channel.closeFuture().addListener(closeListener);
-        contents.thenRun(() -> channel.closeFuture().removeListener(closeListener));
+    CompletableFuture<List<byte[]>> receiveFile() {
         connection.expectPayload(this::addChunk);
         return contents;
+    }
+
+    void abort() {
+        contents.completeExceptionally(new SqlException(ErrorCode.QUERY_INTERRUPTED));
     }
 
     private void addChunk(byte[] chunk) {

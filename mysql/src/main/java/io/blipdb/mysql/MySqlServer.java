@@ -2,8 +2,6 @@ package io.blipdb.mysql;
 
 import static java.util.Objects.requireNonNull;
 
-import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.netty.bootstrap.ServerBootstrap;
@@ -32,10 +30,8 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Accepts MySQL client connections and gives each a session of a {@link SqlEngine}. */
 public final class MySqlServer implements AutoCloseable {
@@ -45,10 +41,7 @@ public final class MySqlServer implements AutoCloseable {
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
-    private final AtomicInteger connectionCount = new AtomicInteger();
-    private final Map<EventExecutor, Set<Connection>> connectionsByEventLoop = new HashMap<>();
-    private final Map<EventExecutor, LoginQueue> loginQueueByEventLoop = new HashMap<>();
-    private final Map<EventExecutor, RequestQueue> requestQueueByEventLoop = new HashMap<>();
+    private final Map<EventExecutor, LoopConnections> connectionsByEventLoop = new HashMap<>();
     private final ServerResources resources;
     private final EventLoopGroup eventLoops;
     private final Channel listener;
@@ -63,9 +56,8 @@ public final class MySqlServer implements AutoCloseable {
                 Epoll.isAvailable()
                         ? EpollIoHandler.newFactory(0, () -> MySqlServer::selectEvents)
                         : NioIoHandler.newFactory());
-        eventLoops.forEach(this::scheduleTimeoutChecks);
-        eventLoops.forEach(eventLoop -> loginQueueByEventLoop.put(eventLoop, new LoginQueue(eventLoop)));
-        eventLoops.forEach(this::createRequestQueue);
+        eventLoops.forEach(
+                eventLoop -> connectionsByEventLoop.put(eventLoop, new LoopConnections(eventLoop, resources)));
         ChannelFuture binding = createBootstrap().bind(options.address()).awaitUninterruptibly();
         if (!binding.isSuccess()) {
             stopThreads();
@@ -92,9 +84,13 @@ public final class MySqlServer implements AutoCloseable {
      */
     public void drain(Duration timeout) {
         listener.close().awaitUninterruptibly();
-        connectionsByEventLoop.forEach(
-                (eventLoop, connections) -> eventLoop.execute(() -> connections.forEach(Connection::startDraining)));
-        channels.newCloseFuture().awaitUninterruptibly(timeout.toMillis());
+        connectionsByEventLoop.forEach((eventLoop, connections) -> eventLoop.execute(connections::startDraining));
+        CompletableFuture.allOf(connectionsByEventLoop.values().stream()
+                        .map(LoopConnections::getDrained)
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> true)
+                .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     /** Closes all connections at once, which rolls back their open transactions. */
@@ -133,38 +129,11 @@ public final class MySqlServer implements AutoCloseable {
     }
 
     private void acceptConnection(SocketChannel channel) {
-        boolean isAdmitted =
-                connectionCount.incrementAndGet() <= resources.options().maxConnections();
-        Connection connection =
-                new Connection(channel, resources, requireNonNull(requestQueueByEventLoop.get(channel.eventLoop())));
-        Set<Connection> connections = requireNonNull(connectionsByEventLoop.get(channel.eventLoop()));
-        LoginQueue loginQueue = requireNonNull(loginQueueByEventLoop.get(channel.eventLoop()));
-        connections.add(connection);
+        LoopConnections connections = requireNonNull(connectionsByEventLoop.get(channel.eventLoop()));
+        SocketTransport transport = new SocketTransport(channel, connections);
         channels.add(channel);
-        channel.closeFuture().addListener(_ -> {
-            connections.remove(connection);
-            loginQueue.removeLogin(connection);
-            connectionCount.decrementAndGet();
-        });
-        channel.pipeline().addLast(connection);
-        if (isAdmitted) {
-            loginQueue.addLogin(connection);
-        } else {
-            connection.closeWithError(new SqlException(ErrorCode.CON_COUNT_ERROR));
-        }
-    }
-
-    /** Unlike a submitted task, a task that another task schedules does not run before the next poll. */
-    private void createRequestQueue(EventExecutor eventLoop) {
-        requestQueueByEventLoop.put(
-                eventLoop, new RequestQueue(task -> eventLoop.schedule(task, 0, TimeUnit.NANOSECONDS)));
-    }
-
-    /** With a fixed delay, the time for which the process itself is paused does not count against its clients. */
-    private void scheduleTimeoutChecks(EventExecutor eventLoop) {
-        Set<Connection> connections = ConcurrentHashMap.newKeySet();
-        connectionsByEventLoop.put(eventLoop, connections);
-        eventLoop.scheduleWithFixedDelay(() -> connections.forEach(Connection::checkTimeouts), 1, 1, TimeUnit.SECONDS);
+        channel.pipeline().addLast(transport);
+        connections.admitConnection(transport.getConnection());
     }
 
     private void stopThreads() {

@@ -3,6 +3,7 @@ package io.blipdb.mysql;
 import io.blipdb.sql.session.SqlEngine;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -14,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 record ServerResources(
         SqlEngine engine,
         MySqlServerOptions options,
+        AtomicInteger connectionCount,
         AtomicLong availableInputBytes,
         ExecutorService handshakeExecutor) {
     /** Decoding and parsing a request hold several copies of it, at up to two bytes a character. */
@@ -23,6 +25,7 @@ record ServerResources(
         this(
                 engine,
                 options,
+                new AtomicInteger(),
                 new AtomicLong(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_INPUT_BYTE),
                 Executors.newFixedThreadPool(
                         options.eventLoopThreadCount(),

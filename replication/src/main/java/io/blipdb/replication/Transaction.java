@@ -1,6 +1,5 @@
 package io.blipdb.replication;
 
-
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -81,11 +81,11 @@ class ChannelFenceTest extends ClusterFixture {
 
     @Test
     void channelThatIsNotRenewedExpiresAndThenCommitsNothing() {
-        cluster.advanceTime(ChannelService.EXPIRY_INTERVAL.plusSeconds(1));
+        passExpiryInterval();
         assertThat(fenceStreams(1, Set.of(1), Set.of())).isPresent();
-        cluster.advanceTime(ChannelService.EXPIRY_INTERVAL);
+        passExpiryInterval();
         cluster.awaitSuccess(startCommit(1, 10));
-        cluster.advanceTime(ChannelService.EXPIRY_INTERVAL);
+        passExpiryInterval();
         cluster.waitUntil(() -> getChannels(0).findFence(CHANNEL_ID) == null);
 
         assertThat(cluster.awaitFailure(startCommit(1, 11))).isEqualTo(Reason.OUTCOME_UNKNOWN);
@@ -98,6 +98,12 @@ class ChannelFenceTest extends ClusterFixture {
         cluster.awaitSuccess(key);
 
         assertThat(key.join()).containsExactly(1);
+    }
+
+    private void passExpiryInterval() {
+        cluster.getScheduler().advanceClock(ChannelService.EXPIRY_INTERVAL);
+        cluster.tickNodes();
+        cluster.getScheduler().runUntilIdle();
     }
 
     private ChannelService getChannels(int nodeId) {

@@ -1,11 +1,5 @@
 package io.blipdb.replication.apply;
 
-import io.blipdb.replication.channel.ChannelRegistry;
-
-import io.blipdb.replication.channel.ChannelService;
-
-import io.blipdb.replication.channel.ChannelOperation;
-
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ticker;
@@ -20,6 +14,9 @@ import io.blipdb.replication.certification.Certifier;
 import io.blipdb.replication.certification.MutationBatch;
 import io.blipdb.replication.certification.Verdict;
 import io.blipdb.replication.certification.Writeset;
+import io.blipdb.replication.channel.ChannelOperation;
+import io.blipdb.replication.channel.ChannelRegistry;
+import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.replication.metrics.Counter;
 import io.blipdb.replication.metrics.Counters;
 import io.blipdb.replication.snapshot.AppliedState;

@@ -1,15 +1,13 @@
 package io.blipdb.replication.certification;
 
-import io.blipdb.replication.channel.ChannelRegistry;
-
-import io.blipdb.replication.CommitTag;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.Keys;
+import io.blipdb.replication.channel.ChannelRegistry;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
 import io.blipdb.storage.Mutation;
@@ -74,6 +72,8 @@ public final class Certifier {
 
     public void setClusterVersion(int clusterVersion) {
         this.clusterVersion = clusterVersion;
+    }
+
     public ChannelRegistry getChannels() {
         return channels;
     }

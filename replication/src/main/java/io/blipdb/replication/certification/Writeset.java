@@ -1,15 +1,12 @@
 package io.blipdb.replication.certification;
 
-import org.jspecify.annotations.Nullable;
-
-import io.blipdb.replication.channel.ChannelOperation;
-
 import io.blipdb.replication.CommitTag;
-
+import io.blipdb.replication.channel.ChannelOperation;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.storage.Mutation;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A decoded transaction; {@link WritesetEncoder} writes the format.
@@ -51,7 +48,12 @@ public record Writeset(
         int tagFlag = payload.length == 0 ? 0 : payload[0] & TAGGED_FLAG;
         reader.requireVersion("writeset", FORMAT_VERSION | tagFlag);
         var writeset = new Writeset(
-                reader.readLong(), reader.readLong(), tagFlag == 0 ? null : CommitTag.readFrom(reader), new ArrayList<>(16), new ArrayList<>(), new ArrayList<>());
+                reader.readLong(),
+                reader.readLong(),
+                tagFlag == 0 ? null : CommitTag.readFrom(reader),
+                new ArrayList<>(16),
+                new ArrayList<>(),
+                new ArrayList<>());
         while (reader.hasRemaining()) {
             Access access = Access.readFrom(reader);
             writeset.accesses.add(access);

@@ -1,12 +1,10 @@
 package io.blipdb.replication.certification;
 
-import java.util.Arrays;
-
 import io.blipdb.replication.CommitTag;
-
 import io.blipdb.replication.codec.BinaryWriter;
 import io.blipdb.storage.Varints;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a {@link Writeset}: version, last seen seqno, transaction id, then each access followed by its operand. */

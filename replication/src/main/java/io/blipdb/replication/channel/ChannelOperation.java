@@ -26,7 +26,8 @@ public sealed interface ChannelOperation {
      * @param lastStreamId streams up to this id are fenced, except {@code openStreamIds}
      * @param awaitedStreamIds the fenced streams whose outcomes the router still needs. The others are discarded.
      */
-    record Fence(long channelId, long number, int lastStreamId, Set<Integer> openStreamIds, Set<Integer> awaitedStreamIds)
+    record Fence(
+            long channelId, long number, int lastStreamId, Set<Integer> openStreamIds, Set<Integer> awaitedStreamIds)
             implements ChannelOperation {
         public boolean isFenced(int streamId) {
             return streamId <= lastStreamId && !openStreamIds.contains(streamId);
@@ -48,8 +49,8 @@ public sealed interface ChannelOperation {
 
         void writeTo(BinaryWriter writer) {
             writer.writeLong(channelId).writeVarint(number).writeVarint(lastStreamId);
-            writer.writeList(openStreamIds, writer::writeVarint);
-            writer.writeList(awaitedStreamIds, writer::writeVarint);
+            writer.writeList(openStreamIds, id -> writer.writeVarint(id));
+            writer.writeList(awaitedStreamIds, id -> writer.writeVarint(id));
         }
     }
 
@@ -88,7 +89,8 @@ public sealed interface ChannelOperation {
         switch (this) {
             case Open open -> writer.writeByte(0).writeLong(open.channelId).writeArray(open.candidateKey);
             case Fence fence -> fence.writeTo(writer.writeByte(1));
-            case Expire expire -> writer.writeByte(2).writeLong(expire.channelId).writeVarint(expire.fenceNumber);
+            case Expire expire ->
+                writer.writeByte(2).writeLong(expire.channelId).writeVarint(expire.fenceNumber);
             case Advertise advertise -> advertise.writeTo(writer.writeByte(3));
         }
         return writer.toByteArray();

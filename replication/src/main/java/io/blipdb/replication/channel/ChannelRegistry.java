@@ -1,6 +1,7 @@
 package io.blipdb.replication.channel;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.channel.ChannelOperation.Advertise;
 import io.blipdb.replication.channel.ChannelOperation.Expire;
@@ -71,9 +72,8 @@ public final class ChannelRegistry {
      */
     public Optional<Map<Integer, byte[]>> findOutcomes(Fence fence) {
         return Optional.ofNullable(channels.get(fence.channelId()))
-                .map(channel -> fence.awaitedStreamIds().stream()
-                        .filter(channel.outcomeByStreamId::containsKey)
-                        .collect(ImmutableMap.toImmutableMap(id -> id, channel.outcomeByStreamId::get)));
+                .map(channel -> ImmutableMap.copyOf(
+                        Maps.filterKeys(channel.outcomeByStreamId, fence.awaitedStreamIds()::contains)));
     }
 
     /** Returns null if the channel is not open. Thread-safe. */
@@ -97,11 +97,7 @@ public final class ChannelRegistry {
         return signingKey;
     }
 
-    /** Writes nothing for a cluster that never had a router, whose state therefore keeps the released format. */
     public void writeTo(BinaryWriter writer) {
-        if (signingKey.length == 0) {
-            return;
-        }
         writer.writeArray(signingKey);
         writer.writeList(addressByMemberId.values(), address -> address.writeTo(writer));
         writer.writeList(channels.values(), channel -> {
@@ -112,11 +108,8 @@ public final class ChannelRegistry {
         });
     }
 
-    /** Fills an empty registry from the rest of {@code reader}. */
+    /** Fills an empty registry from {@code reader}. */
     public void readFrom(BinaryReader reader) {
-        if (!reader.hasRemaining()) {
-            return;
-        }
         signingKey = reader.readArray();
         reader.readList(() -> Advertise.readFrom(reader)).forEach(this::applyOperation);
         for (int channelCount = reader.readLength(); channelCount > 0; channelCount--) {

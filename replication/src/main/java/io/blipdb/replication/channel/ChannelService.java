@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import io.blipdb.group.Group;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.Member;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.channel.ChannelOperation.Advertise;
 import io.blipdb.replication.channel.ChannelOperation.Expire;
@@ -28,8 +29,8 @@ public final class ChannelService {
     /** A channel expires after one to two of these intervals without a new fence. Routers renew far more often. */
     public static final Duration EXPIRY_INTERVAL = Duration.ofMinutes(10);
 
-    private static final int REQUIRED_CLUSTER_VERSION = 3;
-    private static final long ADVERTISEMENT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long ADVERTISEMENT_INTERVAL_NANOS =
+            Duration.ofSeconds(1).toNanos();
 
     /** A member as a router dials it. */
     public record MemberAddress(String name, String zone, String host, int port) {}
@@ -137,10 +138,9 @@ public final class ChannelService {
     }
 
     private <T> CompletableFuture<T> orderOperation(ChannelOperation operation, Function<ChannelRegistry, T> reader) {
-        if (clusterVersion.getAsInt() < REQUIRED_CLUSTER_VERSION) {
+        if (clusterVersion.getAsInt() < VersionRange.VERSION_3) {
             return CompletableFuture.failedFuture(new TransactionException(
-                    TransactionException.Reason.NOT_PRIMARY,
-                    "Routers need cluster version " + REQUIRED_CLUSTER_VERSION + "; upgrade every member"));
+                    TransactionException.Reason.NOT_PRIMARY, "Routers need cluster version 3; upgrade every member"));
         }
         var request = new Request(new CompletableFuture<>());
         // Registered before the broadcast, so that the reader runs on the apply thread.

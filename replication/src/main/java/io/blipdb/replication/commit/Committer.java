@@ -1,12 +1,11 @@
 package io.blipdb.replication.commit;
 
-import io.blipdb.replication.CommitTag;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Group;
+import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.Access;
@@ -95,8 +94,14 @@ public final class Committer {
                 commit.finish(0, validator.reportConflict(access, Counter.CERTIFICATION_FAILURES), completions);
             }
             case TOO_OLD -> resubmitCommit(commit, completions);
-            // Another node may be committing the same transaction, so it must be neither repeated nor reported as failed.
-            case FENCED -> commit.finish(0, new TransactionException(Reason.OUTCOME_UNKNOWN, "The router has moved the session to another node"), completions);
+            // Another node may be committing the same transaction, so it must be neither repeated nor reported as
+            // failed.
+            case FENCED ->
+                commit.finish(
+                        0,
+                        new TransactionException(
+                                Reason.OUTCOME_UNKNOWN, "The router has moved the session to another node"),
+                        completions);
         }
     }
 

@@ -1,11 +1,9 @@
 package io.blipdb.replication.commit;
 
-import io.blipdb.replication.certification.WritesetEncoder;
-
-import io.blipdb.replication.CommitTag;
-
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.replication.CommitTag;
+import io.blipdb.replication.certification.WritesetEncoder;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
 import io.blipdb.replication.snapshot.Waiter;
@@ -24,7 +22,8 @@ public final class PendingCommit {
     private CommitRequest.@Nullable Encoded encoded;
     private long rejectedBytes;
 
-    PendingCommit(CommitRequest request, @Nullable CommitTag tag, SharedSnapshot snapshot, Waiter waiter, long startNanos) {
+    PendingCommit(
+            CommitRequest request, @Nullable CommitTag tag, SharedSnapshot snapshot, Waiter waiter, long startNanos) {
         this.request = request;
         this.tag = tag;
         this.snapshot = snapshot;

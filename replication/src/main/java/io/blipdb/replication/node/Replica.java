@@ -1,7 +1,5 @@
 package io.blipdb.replication.node;
 
-import io.blipdb.replication.channel.ChannelService;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -11,6 +9,7 @@ import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
+import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.verification.ChecksumReport;
 import io.blipdb.storage.Store;

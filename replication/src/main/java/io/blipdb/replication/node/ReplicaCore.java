@@ -1,7 +1,5 @@
 package io.blipdb.replication.node;
 
-import io.blipdb.replication.channel.ChannelService;
-
 import com.google.common.base.Ticker;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Channel;
@@ -14,6 +12,7 @@ import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.apply.Applier;
 import io.blipdb.replication.certification.Verdict;
+import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.replication.commit.Committer;
 import io.blipdb.replication.commit.PendingCommit;
 import io.blipdb.replication.commit.Validator;
@@ -104,7 +103,8 @@ public final class ReplicaCore {
                 uniqueIds,
                 guard::reportFailure);
         verifier = new ReplicaVerifier(group, appliedState, workers, ticker);
-        channels = new ChannelService(group, applier::getChannels, services.barrier()::awaitBarrier, () -> group.getStatus().clusterVersion(), ticker);
+        channels = new ChannelService(
+                group, applier::getChannels, services.barrier()::awaitBarrier, appliedState::getClusterVersion, ticker);
         transfer = new StateTransfer(new TransferContext(
                 group,
                 store,

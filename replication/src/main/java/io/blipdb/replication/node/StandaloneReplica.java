@@ -1,9 +1,8 @@
 package io.blipdb.replication.node;
 
-import io.blipdb.replication.channel.ChannelService;
-
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.TransactionManager;
+import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.storage.Store;
 import io.blipdb.storage.memory.MemoryStore;
 import java.nio.file.Path;

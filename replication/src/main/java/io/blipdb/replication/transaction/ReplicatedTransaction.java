@@ -1,12 +1,11 @@
 package io.blipdb.replication.transaction;
 
-import io.blipdb.replication.CommitTag;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Keys;

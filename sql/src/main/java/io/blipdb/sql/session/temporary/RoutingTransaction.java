@@ -1,8 +1,7 @@
 package io.blipdb.sql.session.temporary;
 
-import io.blipdb.replication.CommitTag;
-
 import com.google.common.primitives.Ints;
+import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.LockMode;

@@ -1,0 +1,78 @@
+package io.blipdb.mysql;
+
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** The connections of one event loop, and the queues that they share. Only that loop uses it. */
+final class LoopConnections {
+    private final ServerResources resources;
+    private final LoginQueue loginQueue;
+    private final RequestQueue requestQueue;
+    /** Concurrent, because a connection may close during an iteration. */
+    private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+
+    private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
+    private boolean isDraining;
+
+    LoopConnections(EventExecutor eventLoop, ServerResources resources) {
+        this.resources = resources;
+        loginQueue = new LoginQueue(eventLoop);
+        // Unlike a submitted task, a task that another task schedules does not run before the next poll.
+        requestQueue = new RequestQueue(task -> eventLoop.schedule(task, 0, TimeUnit.NANOSECONDS));
+        // With a fixed delay, the time for which the process itself is paused does not count against its clients.
+        eventLoop.scheduleWithFixedDelay(() -> connections.forEach(Connection::checkTimeouts), 1, 1, TimeUnit.SECONDS);
+    }
+
+    ServerResources getResources() {
+        return resources;
+    }
+
+    RequestQueue getRequestQueue() {
+        return requestQueue;
+    }
+
+    /** Greets a new connection in its turn, or refuses it if the node has too many. */
+    void admitConnection(Connection connection) {
+        connections.add(connection);
+        if (resources.connectionCount().incrementAndGet() <= resources.options().maxConnections()) {
+            loginQueue.addLogin(connection);
+        } else {
+            connection.closeWithError(new SqlException(ErrorCode.CON_COUNT_ERROR));
+        }
+    }
+
+    void removeConnection(Connection connection) {
+        if (connections.remove(connection)) {
+            loginQueue.removeLogin(connection);
+            resources.connectionCount().decrementAndGet();
+            completeIfDrained();
+        }
+    }
+
+    /** Closes each connection as soon as it has no request or transaction in progress. */
+    void startDraining() {
+        isDraining = true;
+        connections.forEach(Connection::closeIfDrained);
+        completeIfDrained();
+    }
+
+    boolean isDraining() {
+        return isDraining;
+    }
+
+    /** Returns a future that completes once draining has closed every connection. Thread-safe. */
+    CompletableFuture<?> getDrained() {
+        return drained;
+    }
+
+    private void completeIfDrained() {
+        if (isDraining && connections.isEmpty()) {
+            drained.complete(true);
+        }
+    }
+}

@@ -1,0 +1,170 @@
+package io.blipdb.mysql;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.mysql.packet.PacketWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The socket of a client that is connected directly. */
+final class SocketTransport extends ChannelInboundHandlerAdapter implements Transport {
+    private static final Logger LOG = LoggerFactory.getLogger(SocketTransport.class);
+    private static final int LINGER_SECONDS = 2;
+
+    private final SocketChannel channel;
+    private final InetSocketAddress address;
+    private final ServerResources resources;
+    private final Connection connection;
+    private @Nullable DirectSocketWriter directWriter;
+
+    /** The latest write through the pipeline, which a direct write must not overtake. */
+    private @Nullable ChannelFuture queuedWrite;
+
+    SocketTransport(SocketChannel channel, LoopConnections loop) {
+        this.channel = channel;
+        address = channel.remoteAddress();
+        resources = loop.getResources();
+        directWriter = DirectSocketWriter.forChannel(channel);
+        connection = new Connection(this, loop);
+    }
+
+    Connection getConnection() {
+        return connection;
+    }
+
+    @Override
+    public EventLoop getEventLoop() {
+        return channel.eventLoop();
+    }
+
+    @Override
+    public InetSocketAddress getAddress() {
+        return address;
+    }
+
+    @Override
+    public boolean isWritable() {
+        return channel.isWritable();
+    }
+
+    @Override
+    public void setReading(boolean isReading) {
+        if (channel.config().isAutoRead() != isReading) {
+            channel.config().setAutoRead(isReading);
+        }
+    }
+
+    @Override
+    public void sendPackets(PacketWriter packets) {
+        if (directWriter != null && packets.getSizeBytes() > 0 && (queuedWrite == null || queuedWrite.isSuccess())) {
+            queuedWrite = null;
+            try {
+                directWriter.writeAvailable(packets);
+            } catch (IOException failure) {
+                channel.pipeline().fireExceptionCaught(failure);
+            }
+        }
+        if (packets.getSizeBytes() > 0) {
+            writeToChannel(packets);
+        }
+    }
+
+    @Override
+    public CompletableFuture<?> flushPackets(PacketWriter packets) {
+        CompletableFuture<Boolean> written = new CompletableFuture<>();
+        // A failed write closes the channel, which in turn interrupts the statement.
+        writeToChannel(packets).addListener(result -> written.complete(result.isSuccess()));
+        return written;
+    }
+
+    @Override
+    public void finishRequest(PacketWriter packets) {
+        sendPackets(packets);
+    }
+
+    @Override
+    public void startTls(ByteBuf pendingInput) {
+        SslHandler handler = requireNonNull(resources.options().tlsContext())
+                .newHandler(channel.alloc(), resources.handshakeExecutor());
+        handler.setHandshakeTimeoutMillis(0); // connect_timeout applies instead.
+        directWriter = null;
+        handler.handshakeFuture().addListener(handshake -> {
+            if (handshake.isSuccess()) {
+                // The handler may still hold records that it has created but not yet written.
+                channel.eventLoop().execute(() -> directWriter = DirectSocketWriter.forChannel(channel));
+            }
+        });
+        channel.pipeline().addFirst(handler).fireChannelRead(pendingInput);
+    }
+
+    /** Discards input for a while first: closing a socket with unread input resets it, which loses the output. */
+    @Override
+    public void closeAfter(PacketWriter packets) {
+        setReading(true);
+        writeToChannel(packets).addListener(_ -> channel.shutdownOutput());
+        channel.eventLoop().schedule(this::close, LINGER_SECONDS, TimeUnit.SECONDS);
+    }
+
+    @Override
+    public void closeForShutdown() {
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    @Override
+    public void close() {
+        channel.close();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        connection.receiveInput((ByteBuf) message);
+    }
+
+    /** Unlike {@link #channelRead}, this also reports the progress of a TLS handshake. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        connection.recordInputActivity();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        connection.onWritabilityChanged();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        connection.onClosed();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException || cause instanceof DecoderException) {
+            LOG.debug("The connection from {} failed: {}", address, cause.toString());
+            close();
+        } else {
+            connection.closeAfterInternalError(cause);
+        }
+    }
+
+    private ChannelFuture writeToChannel(PacketWriter packets) {
+        ByteBuf bytes = channel.alloc().ioBuffer(packets.getSizeBytes());
+        packets.drainTo(bytes);
+        queuedWrite = channel.writeAndFlush(bytes);
+        return queuedWrite;
+    }
+}

@@ -1,0 +1,45 @@
+package io.blipdb.mysql;
+
+import io.blipdb.mysql.packet.PacketWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What carries the bytes of one {@link Connection}: its own socket, or a stream of a router's channel. Methods that take
+ * packets remove them from the writer. Except where noted, only the event loop calls it.
+ */
+interface Transport {
+    EventLoop getEventLoop();
+
+    /** Returns the address of the client. */
+    InetSocketAddress getAddress();
+
+    /** Returns whether the client has read enough of the earlier output for another request to start. */
+    boolean isWritable();
+
+    /** Stops or resumes the delivery of input. */
+    void setReading(boolean isReading);
+
+    /** Sends part of an exchange, such as a challenge. */
+    void sendPackets(PacketWriter packets);
+
+    /** Sends part of a large response from any thread. The future completes once more may follow, or on a close. */
+    CompletableFuture<?> flushPackets(PacketWriter packets);
+
+    /** Sends the rest of the response, which may be empty, and ends the request. */
+    void finishRequest(PacketWriter packets);
+
+    /** Encrypts the connection from here on. {@code pendingInput}, which it releases, starts the TLS handshake. */
+    void startTls(ByteBuf pendingInput);
+
+    /** Sends {@code packets}, and closes the connection in a way that lets the client read them. */
+    void closeAfter(PacketWriter packets);
+
+    /** Ends the idle connection once its output is sent, because the node shuts down. */
+    void closeForShutdown();
+
+    /** Closes the connection at once, from any thread. */
+    void close();
+}
