@@ -8,7 +8,7 @@ import io.blipdb.testkit.simulation.cluster.Variant;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.Trace;
 import io.blipdb.testkit.simulation.invariant.Progress;
-import io.blipdb.testkit.simulation.workload.RegisterSchema;
+import io.blipdb.testkit.simulation.workload.EventSchema;
 import io.blipdb.testkit.simulation.workload.Workload;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -21,8 +21,8 @@ public final class Simulation implements AutoCloseable {
 
     public Simulation(Scheduler scheduler, ClusterProfile profile, Variant variant, Trace trace) {
         this.scheduler = scheduler;
-        this.cluster = new SimulatedCluster(
-                new SimulationContext(scheduler, profile, variant, trace, RegisterSchema.DELTA_EVALUATOR));
+        this.cluster =
+                new SimulatedCluster(new SimulationContext(scheduler, profile, variant, trace, new EventSchema()));
         this.workload = new Workload(cluster);
     }
 

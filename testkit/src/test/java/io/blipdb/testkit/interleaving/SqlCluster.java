@@ -143,7 +143,8 @@ final class SqlCluster implements AutoCloseable {
                 LATENCY_NANOS,
                 defaults.log(),
                 EVICTION_TIMEOUT,
-                defaults.certificationWindowBytes());
+                defaults.certificationWindowBytes(),
+                false);
     }
 
     /** The simulator observes each broadcast, which it can do only on its own thread. */

@@ -8,17 +8,22 @@ import io.blipdb.group.BarrierCallback;
 import io.blipdb.group.Group;
 import io.blipdb.group.log.Log;
 import io.blipdb.group.log.LogRecovery;
+import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.Transaction;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.ForwardingGroup;
 import io.blipdb.testkit.simulation.cluster.ForwardingLog;
 import io.blipdb.testkit.simulation.cluster.Variant;
+import io.blipdb.testkit.simulation.invariant.ConsistentSnapshots;
 import io.blipdb.testkit.simulation.invariant.FreshReads;
 import io.blipdb.testkit.simulation.invariant.InvariantViolation;
 import io.blipdb.testkit.simulation.invariant.QuorumDurability;
 import io.blipdb.testkit.simulation.invariant.SequencerCompleteness;
 import io.blipdb.testkit.simulation.invariant.Serializability;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -71,11 +76,32 @@ class BrokenVariantTest {
                         transaction.putUncertified((byte[]) arguments[0], (byte[]) arguments[1]);
                         return null;
                     }
-                    try {
-                        return method.invoke(transaction, arguments);
-                    } catch (InvocationTargetException failure) {
-                        throw failure.getCause();
+                    return invokeMethod(method, transaction, arguments);
+                });
+            }
+        });
+    }
+
+    @Test
+    void advancingPastAPlainReadAtRepeatableReadViolatesConsistentSnapshots() {
+        assertViolation(ConsistentSnapshots.class, new Variant() {
+            @Override
+            public Transaction decorateTransaction(Transaction transaction) {
+                if (transaction.getIsolationLevel() != IsolationLevel.REPEATABLE_READ) {
+                    return transaction;
+                }
+                return Reflection.newProxy(Transaction.class, (_, method, arguments) -> {
+                    if (method.getName().equals("scan") && arguments[4] == LockMode.PLAIN) {
+                        // It records no range.
+                        return transaction.scan(
+                                (byte[]) arguments[0],
+                                (byte[]) arguments[1],
+                                false,
+                                (long) arguments[3],
+                                LockMode.PLAIN,
+                                LockWaitPolicy.SKIP_LOCKED);
                     }
+                    return invokeMethod(method, transaction, arguments);
                 });
             }
         });
@@ -121,6 +147,14 @@ class BrokenVariantTest {
             }
         };
         assertLostCommits(keepingTheIncarnation, SimulatedDiskLossTest.Replacement.EMPTY_DISK);
+    }
+
+    private static Object invokeMethod(Method method, Transaction transaction, Object[] arguments) throws Throwable {
+        try {
+            return method.invoke(transaction, arguments);
+        } catch (InvocationTargetException failure) {
+            throw failure.getCause();
+        }
     }
 
     private static void assertLostCommits(Variant variant, SimulatedDiskLossTest.Replacement replacement) {

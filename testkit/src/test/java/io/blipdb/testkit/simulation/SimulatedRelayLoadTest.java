@@ -46,7 +46,8 @@ class SimulatedRelayLoadTest {
                 defaults.syncLatencyNanos(),
                 new LogOptions(1 << 20, Long.MAX_VALUE, 64 << 20),
                 defaults.evictionTimeout(),
-                64 << 20);
+                64 << 20,
+                false);
     }
 
     private static void submitInserts(ScriptedCluster test, int durationMillis) {

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
  *
  * @param weights the weights of the initial members, by node id
  * @param routed whether the production router runs above the links; without it the core sees every partial cut
+ * @param buffered whether the production write buffer and cache run above the store
  */
 public record ClusterProfile(
         List<Integer> weights,
@@ -24,7 +25,8 @@ public record ClusterProfile(
         long syncLatencyNanos,
         LogOptions log,
         Duration evictionTimeout,
-        long certificationWindowBytes) {
+        long certificationWindowBytes,
+        boolean buffered) {
     private static final int SPARE_NODE_COUNT = 3;
     private static final int SEGMENT_BYTES = 8 << 10;
 
@@ -41,7 +43,8 @@ public record ClusterProfile(
                 MILLISECONDS.toNanos(1),
                 new LogOptions(8 * SEGMENT_BYTES, Long.MAX_VALUE, SEGMENT_BYTES),
                 GroupConfig.DEFAULT_EVICTION_TIMEOUT,
-                1 << 20);
+                1 << 20,
+                false);
     }
 
     /** Draws a profile whose limits are small enough that a few seconds reach evictions and snapshots. */
@@ -64,12 +67,13 @@ public record ClusterProfile(
                         scheduler.drawElement(List.of(0L, 4L * SEGMENT_BYTES, Long.MAX_VALUE)),
                         scheduler.drawElement(List.of(0L, 1L << 20))),
                 Duration.ofMillis(scheduler.drawElement(List.of(600, 1000, 1000, 3000))),
-                scheduler.drawElement(List.of(4L << 10, 256L << 10)));
+                scheduler.drawElement(List.of(4L << 10, 256L << 10)),
+                scheduler.drawChance(0.25));
     }
 
     public ClusterProfile withDirectLinks(NetworkProfile links) {
         return new ClusterProfile(
-                weights, links, false, syncLatencyNanos, log, evictionTimeout, certificationWindowBytes);
+                weights, links, false, syncLatencyNanos, log, evictionTimeout, certificationWindowBytes, buffered);
     }
 
     /** Returns the number of nodes including those that a reconfiguration may add. */

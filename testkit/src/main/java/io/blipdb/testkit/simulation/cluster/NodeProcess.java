@@ -14,6 +14,7 @@ import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.node.ReplicaCore;
 import io.blipdb.replication.node.ReplicaEnvironment;
 import io.blipdb.replication.node.ReplicaOptions;
+import io.blipdb.storage.Store;
 import io.blipdb.testkit.simulation.environment.Gate;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.SimulatedThread;
@@ -34,6 +35,7 @@ public final class NodeProcess {
     private final Executor clientThread;
     private final NodeTransport transport;
     private final ProtocolGroup group;
+    private final Store store;
     private final ReplicaCore replica;
     private long clockOffsetNanos;
     private int clockRate = 1;
@@ -55,6 +57,8 @@ public final class NodeProcess {
                 scheduler.getRandom(),
                 node::recordGroupEvent);
         transport.startReceiving(group, coreThread);
+        Store durableStore = node.getStorage().store();
+        store = context.profile().buffered() ? new DrainedStore(durableStore) : durableStore;
         replica = createReplica(context.variant().decorateGroup(new ObservedGroup(group, node, context, coreThread)));
         replica.start();
         scheduleTick();
@@ -84,6 +88,11 @@ public final class NodeProcess {
 
     public void setClockRate(int newClockRate) {
         clockRate = newClockRate;
+    }
+
+    /** Ends the threads of the store. */
+    void closeStore() {
+        store.close();
     }
 
     private Log openLog() throws IOException {
@@ -120,8 +129,7 @@ public final class NodeProcess {
                 ReplicaOptions.DEFAULT_TRANSFER_BYTES_PER_SECOND,
                 Integer.MAX_VALUE,
                 context.profile().certificationWindowBytes());
-        return new ReplicaCore(
-                node.getStorage().store(), observedGroup, context.deltaEvaluator(), options, environment);
+        return new ReplicaCore(store, observedGroup, context.deltaEvaluator(), options, environment);
     }
 
     private Executor createThread(Gate device, long meanDelayNanos) {

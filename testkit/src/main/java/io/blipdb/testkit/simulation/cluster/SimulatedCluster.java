@@ -96,6 +96,9 @@ public final class SimulatedCluster implements AutoCloseable {
 
     @Override
     public void close() {
+        nodes.stream()
+                .filter(SimulatedNode::isRunning)
+                .forEach(node -> node.getProcess().closeStore());
         try {
             fileSystem.close();
         } catch (IOException failure) {

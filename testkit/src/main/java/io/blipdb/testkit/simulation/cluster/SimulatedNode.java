@@ -78,6 +78,9 @@ public final class SimulatedNode {
     /** Kills the process. The page cache survives. */
     public void kill() {
         processGate.terminate();
+        if (process != null) {
+            process.closeStore();
+        }
         process = null;
         storage = new NodeStorage(storage.disk(), storage.store().copyDurableState());
     }

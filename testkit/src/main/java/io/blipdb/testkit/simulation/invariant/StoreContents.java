@@ -1,7 +1,8 @@
 package io.blipdb.testkit.simulation.invariant;
 
+import io.blipdb.testkit.simulation.model.Row;
 import java.util.Map;
 import java.util.Set;
 
-/** The rows of one node's store: register values by index, and the ids of the transactions that committed. */
-public record StoreContents(Map<Integer, Long> registers, Set<Integer> transactionIds) {}
+/** The contents of one node's store: rows by id, and the ids of the transactions that committed. */
+public record StoreContents(Map<Integer, Row> rows, Set<Integer> transactionIds) {}

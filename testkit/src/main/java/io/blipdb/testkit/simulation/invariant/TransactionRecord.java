@@ -2,10 +2,13 @@ package io.blipdb.testkit.simulation.invariant;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.blipdb.replication.IsolationLevel;
+import io.blipdb.testkit.simulation.model.Statement;
 import java.time.Duration;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 
-/** What one client transaction saw, wrote and was told. A writer also inserts a marker row with its id. */
+/** What one client transaction sent and was told. A writer also inserts a marker row with its id. */
 public final class TransactionRecord {
     /** What the client was told. */
     public enum Outcome {
@@ -15,22 +18,22 @@ public final class TransactionRecord {
         UNKNOWN
     }
 
-    /** Register values by index: those read, those written, and the guarded increments. */
-    public record Effects(
-            long snapshotSeqno, Map<Integer, Long> reads, Map<Integer, Long> writes, Map<Integer, Long> deltas) {}
+    /** A statement with its result, and the snapshot that the transaction had at its end. */
+    public record Observation(Statement statement, Statement.Result result, long snapshotSeqno) {}
 
     private final int id;
     private final int nodeId;
-    private final boolean writer;
+    private final IsolationLevel isolationLevel;
     private final long startNanos;
-    private Effects effects = new Effects(0, Map.of(), Map.of(), Map.of());
+    private final List<Observation> observations = new ArrayList<>();
+    private boolean writer;
     private Outcome outcome = Outcome.PENDING;
     private long endNanos;
 
-    public TransactionRecord(int id, int nodeId, boolean writer, long startNanos) {
+    public TransactionRecord(int id, int nodeId, IsolationLevel isolationLevel, long startNanos) {
         this.id = id;
         this.nodeId = nodeId;
-        this.writer = writer;
+        this.isolationLevel = isolationLevel;
         this.startNanos = startNanos;
     }
 
@@ -42,6 +45,11 @@ public final class TransactionRecord {
         return nodeId;
     }
 
+    public IsolationLevel getIsolationLevel() {
+        return isolationLevel;
+    }
+
+    /** Returns whether the last attempt has started to commit writes. */
     public boolean isWriter() {
         return writer;
     }
@@ -54,16 +62,26 @@ public final class TransactionRecord {
         return Duration.ofNanos(endNanos - startNanos);
     }
 
-    public Effects getEffects() {
-        return effects;
+    public List<Observation> getObservations() {
+        return observations;
     }
 
     public Outcome getOutcome() {
         return outcome;
     }
 
-    public void recordEffects(Effects newEffects) {
-        effects = newEffects;
+    public void addObservation(Observation observation) {
+        observations.add(observation);
+    }
+
+    public void markWriter() {
+        writer = true;
+    }
+
+    /** Forgets an attempt that the server retries, of which the client learns nothing. */
+    public void discardAttempt() {
+        observations.clear();
+        writer = false;
     }
 
     public void recordOutcome(Outcome newOutcome, long nowNanos) {
@@ -73,7 +91,7 @@ public final class TransactionRecord {
 
     @Override
     public String toString() {
-        return "transaction %d (node %d, started at %d ms, %s, %s)"
-                .formatted(id, nodeId, NANOSECONDS.toMillis(startNanos), outcome, effects);
+        return "transaction %d (node %d, started at %d ms, %s, %s, %s)"
+                .formatted(id, nodeId, NANOSECONDS.toMillis(startNanos), isolationLevel, outcome, observations);
     }
 }

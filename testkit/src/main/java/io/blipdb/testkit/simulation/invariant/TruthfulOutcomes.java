@@ -14,7 +14,7 @@ public final class TruthfulOutcomes {
             TransactionRecord.Outcome contradiction =
                     visible ? TransactionRecord.Outcome.FAILED : TransactionRecord.Outcome.COMMITTED;
             checkInvariant(
-                    !transaction.isWriter() || transaction.getOutcome() != contradiction,
+                    transaction.isWriter() ? transaction.getOutcome() != contradiction : !visible,
                     TruthfulOutcomes.class,
                     "%s is %s",
                     transaction,

@@ -1,5 +1,7 @@
 package io.blipdb.testkit.simulation.workload;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.RestartStatementException;
@@ -10,86 +12,163 @@ import io.blipdb.testkit.simulation.cluster.NodeProcess;
 import io.blipdb.testkit.simulation.cluster.SimulationContext;
 import io.blipdb.testkit.simulation.invariant.FreshReads;
 import io.blipdb.testkit.simulation.invariant.TransactionRecord;
+import io.blipdb.testkit.simulation.model.Statement;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
-/** Drives one transaction through barrier, statement, restarts and commit, as a SQL session does. */
+/** Drives one attempt of a transaction through barriers, statements, restarts and commit, as a SQL session does. */
 final class ClientTransaction {
+    private static final int MAX_RETRY_COUNT = 5;
+
     private final SimulationContext context;
-    private final Executor clientThread;
+    private final NodeProcess process;
     private final Transaction transaction;
     private final Operation operation;
+    private final List<Statement> statements;
     private final TransactionRecord record;
-    private Map<Integer, Long> reads = Map.of();
+    private final int retryCount;
 
-    ClientTransaction(SimulationContext context, NodeProcess process, Operation operation, TransactionRecord record) {
+    /** The savepoint before each statement so far. */
+    private final List<Savepoint> savepoints = new ArrayList<>();
+
+    private long deliveredSeqnoAtStart;
+    private boolean isSpeculative;
+
+    ClientTransaction(
+            SimulationContext context,
+            NodeProcess process,
+            Operation operation,
+            List<Statement> statements,
+            TransactionRecord record,
+            int retryCount) {
         this.context = context;
-        this.clientThread = process.getClientThread();
+        this.process = process;
         this.transaction = context.variant()
-                .decorateTransaction(process.getTransactionManager().begin(IsolationLevel.SERIALIZABLE, clientThread));
+                .decorateTransaction(
+                        process.getTransactionManager().begin(record.getIsolationLevel(), process.getClientThread()));
         this.operation = operation;
+        this.statements = statements;
         this.record = record;
+        this.retryCount = retryCount;
     }
 
     void start() {
+        record.discardAttempt();
         transaction.setUpdateLocksAllowed(true);
-        long deliveredSeqno = context.invariants().oneOrder().getHighestSeqno();
-        continueAfter(transaction.beginStatement(), () -> {
-            FreshReads.checkSnapshot(record.getNodeId(), transaction.getSnapshotSeqno(), deliveredSeqno);
-            executeOperation();
+        isSpeculative = isAutocommit() && retryCount == 0 && transaction.tryBeginSpeculativeStatement();
+        beginStatement();
+    }
+
+    private void beginStatement() {
+        Statement statement = statements.get(savepoints.size());
+        boolean takesSnapshot = savepoints.isEmpty() || record.getIsolationLevel() == IsolationLevel.READ_COMMITTED;
+        savepoints.add(transaction.createSavepoint());
+        deliveredSeqnoAtStart = context.invariants().oneOrder().getHighestSeqno();
+        if (statement instanceof Statement.RollbackTo(int statementIndex)) {
+            transaction.rollbackTo(savepoints.get(statementIndex));
+            endStatement(statement, Statement.Result.NONE);
+            return;
+        }
+        continueAfter(isSpeculative ? CompletableFuture.allOf() : transaction.beginStatement(), () -> {
+            if (takesSnapshot && !isSpeculative) {
+                checkFreshness();
+            }
+            executeStatement(statement);
         });
     }
 
-    /** Every second writer reads in a statement of its own, which a later snapshot advance has to validate. */
-    private void executeOperation() {
-        Runnable read = () -> reads = operation.readRegisters(transaction);
-        Runnable write = () -> record.recordEffects(operation.writeRegisters(transaction, record.getId(), reads));
-        if (record.getId() % 2 == 0 && operation.writesReadRegister()) {
-            executeStatement(
-                    read,
-                    () -> continueAfter(
-                            transaction.beginStatement(), () -> executeStatement(write, this::scheduleCommit)));
-        } else {
-            executeStatement(() -> List.of(read, write).forEach(Runnable::run), this::scheduleCommit);
-        }
-    }
-
-    private void executeStatement(Runnable statement, Runnable nextStep) {
-        Savepoint savepoint = transaction.createSavepoint();
+    private void executeStatement(Statement statement) {
+        Statement.Result result;
         try {
-            statement.run();
+            result = new StatementExecutor(transaction).executeStatement(statement);
+            if (isLastStatement() && (operation.kind() == Operation.Kind.INSERT || transaction.hasWrites())) {
+                insertMarker();
+            }
         } catch (RestartStatementException restart) {
-            transaction.rollbackTo(savepoint);
+            transaction.rollbackTo(savepoints.getLast());
             continueAfter(restart.getReadyFuture(), () -> {
                 transaction.restartStatement();
-                executeStatement(statement, nextStep);
+                executeStatement(statement);
             });
             return;
         }
-        nextStep.run();
+        endStatement(statement, result);
     }
 
-    private void scheduleCommit() {
-        context.scheduler().scheduleAfter(operation.commitDelayNanos(), () -> clientThread.execute(this::commit));
+    private void insertMarker() {
+        checkState(
+                transaction.insert(EventSchema.encodeMarkerKey(record.getId()), new byte[operation.paddingBytes()]),
+                "the marker of transaction %s exists",
+                record.getId());
+    }
+
+    private void endStatement(Statement statement, Statement.Result result) {
+        if (isSpeculative && !transaction.hasWrites()) {
+            isSpeculative = false;
+            context.trace().getCounts().add("speculative statement without writes");
+            continueAfter(transaction.confirmReads(), () -> {
+                checkFreshness();
+                endStatement(statement, result);
+            });
+            return;
+        }
+        record.addObservation(new TransactionRecord.Observation(statement, result, transaction.getSnapshotSeqno()));
+        if (isLastStatement()) {
+            continueAfterDelay(operation.commitDelayNanos(), this::commit);
+        } else {
+            boolean pauses = operation.kind() == Operation.Kind.MIXED;
+            continueAfterDelay(pauses ? context.scheduler().drawNanos(0.1, 50) : 0, this::beginStatement);
+        }
     }
 
     private void commit() {
+        if (transaction.hasWrites()) {
+            record.markWriter();
+        }
+        if (isSpeculative) {
+            context.trace().getCounts().add("speculative commit");
+        }
         continueAfter(transaction.commit(), () -> finishWith(TransactionRecord.Outcome.COMMITTED));
+    }
+
+    private void checkFreshness() {
+        FreshReads.checkSnapshot(record.getNodeId(), transaction.getSnapshotSeqno(), deliveredSeqnoAtStart);
+    }
+
+    private boolean isAutocommit() {
+        return operation.kind() == Operation.Kind.AUTOCOMMIT;
+    }
+
+    private boolean isLastStatement() {
+        return savepoints.size() == statements.size();
+    }
+
+    private void continueAfterDelay(long delayNanos, Runnable step) {
+        context.scheduler().scheduleAfter(delayNanos, () -> continueAfter(CompletableFuture.allOf(), step));
     }
 
     /** Runs {@code step} as a task of its own, so that an unexpected exception ends the simulation. */
     private void continueAfter(CompletableFuture<?> future, Runnable step) {
-        future.whenComplete((_, _) -> clientThread.execute(() -> {
+        future.whenComplete((_, _) -> process.getClientThread().execute(() -> {
             try {
                 BlockingTransactions.awaitCompletion(future);
                 step.run();
             } catch (TransactionException failure) {
-                boolean unknown = failure.getReason() == TransactionException.Reason.OUTCOME_UNKNOWN;
-                finishWith(unknown ? TransactionRecord.Outcome.UNKNOWN : TransactionRecord.Outcome.FAILED);
+                handleFailure(failure.getReason());
             }
         }));
+    }
+
+    private void handleFailure(TransactionException.Reason reason) {
+        if (reason == TransactionException.Reason.CONFLICT && isAutocommit() && retryCount < MAX_RETRY_COUNT) {
+            transaction.close();
+            context.trace().getCounts().add("autocommit retry");
+            new ClientTransaction(context, process, operation, statements, record, retryCount + 1).start();
+        } else {
+            boolean unknown = reason == TransactionException.Reason.OUTCOME_UNKNOWN;
+            finishWith(unknown ? TransactionRecord.Outcome.UNKNOWN : TransactionRecord.Outcome.FAILED);
+        }
     }
 
     private void finishWith(TransactionRecord.Outcome outcome) {

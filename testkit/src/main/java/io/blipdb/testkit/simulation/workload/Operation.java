@@ -1,81 +1,100 @@
 package io.blipdb.testkit.simulation.workload;
 
-import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.primitives.Longs;
-import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.LockMode;
-import io.blipdb.replication.Transaction;
-import io.blipdb.testkit.simulation.invariant.TransactionRecord;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
+import io.blipdb.testkit.simulation.environment.Scheduler;
+import io.blipdb.testkit.simulation.model.Row.Column;
+import io.blipdb.testkit.simulation.model.Statement;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * The reads and writes of a transaction.
+ * The kind of a transaction, from which its statements are drawn.
  *
+ * @param rowId the first of the rows that it uses
  * @param paddingBytes the size of the marker row; a large one makes the group fragment the writeset
  * @param commitDelayNanos the pause before the commit, which lets a commit start after a fault that the barrier
  *     preceded
  */
-public record Operation(Kind kind, int registerIndex, int paddingBytes, long commitDelayNanos) {
-    private static final int SCANNED_REGISTER_COUNT = 3;
-    private static final int INCREMENT = 2;
+public record Operation(Kind kind, int rowId, int paddingBytes, long commitDelayNanos) {
+    private static final int USED_ROW_COUNT = 3;
+    private static final int MAX_STATEMENT_COUNT = 4;
 
-    /** What the transaction does besides inserting the marker row. */
+    /** What the transaction does. One that changes anything also inserts a marker row. */
     public enum Kind {
-        /** Reads a range and writes nothing, not even a marker. */
+        /** Reads a range. */
         READ,
-        /** Conflicts with nothing. */
+        /** Inserts only the marker, and conflicts with nothing. */
         INSERT,
-        /** Reads a range and writes one of its registers, so concurrent ones risk write skew and phantoms. */
+        /** Reads a range and updates one of its rows, so concurrent ones risk write skew and phantoms. */
         SCAN_AND_WRITE,
-        /** Increments a register under its row lock. */
+        /** Locks a row and then updates it. */
         LOCK_AND_WRITE,
-        /** Decrements a register with a guarded delta. */
-        DECREMENT
+        /** One write, which skips the barrier if it may, and is retried after a conflict. */
+        AUTOCOMMIT,
+        /** Several statements of any form, with pauses between them and often a rollback to a savepoint. */
+        MIXED
     }
 
-    boolean writesReadRegister() {
-        return kind == Kind.SCAN_AND_WRITE || kind == Kind.LOCK_AND_WRITE;
+    IsolationLevel drawIsolationLevel(Scheduler scheduler) {
+        return kind == Kind.READ || kind == Kind.INSERT || scheduler.drawChance(0.5)
+                ? IsolationLevel.SERIALIZABLE
+                : scheduler.drawElement(List.of(IsolationLevel.REPEATABLE_READ, IsolationLevel.READ_COMMITTED));
     }
 
-    /** {@code reads} is the result of {@link #readRegisters}. */
-    TransactionRecord.Effects writeRegisters(Transaction transaction, int transactionId, Map<Integer, Long> reads) {
-        Map<Integer, Long> writes = new TreeMap<>();
-        Map<Integer, Long> deltas = new TreeMap<>();
-        byte[] key = RegisterSchema.encodeRegisterKey(registerIndex);
-        if (writesReadRegister()) {
-            long value = requireNonNull(reads.get(registerIndex)) + INCREMENT;
-            transaction.put(key, Longs.toByteArray(value), ColumnMask.ALL);
-            writes.put(registerIndex, value);
-        } else if (kind == Kind.DECREMENT && transaction.addDelta(key, Longs.toByteArray(-1), ColumnMask.ofSlot(0))) {
-            deltas.put(registerIndex, -1L);
-        }
-        if (kind != Kind.READ) {
-            checkState(
-                    transaction.insert(RegisterSchema.encodeMarkerKey(transactionId), new byte[paddingBytes]),
-                    "the marker of transaction %s exists",
-                    transactionId);
-        }
-        return new TransactionRecord.Effects(transaction.getSnapshotSeqno(), reads, writes, deltas);
-    }
-
-    Map<Integer, Long> readRegisters(Transaction transaction) {
+    List<Statement> drawStatements(Scheduler scheduler) {
+        var scan = new Statement.Read(rowId, rowId + USED_ROW_COUNT, Column.PRICE, LockMode.PLAIN);
+        var update = new Statement.Update(rowId, Column.PRICE);
         return switch (kind) {
-            case INSERT, DECREMENT -> Map.of();
-            case READ, SCAN_AND_WRITE -> {
-                int toIndex = registerIndex + SCANNED_REGISTER_COUNT;
-                Map<Integer, Long> reads = RegisterSchema.scanRegisters(transaction, registerIndex, toIndex);
-                IntStream.range(registerIndex, toIndex).forEach(index -> reads.putIfAbsent(index, 0L));
-                yield reads;
-            }
-            case LOCK_AND_WRITE -> {
-                byte[] value = transaction.get(
-                        RegisterSchema.encodeRegisterKey(registerIndex), ColumnMask.ALL, LockMode.EXCLUSIVE);
-                yield Map.of(registerIndex, value == null ? 0 : Longs.fromByteArray(value));
-            }
+            case READ -> List.of(scan);
+            case INSERT -> List.of(new Statement.DoNothing());
+            case SCAN_AND_WRITE -> List.of(scan, update);
+            case LOCK_AND_WRITE ->
+                List.of(new Statement.Read(rowId, rowId + 1, Column.PRICE, LockMode.EXCLUSIVE), update);
+            case AUTOCOMMIT -> List.of(drawWrite(scheduler));
+            case MIXED -> drawMixedStatements(scheduler);
         };
+    }
+
+    private List<Statement> drawMixedStatements(Scheduler scheduler) {
+        List<Statement> statements = new ArrayList<>();
+        for (int count = scheduler.getRandom().nextInt(2, MAX_STATEMENT_COUNT + 1); count > 0; count--) {
+            statements.add(scheduler.drawChance(0.4) ? drawRead(scheduler) : drawWrite(scheduler));
+        }
+        if (scheduler.drawChance(0.5)) {
+            int savepointIndex = scheduler.getRandom().nextInt(statements.size());
+            int rollbackIndex = scheduler.getRandom().nextInt(savepointIndex, statements.size()) + 1;
+            statements.add(rollbackIndex, new Statement.RollbackTo(savepointIndex));
+            // The last statement inserts the marker, which a rollback cannot.
+            statements.add(new Statement.DoNothing());
+        }
+        return statements;
+    }
+
+    private Statement drawRead(Scheduler scheduler) {
+        int fromId = drawRowId(scheduler);
+        return new Statement.Read(
+                fromId,
+                fromId + scheduler.drawElement(List.of(1, 2)),
+                drawColumn(scheduler),
+                scheduler.drawElement(List.of(LockMode.PLAIN, LockMode.PLAIN, LockMode.SHARED, LockMode.EXCLUSIVE)));
+    }
+
+    private Statement drawWrite(Scheduler scheduler) {
+        int id = drawRowId(scheduler);
+        return switch (scheduler.getRandom().nextInt(10)) {
+            case 0 -> new Statement.Insert(id);
+            case 1 -> new Statement.Delete(id);
+            case 2, 3, 4 -> new Statement.Update(id, drawColumn(scheduler));
+            default -> new Statement.Sell(id, scheduler.drawElement(List.of(1, 2, -1)));
+        };
+    }
+
+    private int drawRowId(Scheduler scheduler) {
+        return rowId + scheduler.getRandom().nextInt(USED_ROW_COUNT);
+    }
+
+    private static Column drawColumn(Scheduler scheduler) {
+        return scheduler.drawElement(List.of(Column.values()));
     }
 }

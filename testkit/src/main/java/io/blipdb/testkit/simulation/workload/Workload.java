@@ -7,11 +7,13 @@ import io.blipdb.testkit.simulation.cluster.NodeProcess;
 import io.blipdb.testkit.simulation.cluster.SimulatedCluster;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.environment.Scheduler;
+import io.blipdb.testkit.simulation.invariant.ConsistentSnapshots;
 import io.blipdb.testkit.simulation.invariant.IdenticalVerdicts;
 import io.blipdb.testkit.simulation.invariant.Serializability;
 import io.blipdb.testkit.simulation.invariant.StoreContents;
 import io.blipdb.testkit.simulation.invariant.TransactionRecord;
 import io.blipdb.testkit.simulation.invariant.TruthfulOutcomes;
+import io.blipdb.testkit.simulation.model.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -60,11 +62,13 @@ public final class Workload {
     public TransactionRecord submitTransaction(SimulatedNode node, Operation operation) {
         NodeProcess process = node.getProcess();
         TransactionRecord record = new TransactionRecord(
-                history.size(), node.getId(), operation.kind() != Operation.Kind.READ, scheduler.getNowNanos());
+                history.size(), node.getId(), operation.drawIsolationLevel(scheduler), scheduler.getNowNanos());
         history.add(record);
         processByTransactionId.add(process);
+        List<Statement> statements = operation.drawStatements(scheduler);
         process.getClientThread()
-                .execute(() -> new ClientTransaction(cluster.getContext(), process, operation, record).start());
+                .execute(() ->
+                        new ClientTransaction(cluster.getContext(), process, operation, statements, record, 0).start());
         return record;
     }
 
@@ -87,11 +91,11 @@ public final class Workload {
     /** Checks the history against the stores of {@code nodes}, which must all have applied everything. */
     public void verifyHistory(List<SimulatedNode> nodes) {
         List<StoreContents> stores = nodes.stream()
-                .map(node -> RegisterSchema.readContents(node.getProcess().getTransactionManager()))
+                .map(node -> EventSchema.readContents(node.getProcess().getTransactionManager()))
                 .toList();
         IdenticalVerdicts.checkStores(stores);
         TruthfulOutcomes.checkHistory(history, stores.getFirst());
-        serializability.checkHistory(history, stores.getFirst());
+        ConsistentSnapshots.checkHistory(history, serializability.checkHistory(history, stores.getFirst()));
     }
 
     private boolean isProcessRunning(TransactionRecord record) {
@@ -117,7 +121,7 @@ public final class Workload {
         RandomGenerator random = scheduler.getRandom();
         return new Operation(
                 scheduler.drawElement(profile.kinds()),
-                random.nextInt(RegisterSchema.REGISTER_COUNT),
+                random.nextInt(EventSchema.ROW_COUNT),
                 scheduler.drawChance(profile.largeProbability()) ? random.nextInt(MAX_PADDING_BYTES) : 0,
                 scheduler.drawChance(profile.slowProbability()) ? scheduler.drawNanos(5, 1000) : 0);
     }
@@ -125,7 +129,7 @@ public final class Workload {
     private void recordOrdered(Delivery.Message message) {
         if (message.seqno() > highestOrderedSeqno) {
             highestOrderedSeqno = message.seqno();
-            serializability.recordOrdered(RegisterSchema.findTransactionId(message.payload()), message.seqno());
+            serializability.recordOrdered(EventSchema.findTransactionId(message.payload()), message.seqno());
         }
     }
 }

@@ -1,2 +1,2 @@
-/** Client transactions on a few contended registers. */
+/** Client transactions on a few contended rows. */
 package io.blipdb.testkit.simulation.workload;
