@@ -23,7 +23,7 @@ public final class RoleStatements {
     private RoleStatements() {}
 
     /** Returns the test for the roles of {@code account} that {@code selection} denotes, or throws error 3530. */
-    public static Predicate<RoleGrant> resolveSelection(RoleSelection selection, Account account) {
+    public static List<AccountName> resolveSelection(RoleSelection selection, Account account) {
         List<AccountName> names = selection.names().stream()
                 .map(name -> new AccountName(name.user(), name.host()))
                 .toList();
@@ -35,11 +35,10 @@ public final class RoleStatements {
                         SqlQuoting.quoteAccount(account.name()));
             }
         }
-        List<AccountName> selected = account.roles().stream()
+        return account.roles().stream()
                 .map(RoleGrant::role)
                 .filter(role -> names.contains(role) != selection.complement())
                 .toList();
-        return grant -> selected.contains(grant.role());
     }
 
     static void grantRoles(AccountStatement.GrantRoles statement, DefinitionContext context) {
@@ -92,11 +91,11 @@ public final class RoleStatements {
                     context.checkManageable(editor, getAccount(editor, name));
                 }
                 Account account = getAccount(editor, name);
-                Predicate<RoleGrant> isSelected = resolveSelection(statement.roles(), account);
+                List<AccountName> selectedRoles = resolveSelection(statement.roles(), account);
                 editor.putAccount(account.withGrants(
                         account.grants(),
                         account.roles().stream()
-                                .map(grant -> new RoleGrant(grant.role(), grant.adminOption(), isSelected.test(grant)))
+                                .map(grant -> new RoleGrant(grant.role(), grant.adminOption(), selectedRoles.contains(grant.role())))
                                 .toList()));
             }
         });

@@ -12,6 +12,11 @@ public interface EvaluationContext extends ConversionContext {
 
     SessionAccess getSession();
 
+    /** Returns the source of clock readings, random values and generated ids, which a replay has to repeat. */
+    default StatementInputs getInputs() {
+        return StatementInputs.UNRECORDED;
+    }
+
     /** Returns an identity map, empty at the start of each execution, for values that are computed once. */
     Map<Object, Object> getExecutionCache();
 }

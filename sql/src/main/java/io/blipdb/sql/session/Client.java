@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.replication.CommitTag;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.plan.ResultDescription;
 import java.net.InetSocketAddress;
@@ -47,6 +48,24 @@ public interface Client {
 
     /** Asks the client for the contents of a file, for LOAD DATA LOCAL. Call it on the event loop. */
     CompletableFuture<List<byte[]>> requestLocalFile(String fileName);
+
+    /**
+     * Precedes an effect that a rollback does not undo, such as DDL or GET_LOCK. The statement continues once the
+     * future completes, after which the session must not move during this request. It is called on the event loop.
+     */
+    default CompletableFuture<?> pinSession() {
+        return CompletableFuture.completedFuture(true);
+    }
+
+    /**
+     * Precedes each attempt to commit writes, on the event loop. During the call, the session's settings, status and
+     * transaction state are those that follow a successful commit.
+     *
+     * @return the tag that travels in the writeset, or null for none. If the future fails, nothing is committed.
+     */
+    default @Nullable CompletableFuture<@Nullable CommitTag> prepareCommit(PendingCommit commit) {
+        return null;
+    }
 
     /**
      * Closes the connection, after sending {@code error} unless part of the response exists already. The event loop may

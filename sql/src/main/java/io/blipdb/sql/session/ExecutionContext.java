@@ -1,5 +1,10 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.expression.StatementInputs;
+import io.blipdb.sql.session.record.StatementTrace;
+import io.blipdb.sql.session.record.TransactionRecord;
+import java.util.concurrent.Future;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -63,6 +68,9 @@ final class ExecutionContext implements CommandContext {
     private @Nullable Stopwatch tableLockWait;
     private @Nullable List<SpillFile> spillFiles;
     private @Nullable Runnable repetitionAction;
+    private @Nullable StatementTrace originalTrace;
+    private @Nullable StatementInputs inputs;
+    private @Nullable CompletableFuture<?> pinning;
     private long assignedInsertId;
     private long generatedId;
     private boolean isStrict;
@@ -88,6 +96,11 @@ final class ExecutionContext implements CommandContext {
         if (planTransaction != null && !plan.tableLockNames().isEmpty()) {
             checkTableLocks(plan, planTransaction);
         }
+        if (ExternalEffects.hasExternalEffect(plan)) {
+            beginExternalEffect();
+        }
+        session.getRecorder().noteExecution(plan);
+        inputs = null;
         parameters = planParameters;
         transaction = planTransaction;
         isStrict = plan.strict();
@@ -114,6 +127,53 @@ final class ExecutionContext implements CommandContext {
         if (transaction != null) {
             transaction.disableStatementRestart();
         }
+    }
+
+    /** Precedes an effect outside the transaction, after which the transaction is not replayed and its session not moved. */
+    void beginExternalEffect() {
+        if (isReplay()) {
+            throw TransactionReplay.createMismatchError();
+        }
+        if (pinning == null) {
+            Client client = session.getClient();
+            pinning = control.canBlock()
+                    ? CompletableFuture.supplyAsync(client::pinSession, client.getEventLoop()).thenCompose(pin -> pin)
+                    : client.pinSession();
+        }
+        if (pinning.state() != Future.State.SUCCESS) {
+            control.awaitCompletion(pinning);
+        }
+        session.getRecorder().discardRecord();
+    }
+
+    /** Makes each execution use the nondeterministic inputs of {@code trace}. */
+    void replayInputs(StatementTrace trace) {
+        originalTrace = trace;
+        statementTime = trace.time();
+    }
+
+    boolean isReplay() {
+        return originalTrace != null;
+    }
+
+    /** Returns null if the statement has not used the time. */
+    @Nullable Instant findStatementTime() {
+        return statementTime;
+    }
+
+    /** Returns null if the last execution has used no input. */
+    @Nullable StatementInputs findInputs() {
+        return inputs;
+    }
+
+    @Override
+    public StatementInputs getInputs() {
+        if (inputs == null) {
+            inputs = session.getRecorder().findRecord() == null
+                    ? StatementInputs.UNRECORDED
+                    : new StatementInputs(originalTrace == null ? List.of() : originalTrace.inputs(), TransactionRecord.MAX_SIZE_BYTES);
+        }
+        return inputs;
     }
 
     boolean isRepeatable() {
@@ -253,6 +313,7 @@ final class ExecutionContext implements CommandContext {
 
     @Override
     public InputStream openLocalFile(String name) {
+        beginExternalEffect();
         control.requireWorkerThread();
         if (localFileChunks == null) {
             if (!state.getVariables().isEnabled(SystemVariable.LOCAL_INFILE)) {
@@ -342,8 +403,8 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
-    public void setActiveRoles(Predicate<RoleGrant> isActive) {
-        session.setActiveRoles(isActive);
+    public void setActiveRoles(@Nullable List<AccountName> roles) {
+        session.setActiveRoles(roles);
     }
 
     @Override

@@ -38,6 +38,27 @@ final class Failures {
         };
     }
 
+    /** Returns whether {@code error} depends on timing or load, and not on the data that its statement read. */
+    static boolean isTransient(SqlException error) {
+        return switch (error.getCode()) {
+            case LOCK_WAIT_TIMEOUT,
+                    LOCK_NOWAIT,
+                    QUERY_INTERRUPTED,
+                    QUERY_TIMEOUT,
+                    OUT_OF_RESOURCES,
+                    OUT_OF_SORTMEMORY,
+                    RECORD_FILE_FULL,
+                    CAPACITY_EXCEEDED,
+                    TRANS_CACHE_FULL -> true;
+            default -> false;
+        };
+    }
+
+    /** Returns whether this node cannot serve any transaction at present. */
+    static boolean isUnavailability(Throwable failure) {
+        return hasReason(failure, TransactionException.Reason.NOT_PRIMARY) || failure instanceof RejectedExecutionException;
+    }
+
     static boolean hasReason(Throwable failure, TransactionException.Reason reason) {
         return failure instanceof TransactionException exception && exception.getReason() == reason;
     }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import com.google.common.collect.Maps;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.catalog.Catalog;
@@ -31,6 +32,7 @@ final class PreparedStatements {
 
     private final AtomicInteger openCount = new AtomicInteger();
     private final AtomicLong openTextLength = new AtomicLong();
+    private long changeCount;
 
     PreparedStatements(SqlEngine engine, Executor eventLoop, Function<Catalog, Account> accountLookup) {
         this.engine = engine;
@@ -40,12 +42,8 @@ final class PreparedStatements {
 
     CompletableFuture<PreparedStatement> prepareStatement(String sql, SessionState state) {
         long maxCount = state.getVariables().getInteger(SystemVariable.MAX_PREPARED_STMT_COUNT);
-        if (openCount.get() >= MAX_SESSION_STATEMENT_COUNT
-                || openTextLength.get() + sql.length() > MAX_SESSION_TEXT_LENGTH) {
-            return CompletableFuture.failedFuture(SqlException.withMessage(
-                    ErrorCode.MAX_PREPARED_STMT_COUNT_REACHED,
-                    "A connection can hold at most %d prepared statements with %d characters in total"
-                            .formatted(MAX_SESSION_STATEMENT_COUNT, MAX_SESSION_TEXT_LENGTH)));
+        if (!hasCapacityFor(sql)) {
+            return CompletableFuture.failedFuture(createCapacityError());
         }
         if (engine.getCounter(StatusCounter.PREPARED_STATEMENTS).sum() >= maxCount) {
             return CompletableFuture.failedFuture(
@@ -65,7 +63,36 @@ final class PreparedStatements {
                 .start();
     }
 
+    /** The client holds the statement already, so the node's {@code max_prepared_stmt_count} does not apply. */
+    PreparedStatement restoreStatement(PreparedStatement.Definition definition) {
+        if (!hasCapacityFor(definition.sql())) {
+            throw createCapacityError();
+        }
+        return openStatement(definition);
+    }
+
+    /** Returns a number that increases with each change of the named statements. */
+    long getChangeCount() {
+        return changeCount;
+    }
+
+    long getNamedTextLength() {
+        return namedStatements.isEmpty()
+                ? 0
+                : namedStatements.values().stream().mapToLong(statement -> statement.getSql().length()).sum();
+    }
+
+    Map<String, PreparedStatement.Definition> copyNamedStatements() {
+        return Map.copyOf(Maps.transformValues(namedStatements, PreparedStatement::getDefinition));
+    }
+
+    void restoreNamedStatements(Map<String, PreparedStatement.Definition> definitions) {
+        closeNamedStatements();
+        definitions.forEach((name, definition) -> addNamedStatement(name, openStatement(definition)));
+    }
+
     void addNamedStatement(String name, PreparedStatement statement) {
+        changeCount++;
         PreparedStatement replaced = namedStatements.put(name, statement);
         if (replaced != null) {
             replaced.close();
@@ -84,11 +111,31 @@ final class PreparedStatements {
     void closeNamedStatement(String name) {
         getNamedStatement(name, "DEALLOCATE PREPARE").close();
         namedStatements.remove(name);
+        changeCount++;
     }
 
     void closeNamedStatements() {
         namedStatements.values().forEach(PreparedStatement::close);
         namedStatements.clear();
+        changeCount++;
+    }
+
+    private PreparedStatement openStatement(PreparedStatement.Definition definition) {
+        String sql = definition.sql();
+        PreparedStatement statement = new PreparedStatement(definition, () -> addOpenStatements(-1, sql));
+        addOpenStatements(1, sql);
+        return statement;
+    }
+
+    private boolean hasCapacityFor(String sql) {
+        return openCount.get() < MAX_SESSION_STATEMENT_COUNT && openTextLength.get() + sql.length() <= MAX_SESSION_TEXT_LENGTH;
+    }
+
+    private static SqlException createCapacityError() {
+        return SqlException.withMessage(
+                ErrorCode.MAX_PREPARED_STMT_COUNT_REACHED,
+                "A connection can hold at most %d prepared statements with %d characters in total"
+                        .formatted(MAX_SESSION_STATEMENT_COUNT, MAX_SESSION_TEXT_LENGTH));
     }
 
     private void addOpenStatements(int count, String sql) {

@@ -1,5 +1,12 @@
 package io.blipdb.sql.session;
 
+import static java.util.Objects.requireNonNull;
+import java.util.List;
+import io.blipdb.sql.catalog.CatalogCodec;
+import io.blipdb.sql.catalog.TemporarySchema;
+import io.blipdb.sql.session.record.SessionSettings;
+import io.blipdb.sql.session.record.EncodedAdditions;
+import io.blipdb.sql.session.state.SessionStatus;
 import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.sql.account.Account;
@@ -38,6 +45,9 @@ public final class Session implements AutoCloseable {
      */
     private static final int LOGIN_BARRIER_TIMEOUT_MILLIS = 100;
 
+    /** A larger copy of the settings is not cached, because an outdated one would retain values without accounting. */
+    private static final int MAX_CACHED_SETTINGS_BYTES = 4096;
+
     private static final AccountIdentity UNAUTHENTICATED =
             new AccountIdentity(new AccountName("unauthenticated user", ""), Account.NO_ID);
 
@@ -53,13 +63,17 @@ public final class Session implements AutoCloseable {
     private final SessionLocks tableLocks;
     private final PreparedStatements preparedStatements;
     private final WorkerWatchdog watchdog;
+    private final TransactionRecorder recorder = new TransactionRecorder(this);
 
     private volatile SessionState state;
     private volatile AccountIdentity accountIdentity = UNAUTHENTICATED;
     private volatile @Nullable StatementExecution execution;
     private Collation loginCollation = Collation.DEFAULT;
     private @Nullable Account account;
-    private Predicate<RoleGrant> activeRoles = RoleGrant::activeByDefault;
+    private @Nullable List<AccountName> selectedRoles;
+    private @Nullable SessionSettings cachedSettings;
+    private @Nullable RequestReplay requestReplay;
+    private long changeCount;
     private long accountCatalogVersion;
     private long idleSinceNanos = System.nanoTime();
     private boolean isMultiStatementsAllowed;
@@ -102,11 +116,16 @@ public final class Session implements AutoCloseable {
 
     /** Executes the statements of {@code sql}, and reports each result to the client. */
     public void executeText(String sql) {
-        startStatement(StatementRequest.ofText(sql, 0));
+        executeText(sql, 0);
+    }
+
+    /** Continues a request at {@link PendingCommit#resumeOffset}. */
+    public void executeText(String sql, int offset) {
+        startRequest(StatementRequest.ofText(sql, offset));
     }
 
     public void executePrepared(PreparedStatement statement, @Nullable Object[] parameters) {
-        startStatement(StatementRequest.ofPrepared(statement, parameters));
+        startRequest(StatementRequest.ofPrepared(statement, parameters));
     }
 
     /** Prepares {@code sql} without touching the open transaction, so it never reports a lost certification. */
@@ -123,6 +142,102 @@ public final class Session implements AutoCloseable {
                     }
                 },
                 errorHandler);
+    }
+
+    /** Restores a result of {@link PreparedStatement#exportDefinition}. Its first execution plans it. */
+    public PreparedStatement restorePreparedStatement(byte[] definition) {
+        return preparedStatements.restoreStatement(CatalogCodec.decodeRecord(definition, PreparedStatement.Definition.class));
+    }
+
+    /** Returns whether the settings, the status and a replay can recreate this session on another node. */
+    public boolean isMovable() {
+        return recorder.isReplayable()
+                && state.getTemporaryTables().getSchema().equals(TemporarySchema.EMPTY)
+                && !userLocks.hasLocks()
+                && !tableLocks.hasLocks()
+                && estimateSettingsBytes() <= SessionSettings.MAX_SIZE_BYTES;
+    }
+
+    /** Returns a number that increases whenever the result of {@link #exportSettings} changes. */
+    public long getSettingsVersion() {
+        return changeCount + state.getChangeCount() + preparedStatements.getChangeCount();
+    }
+
+    /** Encodes the current {@link SessionSettings}. They name the account, so they must be signed on their way. */
+    public byte[] exportSettings() {
+        return copySettings().encode();
+    }
+
+    /**
+     * Starts the session afresh with a result of {@link #exportSettings}, instead of a login. Like any open session, it
+     * is not affected by a password change. It fails with error 1045 if the account no longer exists.
+     */
+    public void importSettings(byte[] encodedSettings, Runnable resultHandler, Consumer<SqlException> errorHandler) {
+        ScheduledExecutorService eventLoop = client.getEventLoop();
+        CatalogTask<SessionSettings> verification = new CatalogTask<>(engine, eventLoop, (catalog, _) -> {
+            SessionSettings settings = SessionSettings.decode(encodedSettings);
+            if (catalog.getAccounts().findAccount(settings.account()) == null) {
+                AccountName name = settings.account().name();
+                throw SqlException.withMessage(ErrorCode.ACCESS_DENIED_ERROR, "Access denied for user '%s'@'%s': the account no longer exists".formatted(name.user(), name.host()));
+            }
+            return settings;
+        });
+        deliverOutcome(
+                engine.getLocalCatalog().refresh(eventLoop).thenCompose(_ -> verification.start()),
+                settings -> {
+                    if (!isClosed) {
+                        acceptSettings(settings);
+                        resultHandler.run();
+                    }
+                },
+                errorHandler);
+    }
+
+    /** Encodes the current {@link SessionStatus}. */
+    public byte[] exportStatus() {
+        return state.copyStatus().encode();
+    }
+
+    /** Rolls back the open transaction, and restores a result of {@link #exportStatus}. */
+    public void importStatus(byte[] status) {
+        state.restoreStatus(SessionStatus.decode(status));
+    }
+
+    /**
+     * Returns what the record of the open transaction has gained since the last call, which must have followed the
+     * previous request. Returns null if there is nothing to replay, so that settings and status describe the session.
+     */
+    public @Nullable RecordAdditions takeRecordAdditions() {
+        return recorder.takeAdditions();
+    }
+
+    /**
+     * Makes the next request a replay of the one that returned {@code additions} on another node. It executes only the
+     * recorded statements, commits nothing, and is answered with an empty update result. {@link #finishReplay} follows.
+     */
+    public void expectReplay(byte[] additions) {
+        EncodedAdditions decoded = EncodedAdditions.decode(additions);
+        if (decoded.startStatus() != null) {
+            state.restoreStatus(decoded.startStatus());
+        }
+        requestReplay = new RequestReplay(this, decoded.traces());
+    }
+
+    /** Returns the outcome of the request that followed {@link #expectReplay}. */
+    public ReplayOutcome finishReplay() {
+        ReplayOutcome outcome = requireNonNull(requestReplay, "expectReplay was not called").getOutcome();
+        requestReplay = null;
+        return outcome;
+    }
+
+    /** Rolls back, and makes the next statement other than ROLLBACK fail with error 1213. */
+    public void abortTransaction() {
+        state.getTransaction().abort();
+    }
+
+    /** Returns whether the open transaction has executed no write statement and no locking read. */
+    public boolean hasOnlyRead() {
+        return recorder.hasOnlyRead();
     }
 
     /** Returns the session to its state after login, but keeps the default database. */
@@ -163,6 +278,7 @@ public final class Session implements AutoCloseable {
 
     public void setMultiStatementsAllowed(boolean allowed) {
         isMultiStatementsAllowed = allowed;
+        changeCount++;
     }
 
     boolean isMultiStatementsAllowed() {
@@ -193,6 +309,46 @@ public final class Session implements AutoCloseable {
         return preparedStatements;
     }
 
+    TransactionRecorder getRecorder() {
+        return recorder;
+    }
+
+    long estimateSettingsBytes() {
+        return state.getUserVariables().getSizeBytes() + preparedStatements.getNamedTextLength();
+    }
+
+    SessionSettings copySettings() {
+        long version = getSettingsVersion();
+        if (cachedSettings != null && cachedSettings.version() == version) {
+            return cachedSettings;
+        }
+        SessionSettings settings = new SessionSettings(
+                accountIdentity,
+                selectedRoles,
+                loginCollation,
+                isMultiStatementsAllowed,
+                state.getDatabase(),
+                getVariables().copySettings(),
+                state.getUserVariables().copyValues(),
+                preparedStatements.copyNamedStatements(),
+                version,
+                estimateSettingsBytes());
+        cachedSettings = settings.sizeBytes() <= MAX_CACHED_SETTINGS_BYTES ? settings : null;
+        return settings;
+    }
+
+    /** Restores the settings that statements can change. */
+    void restoreSettings(SessionSettings settings) {
+        if (settings.version() != getSettingsVersion()) {
+            setActiveRoles(settings.selectedRoles());
+            // The variables include the collation of the database.
+            state.setDatabase(settings.database() == null ? null : new Database(settings.database(), Collation.DEFAULT));
+            getVariables().restoreSettings(settings.variables());
+            state.getUserVariables().restoreValues(settings.userVariables());
+            preparedStatements.restoreNamedStatements(settings.namedStatements());
+        }
+    }
+
     WorkerWatchdog getWatchdog() {
         return watchdog;
     }
@@ -213,14 +369,16 @@ public final class Session implements AutoCloseable {
             Account stored = requireNonNullElse(
                     catalog.getAccounts().findAccount(accountIdentity),
                     new Account(accountIdentity, Credential.NO_PASSWORD, true));
-            account = catalog.getAccounts().activateRoles(stored, activeRoles);
+            account = catalog.getAccounts().activateRoles(stored, this::isRoleActive);
             accountCatalogVersion = catalog.getVersion();
         }
         return account;
     }
 
-    void setActiveRoles(Predicate<RoleGrant> isActive) {
-        activeRoles = isActive;
+    /** Activates {@code roles}, or the default roles if that is null. */
+    void setActiveRoles(@Nullable List<AccountName> roles) {
+        selectedRoles = roles;
+        changeCount++;
         account = null;
     }
 
@@ -252,23 +410,52 @@ public final class Session implements AutoCloseable {
 
     void startStatement(StatementRequest request) {
         if (!isClosed) {
-            engine.getCounter(StatusCounter.STATEMENTS).increment();
+            if (request.findReplay() == null && request.getReplayCount() == 0) {
+                engine.getCounter(StatusCounter.STATEMENTS).increment();
+            }
             StatementExecution newExecution = new StatementExecution(this, request);
             EXECUTION.lazySet(this, newExecution);
             newExecution.start();
         }
     }
 
-    /** Ends the current statement, and returns whether the client is still there to be answered. */
-    boolean endStatement(StatementRequest request) {
+    /**
+     * Ends the current statement, and returns whether the client is still there to be answered.
+     *
+     * @param isFinal false if the statement will be executed again after a replay
+     */
+    boolean endStatement(StatementRequest request, boolean isFinal) {
         request.releaseMemory();
         EXECUTION.lazySet(this, null);
         idleSinceNanos = System.nanoTime();
-        SlowQueryLog.recordStatement(this, request, idleSinceNanos - request.getStartNanos());
+        if (isFinal && request.findReplay() == null) {
+            SlowQueryLog.recordStatement(this, request, idleSinceNanos - request.getStartNanos());
+        }
         if (isClosed) {
             close();
         }
         return !isClosed;
+    }
+
+    private void startRequest(StatementRequest request) {
+        if (requestReplay == null) {
+            startStatement(request);
+        } else {
+            requestReplay.start(request);
+        }
+    }
+
+    private boolean isRoleActive(RoleGrant grant) {
+        return selectedRoles == null ? grant.activeByDefault() : selectedRoles.contains(grant.role());
+    }
+
+    private void acceptSettings(SessionSettings settings) {
+        accountIdentity = settings.account();
+        loginCollation = settings.loginCollation();
+        isMultiStatementsAllowed = settings.allowsMultiStatements();
+        replaceState(null);
+        restoreSettings(settings);
+        recorder.markSettingsExported();
     }
 
     private static CompletableFuture<Login.Result> verifyLogin(CatalogTask<Login.Result> verification) {
@@ -281,7 +468,7 @@ public final class Session implements AutoCloseable {
 
     private void acceptLogin(Login login, Login.Accepted accepted) {
         accountIdentity = accepted.account();
-        setActiveRoles(RoleGrant::activeByDefault);
+        setActiveRoles(null);
         loginCollation = login.collation();
         replaceState(accepted.database());
         if (login.interactive()) {
@@ -293,6 +480,7 @@ public final class Session implements AutoCloseable {
 
     private void replaceState(@Nullable Database database) {
         releaseResources();
+        changeCount += state.getChangeCount() + 1;
         state = new SessionState(engine.getGlobalVariables(), engine.getTransactionManager(), client.getEventLoop());
         getVariables().setNames(loginCollation);
         state.setDatabase(database);
@@ -300,6 +488,7 @@ public final class Session implements AutoCloseable {
 
     private void releaseResources() {
         state.getTransaction().rollback();
+        recorder.clear();
         state.getUserVariables().clear();
         state.getTemporaryTables().clear();
         userLocks.abandonLocks();

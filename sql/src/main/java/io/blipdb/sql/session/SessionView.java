@@ -96,23 +96,26 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     public boolean sleep(Duration duration) {
         // NOW() is read lazily, and must not depend on whether it stands before or after SLEEP().
         context.getStatementTime();
-        return control.sleep(duration);
+        return context.isReplay() || control.sleep(duration);
     }
 
     @Override
     public boolean acquireNamedLock(String name, Duration timeout) {
+        context.beginExternalEffect();
         context.preventRepetition();
         return session.getUserLocks().acquireLock(name, timeout, context::sleepInterruptibly);
     }
 
     @Override
     public boolean releaseNamedLock(String name) {
+        context.beginExternalEffect();
         context.preventRepetition();
         return session.getUserLocks().releaseLock(name);
     }
 
     @Override
     public long releaseAllNamedLocks() {
+        context.beginExternalEffect();
         context.preventRepetition();
         return session.getUserLocks().releaseAllLocks();
     }

@@ -1,5 +1,13 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.replication.CommitTag;
+import io.blipdb.sql.session.PendingCommit.Response;
+import io.blipdb.sql.expression.StatementInputs;
+import io.blipdb.sql.session.record.StatementTrace;
+import io.blipdb.sql.session.record.ResponseDigest;
+import io.blipdb.sql.session.plan.ResultDescription;
+import java.nio.ByteBuffer;
+import java.util.List;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.Catalog;
@@ -27,6 +35,11 @@ final class StatementAttempt implements ResultSink {
     private final @Nullable Object initialLastInsertId;
 
     private final boolean initialAutocommit;
+
+    /** Null for a statement that is not recorded. */
+    private final @Nullable ResponseDigest digest;
+
+    private int columnCount;
     private UpdateResult updateResult = UpdateResult.EMPTY;
 
     StatementAttempt(Session session, StatementRequest request, ExecutionControl control) {
@@ -38,6 +51,11 @@ final class StatementAttempt implements ResultSink {
         context = new ExecutionContext(session, control);
         initialAutocommit = state.getVariables().isEnabled(SystemVariable.AUTOCOMMIT);
         initialLastInsertId = state.getVariables().getValue(SystemVariable.LAST_INSERT_ID);
+        digest = session.getRecorder().beginStatement();
+        StatementTrace originalTrace = request.findOriginalTrace();
+        if (originalTrace != null) {
+            context.replayInputs(originalTrace);
+        }
     }
 
     boolean isRepeatable() {
@@ -69,7 +87,9 @@ final class StatementAttempt implements ResultSink {
 
     /** Undoes the effects of the last execution on the session and on the client's buffer. */
     void discardEffects() {
-        client.discardResultSet();
+        if (!context.isReplay()) {
+            client.discardResultSet();
+        }
         state.getUserVariables().undoAssignments();
         state.getVariables().setValue(SystemVariable.LAST_INSERT_ID, initialLastInsertId);
     }
@@ -79,15 +99,66 @@ final class StatementAttempt implements ResultSink {
         state.getVariables().setValue(SystemVariable.AUTOCOMMIT, initialAutocommit);
     }
 
-    /** Answers the client, and goes on to the next statement of its request. */
-    void sendResult() {
-        Plan plan = request.getPlan();
-        boolean hasMoreResults = request.hasNextStatement() && !context.isDisconnectRequested();
-        if (plan.syntax() instanceof ShowStatement.ShowWarnings) {
+    /** Asks the client for the tag of the commit that precedes this statement. */
+    @Nullable CompletableFuture<@Nullable CommitTag> preparePrecedingCommit() {
+        return client.prepareCommit(new PendingCommit(Response.NONE, UpdateResult.EMPTY, true, request.getOffset()));
+    }
+
+    /** Asks the client for the tag of the commit that ends this statement. */
+    @Nullable CompletableFuture<@Nullable CommitTag> prepareAutocommit() {
+        long previousRowCount = state.getRowCount();
+        state.setRowCount(getRowCount());
+        try {
+            return client.prepareCommit(new PendingCommit(
+                    request.getPlan().hasResultSet() ? Response.RESULT_SET : Response.UPDATE,
+                    updateResult,
+                    request.hasNextStatement(),
+                    request.getEndOffset()));
+        } finally {
+            // If the commit fails, the next execution may read ROW_COUNT().
+            state.setRowCount(previousRowCount);
+        }
+    }
+
+    /**
+     * Stores the outcome in the session's status and in the transaction's record.
+     *
+     * @param error null if the statement has succeeded
+     * @return null if the statement was not recorded
+     */
+    @Nullable StatementTrace recordOutcome(@Nullable SqlException error) {
+        if (error != null) {
+            state.getDiagnostics().addError(error);
+        } else if (request.getPlan().syntax() instanceof ShowStatement.ShowWarnings) {
             state.swapDiagnostics();
         }
-        state.setRowCount(plan.hasResultSet() ? -1 : updateResult.affectedRowCount());
-        if (plan.hasResultSet()) {
+        state.setRowCount(error == null ? getRowCount() : -1);
+        TransactionRecorder recorder = session.getRecorder();
+        recorder.clearIfEnded();
+        if (error != null && !isRepeatable()) {
+            // The client has received some of the rows.
+            recorder.discardRecord();
+        }
+        if (digest == null || recorder.findRecord() == null) {
+            return null;
+        }
+        StatementInputs inputs = context.findInputs();
+        ByteBuffer hash = ByteBuffer.wrap(finishDigest(digest, error));
+        StatementTrace trace = new StatementTrace(
+                request.getOffset(),
+                hash.getLong(),
+                hash.getLong(),
+                context.findStatementTime(),
+                inputs == null ? List.of() : inputs.getRecordedInputs(),
+                error != null && Failures.isTransient(error) ? error : null);
+        recorder.addStatement(request, trace, inputs == null ? 0 : inputs.getSizeBytes());
+        return recorder.findRecord() == null ? null : trace;
+    }
+
+    /** Answers the client, and goes on to the next statement of its request. */
+    void sendResult() {
+        boolean hasMoreResults = request.hasNextStatement() && !context.isDisconnectRequested();
+        if (request.getPlan().hasResultSet()) {
             client.finishResultSet(hasMoreResults);
         } else {
             client.finishUpdate(updateResult, hasMoreResults);
@@ -104,6 +175,12 @@ final class StatementAttempt implements ResultSink {
 
     @Override
     public void addRow(@Nullable Object[] values) {
+        if (digest != null && session.getRecorder().findRecord() != null) {
+            digest.addRow(values, columnCount);
+        }
+        if (context.isReplay()) {
+            return;
+        }
         if (client.isOutputFull()) {
             context.preventRepetition();
             control.awaitCompletion(client.flushOutput());
@@ -121,15 +198,53 @@ final class StatementAttempt implements ResultSink {
         Plan plan = resolvePlan(catalog);
         state.getDiagnostics().clear();
         updateResult = UpdateResult.EMPTY;
+        StatementTrace originalTrace = request.findOriginalTrace();
+        if (originalTrace != null && originalTrace.transientError() != null) {
+            throw originalTrace.transientError();
+        }
         try {
+            if (digest != null) {
+                digest.reset();
+            }
             if (plan.hasResultSet()) {
-                client.startResultSet(request.getResultDescription());
+                startResultSet(request.getResultDescription());
             }
             context.executePlan(plan, request.getParameters(), transaction, this);
         } catch (Throwable failure) {
             discardEffects();
             throw failure;
         }
+    }
+
+    private void startResultSet(ResultDescription description) {
+        if (digest != null) {
+            columnCount = description.getColumns().size();
+            digest.addColumns(description);
+        }
+        if (!context.isReplay()) {
+            client.startResultSet(description);
+        }
+    }
+
+    private byte[] finishDigest(ResponseDigest response, @Nullable SqlException error) {
+        if (error != null) {
+            response.reset();
+            response.addError(error);
+        } else if (!request.getPlan().hasResultSet()) {
+            response.addUpdateResult(
+                    updateResult.affectedRowCount(),
+                    updateResult.foundRowCount(),
+                    updateResult.insertId(),
+                    updateResult.information());
+        }
+        return response.finish(
+                error == null ? state.getDiagnostics().getTotalCount() : 0,
+                state.getTransaction().isOpen(),
+                state.getVariables().isEnabled(SystemVariable.AUTOCOMMIT));
+    }
+
+    private long getRowCount() {
+        return request.getPlan().hasResultSet() ? -1 : updateResult.affectedRowCount();
     }
 
     private Plan resolvePlan(Catalog catalog) {

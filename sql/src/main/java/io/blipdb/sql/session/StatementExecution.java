@@ -1,5 +1,8 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.parser.tree.SessionStatement;
+import io.blipdb.sql.session.record.StatementTrace;
+import java.util.List;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.WouldBlockException;
@@ -27,6 +30,9 @@ final class StatementExecution {
 
     /** A bulk statement that reads a busy table loses every time, and should report that within seconds. */
     private static final int MAX_LONG_STATEMENT_RETRY_COUNT = 10;
+
+    /** Each lost attempt means that another transaction has committed, so this only bounds starvation. */
+    private static final int MAX_REPLAY_COUNT = 1000;
 
     /** The step that runs next, with the process list's description of the wait that may precede it. */
     private enum Phase {
@@ -198,6 +204,9 @@ final class StatementExecution {
         }
         Plan plan = request.resolvePlan(
                 session, engine.getLocalCatalog().getLatest(control.canBlock()), control.canBlock());
+        if (transaction.isAborted() && !(plan.syntax() instanceof SessionStatement.Rollback)) {
+            throw TransactionReplay.createMismatchError();
+        }
         long timeoutMillis = plan.timeoutHintMillis() > 0
                 ? plan.timeoutHintMillis()
                 : session.getVariables().getInteger(SystemVariable.MAX_EXECUTION_TIME);
@@ -210,6 +219,10 @@ final class StatementExecution {
 
     private Phase begin() {
         Plan plan = request.getPlan();
+        if (plan.commitsFirst()) {
+            // The recorded transaction has committed, so a conflict of this statement must not replay it.
+            session.getRecorder().clear();
+        }
         boolean predictsLongExecution = plan.workHistory().predictsLongExecution();
         if (plan.usesTransaction()) {
             ownsTransaction = transaction.isAutocommitted();
@@ -249,9 +262,11 @@ final class StatementExecution {
     }
 
     private Phase commit(Phase nextPhase) {
-
+        if (request.findReplay() != null) {
+            throw TransactionReplay.createMismatchError();
+        }
         isCommitting = true;
-        awaitedFuture = transaction.commit();
+        awaitedFuture = transaction.commit(nextPhase == Phase.REPLY ? attempt::prepareAutocommit : attempt::preparePrecedingCommit);
         return nextPhase;
     }
 
@@ -329,11 +344,14 @@ final class StatementExecution {
             timeout.cancel(false);
         }
         session.getState().getUserVariables().commitAssignments();
-        if (!session.endStatement(request)) {
+        boolean replaysTransaction = failure != null && canReplayAfter(failure);
+        if (!session.endStatement(request, !replaysTransaction)) {
             return;
         }
         if (failure == null) {
-            attempt.sendResult();
+            sendResult();
+        } else if (replaysTransaction) {
+            replayTransaction(failure);
         } else if (Failures.hasReason(failure, TransactionException.Reason.OUTCOME_UNKNOWN)
                 || (isCommitting && !(failure instanceof TransactionException))) {
             // Any error code would tell the client that the transaction failed, and invite it to book a second time.
@@ -347,6 +365,40 @@ final class StatementExecution {
         }
     }
 
+    private boolean canReplayAfter(Throwable cause) {
+        return Failures.hasReason(cause, TransactionException.Reason.CONFLICT)
+                && session.getRecorder().findRecord() != null
+                && attempt.isRepeatable()
+                && !control.isInterrupted()
+                && request.getReplayCount() < (control.isLongRunning() ? MAX_LONG_STATEMENT_RETRY_COUNT : MAX_REPLAY_COUNT);
+    }
+
+    /** Replays the earlier statements of the transaction, and then executes this one again. */
+    private void replayTransaction(Throwable conflict) {
+        attempt.restoreAutocommit();
+        TransactionReplay replay = request.findReplay();
+        if (replay == null) {
+            replay = new TransactionReplay(session, List.of(), request.getReplayCount(), (replayCount, replayFailure) -> {
+                if (replayFailure == null) {
+                    session.startStatement(request.createRepetition(replayCount));
+                } else {
+                    sendError(Failures.isUnavailability(replayFailure) ? replayFailure : conflict);
+                }
+            });
+        }
+        replay.restart();
+    }
+
+    private void sendResult() {
+        StatementTrace trace = attempt.recordOutcome(null);
+        TransactionReplay replay = request.findReplay();
+        if (replay == null) {
+            attempt.sendResult();
+        } else {
+            replay.compareResponse(trace, null);
+        }
+    }
+
     private void sendError(Throwable cause) {
         SqlException error = Failures.toSqlException(cause);
         if (Failures.endsTransaction(error) || (transaction.isOpen() && transaction.isAutocommitted())) {
@@ -357,8 +409,12 @@ final class StatementExecution {
             transaction.getTransaction().cancelStatement();
         }
         attempt.restoreAutocommit();
-        session.getState().setRowCount(-1);
-        session.getState().getDiagnostics().addError(error);
-        client.finishWithError(error);
+        StatementTrace trace = attempt.recordOutcome(error);
+        TransactionReplay replay = request.findReplay();
+        if (replay == null) {
+            client.finishWithError(error);
+        } else {
+            replay.compareResponse(trace, cause);
+        }
     }
 }

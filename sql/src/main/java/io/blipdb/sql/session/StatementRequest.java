@@ -1,5 +1,8 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.session.record.RecordedStatement;
+import io.blipdb.sql.session.record.StatementTrace;
+import io.blipdb.sql.type.Values;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.catalog.Catalog;
@@ -31,7 +34,11 @@ final class StatementRequest {
 
     private final String sql;
     private final int offset;
-    private final long startNanos = System.nanoTime();
+    private final @Nullable StatementSource preparedSource;
+    private long startNanos = System.nanoTime();
+    private int replayCount;
+    private @Nullable TransactionReplay replay;
+    private @Nullable StatementTrace originalTrace;
     private int endOffset;
     private boolean hasNextStatement;
     private @Nullable StatementSource source;
@@ -44,6 +51,7 @@ final class StatementRequest {
         this.offset = offset;
         this.endOffset = sql.length();
         this.source = source;
+        this.preparedSource = source;
     }
 
     static StatementRequest ofText(String sql, int offset) {
@@ -52,6 +60,58 @@ final class StatementRequest {
 
     static StatementRequest ofPrepared(PreparedStatement statement, @Nullable Object[] parameters) {
         return new StatementRequest(statement.getSql(), 0, statement.bindParameters(parameters));
+    }
+
+    static StatementRequest ofReplay(RecordedStatement statement, TransactionReplay replay) {
+        StatementRequest request = new StatementRequest(statement.sql(), statement.trace().offset(), statement.preparedSource());
+        request.replay = replay;
+        request.originalTrace = statement.trace();
+        return request;
+    }
+
+    /** Returns this statement for another execution, after {@code newReplayCount} replays of its transaction. */
+    StatementRequest createRepetition(int newReplayCount) {
+        StatementRequest request = new StatementRequest(sql, offset, preparedSource);
+        request.startNanos = startNanos;
+        request.replayCount = newReplayCount;
+        return request;
+    }
+
+    RecordedStatement toRecordedStatement(StatementTrace trace) {
+        return new RecordedStatement(sql, preparedSource, trace);
+    }
+
+    /** Estimates what a record retains. The statements of one request share its text. */
+    long estimateSizeBytes(boolean isFirstOfRecord) {
+        long sizeBytes = offset == 0 || isFirstOfRecord ? sql.length() : 0;
+        if (preparedSource != null) {
+            for (Object parameter : preparedSource.getParameters()) {
+                sizeBytes += Values.estimateSizeBytes(parameter);
+            }
+        }
+        return sizeBytes;
+    }
+
+    /** Returns the replay that executes this statement, or null if the client is waiting for its response. */
+    @Nullable TransactionReplay findReplay() {
+        return replay;
+    }
+
+    /** Returns the trace of the execution that this one replays, or null. */
+    @Nullable StatementTrace findOriginalTrace() {
+        return originalTrace;
+    }
+
+    int getReplayCount() {
+        return replay == null ? replayCount : replay.getReplayCount();
+    }
+
+    int getOffset() {
+        return offset;
+    }
+
+    int getEndOffset() {
+        return endOffset;
     }
 
     /** Makes {@link #getPlan} return a plan for {@code catalog}. */

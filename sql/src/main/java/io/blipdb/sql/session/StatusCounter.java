@@ -9,6 +9,8 @@ enum StatusCounter {
     STATEMENTS("Questions"),
     SLOW_STATEMENTS("Slow_queries"),
     AUTOCOMMIT_RETRIES("blipdb_autocommit_retries"),
+    TRANSACTION_REPLAYS("blipdb_transaction_replays"),
+    REPLAY_MISMATCHES("blipdb_replay_mismatches"),
     STATEMENT_RESTARTS("blipdb_statement_restarts"),
     WORKER_TASKS("blipdb_worker_tasks");
 

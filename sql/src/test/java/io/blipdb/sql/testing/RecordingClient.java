@@ -1,5 +1,9 @@
 package io.blipdb.sql.testing;
 
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import io.blipdb.sql.session.PendingCommit;
+import io.blipdb.replication.CommitTag;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.blipdb.sql.error.SqlException;
@@ -41,6 +45,8 @@ final class RecordingClient implements Client {
     private List<ResultColumn> columns = List.of();
     private int flushedRowCount;
     private CompletableFuture<TestResult> answer = new CompletableFuture<>();
+    private volatile CompletableFuture<?> pinning = CompletableFuture.completedFuture(true);
+    private volatile BiConsumer<Session, PendingCommit> commitListener = (_, _) -> {};
 
     RecordingClient(SqlEngine engine) {
         session = engine.openSession(this);
@@ -64,6 +70,18 @@ final class RecordingClient implements Client {
                             return answer;
                         },
                         EVENT_LOOP);
+    }
+
+    <T> CompletableFuture<T> callSession(Function<Session, T> function) {
+        return CompletableFuture.supplyAsync(() -> function.apply(session), EVENT_LOOP);
+    }
+
+    void setPinning(CompletableFuture<?> pinning) {
+        this.pinning = pinning;
+    }
+
+    void setCommitListener(BiConsumer<Session, PendingCommit> commitListener) {
+        this.commitListener = commitListener;
     }
 
     CompletableFuture<?> closeSession() {
@@ -146,6 +164,17 @@ final class RecordingClient implements Client {
         } catch (IOException failure) {
             return CompletableFuture.failedFuture(failure);
         }
+    }
+
+    @Override
+    public CompletableFuture<?> pinSession() {
+        return pinning;
+    }
+
+    @Override
+    public CompletableFuture<@Nullable CommitTag> prepareCommit(PendingCommit commit) {
+        commitListener.accept(session, commit);
+        return CompletableFuture.supplyAsync(() -> null, EVENT_LOOP);
     }
 
     @Override

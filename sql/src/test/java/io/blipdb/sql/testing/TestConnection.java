@@ -1,5 +1,11 @@
 package io.blipdb.sql.testing;
 
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import io.blipdb.sql.session.PendingCommit;
+import io.blipdb.sql.session.Session;
+import io.blipdb.sql.session.plan.PreparedStatement;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Iterables;
 import io.blipdb.replication.BlockingTransactions;
@@ -64,6 +70,44 @@ public final class TestConnection implements AutoCloseable {
                     }
                 },
                 client::finishWithError)));
+    }
+
+    public PreparedStatement prepare(String sql) {
+        CompletableFuture<PreparedStatement> statement = new CompletableFuture<>();
+        runSession(session -> session.prepareStatement(sql, statement::complete, statement::completeExceptionally));
+        return awaitResult(statement);
+    }
+
+    public TestResult executePrepared(PreparedStatement statement, @Nullable Object... parameters) {
+        return awaitResult(client.submitRequest(session -> session.executePrepared(statement, parameters)));
+    }
+
+    public void importSettings(byte[] settings) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        runSession(session -> session.importSettings(settings, () -> result.complete(true), result::completeExceptionally));
+        awaitResult(result);
+    }
+
+    /** Applies {@code function} on the event loop. */
+    public <T> T callSession(Function<Session, T> function) {
+        return awaitResult(client.callSession(function));
+    }
+
+    public void runSession(Consumer<Session> action) {
+        callSession(session -> {
+            action.accept(session);
+            return true;
+        });
+    }
+
+    /** Sets the result of {@code Client.pinSession}. */
+    public void setPinning(CompletableFuture<?> pinning) {
+        client.setPinning(pinning);
+    }
+
+    /** Passes each call of {@code Client.prepareCommit} to {@code listener}. */
+    public void setCommitListener(BiConsumer<Session, PendingCommit> listener) {
+        client.setCommitListener(listener);
     }
 
     /** Returns each row as its values joined by {@code |}, with {@code NULL} for SQL NULL. */

@@ -1,5 +1,7 @@
 package io.blipdb.sql.executor.write;
 
+import io.blipdb.sql.expression.StatementInputs.Kind;
+import io.blipdb.sql.expression.StatementInputs.Source;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.sql.error.ErrorCode;
@@ -20,6 +22,9 @@ final class IdGenerator {
     private final AutoIncrementSequence sequence;
     private ValueBlock allocated = ValueBlock.EMPTY;
     private ValueBlock unused = ValueBlock.EMPTY;
+
+    /** Whether {@link #allocated} comes from the record of an earlier execution, and not from {@link #sequence}. */
+    private boolean isReplayed;
 
     /** The highest explicit value that the sequence has not been told of, or 0. */
     private long pendingExplicitValue;
@@ -45,7 +50,7 @@ final class IdGenerator {
         unused = unused.alignTo(step, context.getAutoIncrementOffset());
         if (unused.getSize() == 0) {
             publishExplicitValues();
-            awaitSequence(() -> allocated = sequence.allocateValues(remainingRowCount * step, column.maxValue()));
+            allocateValues(remainingRowCount * step);
             unused = allocated.alignTo(step, context.getAutoIncrementOffset());
         }
         if (unused.getSize() == 0 || Long.compareUnsigned(unused.start(), column.maxValue()) > 0) {
@@ -97,12 +102,27 @@ final class IdGenerator {
 
     /** Returns the values of an execution that is about to be repeated, so that the repetition leaves no gap. */
     void releaseValues() {
-        if (allocated.getSize() != 0) {
+        if (allocated.getSize() != 0 && !isReplayed) {
             sequence.releaseValues(allocated);
         }
     }
 
-    private RestartStatementException discardBlock() {
+    private void allocateValues(long valueCount) {
+        isReplayed = true;
+        Source source = new Source(Kind.GENERATED_IDS, column.table().getDefinition().autoIncrementId(), valueCount);
+        long start = context.getInputs().getValue(source, Long.class, () -> {
+            isReplayed = false;
+            awaitSequence(() -> allocated = sequence.allocateValues(valueCount, column.maxValue()));
+            return allocated.start();
+        });
+        allocated = ValueBlock.ofSize(start, valueCount);
+    }
+
+    private RuntimeException discardBlock() {
+        if (isReplayed) {
+            // The client knows the value, so the replay cannot choose another.
+            return new SqlException(ErrorCode.LOCK_DEADLOCK);
+        }
         allocated = ValueBlock.EMPTY;
         sequence.discardBlock();
         return new RestartStatementException(READY);

@@ -140,7 +140,7 @@ public final class MathFunctions {
                 .withNullable(false);
         if (call.size() == 0) {
             return derivation.build(
-                    List.of(), (_, _) -> ThreadLocalRandom.current().nextDouble());
+                    List.of(), (_, context) -> context.getInputs().nextRandomDouble());
         }
         Operand<SeededRandom> generator = Operand.asBits(
                         Conditionals.createCoalesce(call.withDefault(1, 0L).arguments()))

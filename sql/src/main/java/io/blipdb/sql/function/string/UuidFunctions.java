@@ -1,5 +1,7 @@
 package io.blipdb.sql.function.string;
 
+import io.blipdb.sql.expression.StatementInputs.Kind;
+import io.blipdb.sql.expression.StatementInputs.Source;
 import com.google.common.primitives.Longs;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -46,7 +48,7 @@ public final class UuidFunctions {
                 0,
                 call -> call.deriveText(UUID_LENGTH)
                         .withVariability(Variability.VOLATILE)
-                        .build(List.of(), (_, _) -> generateUuid().toString()));
+                        .build(List.of(), (_, context) -> context.getInputs().getValue(new Source(Kind.UUID), String.class, UuidFunctions::generateUuid)));
         registry.define(
                 "is_uuid",
                 1,
@@ -75,17 +77,17 @@ public final class UuidFunctions {
                 1,
                 call -> EncodingFunctions.deriveBytes(MAX_RANDOM_BYTES)
                         .withVariability(Variability.VOLATILE)
-                        .apply(call.asLong(0), (length, _) -> generateBytes(length)));
+                        .apply(call.asLong(0), (length, context) -> context.getInputs().getValue(new Source(Kind.RANDOM_BYTES, 0, length), byte[].class, () -> generateBytes(length))));
     }
 
     private static Operand<Boolean> asSwapFlag(Call call) {
         return call.withDefault(1, 0L).asLong(1).map((flag, _) -> flag != 0);
     }
 
-    private static UUID generateUuid() {
+    private static String generateUuid() {
         long now = UNIX_EPOCH_TICKS + Temporals.toMicros(Instant.now()) * 10;
         long ticks = LAST_TICKS.updateAndGet(last -> Math.max(last + 1, now));
-        return new UUID(moveLowTimeFirst(ticks | (1L << 60)), NODE_BITS);
+        return new UUID(moveLowTimeFirst(ticks | (1L << 60)), NODE_BITS).toString();
     }
 
     private static byte[] toBytes(String text, boolean isTimeOrdered) {

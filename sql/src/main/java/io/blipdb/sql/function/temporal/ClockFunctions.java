@@ -1,5 +1,8 @@
 package io.blipdb.sql.function.temporal;
 
+import io.blipdb.sql.expression.EvaluationContext;
+import io.blipdb.sql.expression.StatementInputs.Kind;
+import io.blipdb.sql.expression.StatementInputs.Source;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Constant;
@@ -70,11 +73,15 @@ public final class ClockFunctions {
                 .apply(complete.asLong(0), (scale, context) -> {
                     LocalDateTime now = Temporals.truncateDateTime(
                             LocalDateTime.ofInstant(
-                                    readsClock ? Instant.now() : context.getStatementTime(),
+                                    readsClock ? readClock(context) : context.getStatementTime(),
                                     isUtc ? ZoneOffset.UTC : context.getTimeZone()),
                             checkScale(scale, call));
                     return Conversions.convert(now, SqlType.DATETIME, type, context);
                 });
+    }
+
+    private static Instant readClock(EvaluationContext context) {
+        return context.getInputs().getValue(new Source(Kind.CLOCK), Instant.class, Instant::now);
     }
 
     private static int checkScale(long scale, Call call) {

@@ -1,5 +1,8 @@
 package io.blipdb.sql.session.command;
 
+import java.util.List;
+import io.blipdb.sql.account.AccountName;
+import org.jspecify.annotations.Nullable;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.RoleGrant;
@@ -42,5 +45,6 @@ public interface CommandContext extends StatementContext {
     /** Returns the session's account as stored, with its inactive roles too. */
     Account getStoredAccount();
 
-    void setActiveRoles(Predicate<RoleGrant> isActive);
+    /** Activates {@code roles}, or the default roles if that is null. */
+    void setActiveRoles(@Nullable List<AccountName> roles);
 }

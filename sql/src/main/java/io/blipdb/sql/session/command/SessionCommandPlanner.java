@@ -59,7 +59,7 @@ public final class SessionCommandPlanner {
             case SessionStatement.SetRole(RoleSelection roles) ->
                 SessionCommand.ofLocal(context -> context.setActiveRoles(
                         roles == null
-                                ? RoleGrant::activeByDefault
+                                ? null
                                 : RoleStatements.resolveSelection(roles, context.getStoredAccount())));
             case Use(String database) -> planUse(database, planning);
             case Kill kill -> planKill(kill, planning);

@@ -1,5 +1,7 @@
 package io.blipdb.sql.session.plan;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.blipdb.sql.executor.ResultColumn;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class ResultDescription {
     private final List<ResultColumn> columns;
     private volatile @Nullable Object encoding;
+    private volatile long fingerprint;
 
     public ResultDescription(List<ResultColumn> columns) {
         this.columns = List.copyOf(columns);
@@ -21,6 +24,20 @@ public final class ResultDescription {
         ResultColumn column = columns.getFirst();
         return new ResultDescription(
                 List.of(new ResultColumn(name, column.type(), column.nullable(), column.origin())));
+    }
+
+    /** Returns a hash of the columns' names and type families, which is the same on every node. */
+    public long getFingerprint() {
+        if (fingerprint == 0) {
+            Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+            for (ResultColumn column : columns) {
+                hasher.putInt(column.name().length())
+                        .putUnencodedChars(column.name())
+                        .putInt(column.type().family().ordinal());
+            }
+            fingerprint = hasher.hash().asLong();
+        }
+        return fingerprint;
     }
 
     public @Nullable Object getEncoding() {

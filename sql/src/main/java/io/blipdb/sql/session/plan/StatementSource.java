@@ -5,9 +5,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One statement with the values of its parameters, as text or as a prepared statement. */
 public interface StatementSource {
-    /** Returns the syntax tree, which may require parsing. */
-    Statement getSyntax();
-
     @Nullable
     Object[] getParameters();
 

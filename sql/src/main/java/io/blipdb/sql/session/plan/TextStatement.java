@@ -24,7 +24,7 @@ public final class TextStatement implements StatementSource {
         }
     }
 
-    @Override
+    /** Returns the syntax tree, which may require parsing. */
     public Statement getSyntax() {
         if (syntax == null) {
             syntax = shape.parse();

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session.state;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Strings;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -11,6 +12,9 @@ import java.util.List;
 /** The notes, warnings and error of one statement. All are counted, and the first {@code max_error_count} are kept. */
 public final class Diagnostics {
     private static final long MAX_RETAINED_COUNT = (Long) SystemVariable.MAX_ERROR_COUNT.getDefaultValue();
+
+    /** An immutable copy. */
+    public record Contents(List<Diagnostic> entries, long totalCount, long errorCount) {}
 
     private final List<Diagnostic> entries = new ArrayList<>();
     private long totalCount;
@@ -46,6 +50,20 @@ public final class Diagnostics {
             entries.clear();
             totalCount = 0;
             errorCount = 0;
+        }
+    }
+
+    /** Returns null if there are no diagnostics. */
+    @Nullable Contents copyContents() {
+        return totalCount == 0 ? null : new Contents(getEntries(), totalCount, errorCount);
+    }
+
+    void restoreContents(@Nullable Contents contents) {
+        clear();
+        if (contents != null) {
+            entries.addAll(contents.entries());
+            totalCount = contents.totalCount();
+            errorCount = contents.errorCount();
         }
     }
 

@@ -23,6 +23,7 @@ public final class SessionState {
     private Diagnostics previousDiagnostics = new Diagnostics();
     private long rowCount = -1;
     private long foundRowCount;
+    private long databaseChangeCount;
     private @Nullable Transaction tableLockSnapshot;
 
     public SessionState(SystemVariables globalVariables, TransactionManager transactionManager, Executor eventLoop) {
@@ -52,6 +53,7 @@ public final class SessionState {
     }
 
     public void setDatabase(@Nullable Database newDatabase) {
+        databaseChangeCount++;
         database = newDatabase == null ? null : newDatabase.name();
         variables.setValue(
                 SystemVariable.COLLATION_DATABASE, newDatabase == null ? Collation.DEFAULT : newDatabase.collation());
@@ -101,6 +103,34 @@ public final class SessionState {
 
     public void setFoundRowCount(long newFoundRowCount) {
         foundRowCount = newFoundRowCount;
+    }
+
+    /** Returns a number that increases with each change of the default database or of a setting or user variable. */
+    public long getChangeCount() {
+        return databaseChangeCount + variables.getChangeCount() + userVariables.getChangeCount();
+    }
+
+    public SessionStatus copyStatus() {
+        return new SessionStatus(
+                variables.isEnabled(SystemVariable.AUTOCOMMIT),
+                transaction.isAborted(),
+                transaction.findBegunCharacteristics(),
+                transaction.findNextCharacteristics(),
+                transaction.findEndedCharacteristics(),
+                rowCount,
+                foundRowCount,
+                variables.getInteger(SystemVariable.LAST_INSERT_ID),
+                diagnostics.copyContents());
+    }
+
+    /** Rolls back the open transaction first. */
+    public void restoreStatus(SessionStatus status) {
+        transaction.restoreStatus(status);
+        variables.setValue(SystemVariable.AUTOCOMMIT, status.autocommit());
+        variables.setValue(SystemVariable.LAST_INSERT_ID, status.lastInsertId());
+        rowCount = status.rowCount();
+        foundRowCount = status.foundRowCount();
+        diagnostics.restoreContents(status.diagnostics());
     }
 
     /** Marks the open transaction as the one that LOCK TABLES started, which UNLOCK TABLES ends. */

@@ -1,5 +1,7 @@
 package io.blipdb.sql.session.state;
 
+import io.blipdb.replication.CommitTag;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -42,6 +44,8 @@ public final class SessionTransaction {
     private @Nullable Transaction transaction;
     private boolean hasSnapshot;
     private boolean isExplicit;
+    private boolean isAborted;
+    private int number;
     private @Nullable Characteristics characteristics;
     private @Nullable Characteristics nextCharacteristics;
 
@@ -69,6 +73,49 @@ public final class SessionTransaction {
 
     public boolean isOpen() {
         return isExplicit || transaction != null;
+    }
+
+    /** Unlike {@link #isOpen}, this counts the savepoints that precede the first statement that touches data. */
+    public boolean hasState() {
+        return isOpen() || (!savepoints.isEmpty() && !isAutocommitted());
+    }
+
+    /** Returns a number that changes whenever a transaction ends. */
+    public int getNumber() {
+        return number;
+    }
+
+    public boolean isAborted() {
+        return isAborted;
+    }
+
+    /** Rolls back between statements. The transaction appears open until the client has been told. */
+    public void abort() {
+        Characteristics abortedCharacteristics = getCharacteristics();
+        rollback();
+        begin(abortedCharacteristics);
+        isAborted = true;
+    }
+
+    @Nullable Characteristics findBegunCharacteristics() {
+        return isExplicit ? characteristics : null;
+    }
+
+    @Nullable Characteristics findNextCharacteristics() {
+        return nextCharacteristics;
+    }
+
+    @Nullable Characteristics findEndedCharacteristics() {
+        return endedCharacteristics;
+    }
+
+    void restoreStatus(SessionStatus status) {
+        rollback();
+        characteristics = status.begunCharacteristics();
+        isExplicit = characteristics != null;
+        isAborted = status.aborted();
+        nextCharacteristics = status.nextCharacteristics();
+        endedCharacteristics = status.endedCharacteristics();
     }
 
     public boolean hasSnapshot() {
@@ -158,9 +205,34 @@ public final class SessionTransaction {
 
     /** Ends the transaction, whatever the outcome of the future. */
     public CompletableFuture<?> commit() {
-        try (Transaction committing = transaction == null ? null : getTransaction()) {
-            clearState();
-            return committing == null ? COMMITTED : committing.commit();
+        return commit(() -> null);
+    }
+
+    /**
+     * @param tagSupplier is called if there are writes, when the transaction no longer appears open. It returns the tag
+     *     of the writeset, or null for none.
+     */
+    public CompletableFuture<?> commit(Supplier<@Nullable CompletableFuture<@Nullable CommitTag>> tagSupplier) {
+        Transaction committing = transaction == null ? null : getTransaction();
+        clearState();
+        if (committing == null) {
+            return COMMITTED;
+        }
+        CompletableFuture<@Nullable CommitTag> tag;
+        try {
+            tag = committing.hasWrites() ? tagSupplier.get() : null;
+        } catch (RuntimeException failure) {
+            tag = CompletableFuture.failedFuture(failure);
+        }
+        return submitCommit(committing, tag);
+    }
+
+    private CompletableFuture<?> submitCommit(Transaction committing, @Nullable CompletableFuture<@Nullable CommitTag> tag) {
+        if (tag != null && !tag.isDone()) {
+            return tag.handleAsync((_, _) -> submitCommit(committing, tag), eventLoop).thenCompose(commit -> commit);
+        }
+        try (committing) {
+            return committing.commit(tag == null ? null : tag.join());
         }
     }
 
@@ -226,6 +298,8 @@ public final class SessionTransaction {
     }
 
     private void clearState() {
+        number++;
+        isAborted = false;
         transaction = null;
         hasSnapshot = false;
         isExplicit = false;

@@ -36,7 +36,7 @@ public record SqlMode(ImmutableSet<String> flags) {
     /** Dumps of MariaDB and MySQL 5.7 name this flag. It describes the only behaviour that GRANT has. */
     private static final String NO_AUTO_CREATE_USER = "NO_AUTO_CREATE_USER";
 
-    static SqlMode parse(String text) {
+    public static SqlMode parse(String text) {
         Set<String> flags = new HashSet<>();
         for (String flag : Splitter.on(',').trimResults().omitEmptyStrings().split(Ascii.toUpperCase(text))) {
             if (UNSUPPORTED_FLAGS.contains(flag)) {

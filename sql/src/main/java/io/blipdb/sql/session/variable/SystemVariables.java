@@ -1,5 +1,13 @@
 package io.blipdb.sql.session.variable;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.nio.ByteBuffer;
+import io.blipdb.sql.type.codec.TaggedValues;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableBiMap;
@@ -44,10 +52,19 @@ public final class SystemVariables {
             SystemVariable.TRANSACTION_ISOLATION,
             SystemVariable.TRANSACTION_READ_ONLY);
 
+    /** Most transactions change these, so they belong to a session's status and not to its settings. */
+    private static final Set<SystemVariable> STATUS_VARIABLES =
+            EnumSet.of(SystemVariable.AUTOCOMMIT, SystemVariable.LAST_INSERT_ID, SystemVariable.IDENTITY);
+
+    private static final List<SystemVariable> SETTING_VARIABLES = Stream.of(SystemVariable.values())
+            .filter(variable -> variable.hasSessionValue() && !STATUS_VARIABLES.contains(variable))
+            .toList();
+
     private static final int[] INDEXES_BY_ORDINAL = assignIndexes();
 
     private final @Nullable Object[] values = new Object[INDEXES_BY_ORDINAL.length];
     private final @Nullable SystemVariables globals;
+    private long changeCount;
 
     private SystemVariables(@Nullable SystemVariables globals) {
         this.globals = globals;
@@ -85,6 +102,46 @@ public final class SystemVariables {
             case IDENTITY -> storeValue(SystemVariable.LAST_INSERT_ID, value);
             default -> {}
         }
+    }
+
+    /** Returns a number that increases with each change of {@link #copySettings}. */
+    public long getChangeCount() {
+        return changeCount;
+    }
+
+    /** Returns the settings of a session that differ from the built-in defaults, which all nodes share. */
+    public Map<SystemVariable, @Nullable Object> copySettings() {
+        Map<SystemVariable, @Nullable Object> settings = new HashMap<>();
+        for (SystemVariable variable : SETTING_VARIABLES) {
+            if (!variable.getDefaultValue().equals(getValue(variable))) {
+                settings.put(variable, getValue(variable));
+            }
+        }
+        return settings;
+    }
+
+    public void restoreSettings(Map<SystemVariable, @Nullable Object> settings) {
+        SETTING_VARIABLES.forEach(variable -> storeValue(variable, settings.getOrDefault(variable, variable.getDefaultValue())));
+    }
+
+    /** Encodes each name and value as SET would receive it. */
+    public static byte[] encodeSettings(Map<SystemVariable, @Nullable Object> settings) {
+        List<@Nullable Object> fields = new ArrayList<>();
+        settings.forEach((variable, value) -> {
+            fields.add(variable.getName());
+            fields.add(value == null || value instanceof Number ? value : formatValue(value));
+        });
+        return TaggedValues.encodeValues(fields.toArray());
+    }
+
+    public static Map<SystemVariable, @Nullable Object> decodeSettings(byte[] bytes) {
+        @Nullable Object[] fields = TaggedValues.decodeValues(ByteBuffer.wrap(bytes));
+        Map<SystemVariable, @Nullable Object> settings = new HashMap<>();
+        for (int i = 0; i < fields.length; i += 2) {
+            SystemVariable variable = SystemVariable.forName((String) requireNonNull(fields[i]));
+            settings.put(variable, variable.parseValue(fields[i + 1]));
+        }
+        return settings;
     }
 
     /** Executes SET NAMES. */
@@ -136,7 +193,11 @@ public final class SystemVariables {
 
     /** Returns the value as SHOW VARIABLES prints it. */
     public String getText(SystemVariable variable) {
-        return switch (getValue(variable)) {
+        return formatValue(getValue(variable));
+    }
+
+    private static String formatValue(@Nullable Object storedValue) {
+        return switch (storedValue) {
             case null -> "";
             case String text -> text;
             case Boolean enabled -> enabled ? "ON" : "OFF";
@@ -165,6 +226,9 @@ public final class SystemVariables {
     }
 
     private void storeValue(SystemVariable variable, @Nullable Object value) {
+        if (!STATUS_VARIABLES.contains(variable) && !Objects.equals(value, getValue(variable))) {
+            changeCount++;
+        }
         ELEMENT.setRelease(values, INDEXES_BY_ORDINAL[variable.ordinal()], value);
     }
 

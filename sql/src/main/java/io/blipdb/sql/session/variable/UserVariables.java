@@ -30,6 +30,7 @@ public final class UserVariables {
     private final Map<String, TypedValue> values = new HashMap<>();
     private Map<String, TypedValue> valuesBeforeStatement = Collections.emptyMap();
     private final SessionMemory memory = new SessionMemory();
+    private long changeCount;
 
     public TypedValue getValue(String name) {
         return values.getOrDefault(name.toLowerCase(Locale.ROOT), TypedValue.NULL);
@@ -66,8 +67,28 @@ public final class UserVariables {
         commitAssignments();
     }
 
+    /** Returns a number that increases with each assignment. */
+    public long getChangeCount() {
+        return changeCount;
+    }
+
+    public long getSizeBytes() {
+        return memory.getUsedBytes();
+    }
+
+    public Map<String, TypedValue> copyValues() {
+        return Map.copyOf(values);
+    }
+
+    /** Replaces all variables with a result of {@link #copyValues}. */
+    public void restoreValues(Map<String, TypedValue> copiedValues) {
+        clear();
+        copiedValues.forEach(this::storeValue);
+    }
+
     /** Removes all variables and returns their memory. */
     public void clear() {
+        changeCount++;
         values.clear();
         commitAssignments();
         memory.addUsage(-memory.getUsedBytes());
@@ -95,6 +116,7 @@ public final class UserVariables {
     }
 
     private void storeValue(String key, TypedValue value) {
+        changeCount++;
         TypedValue previousValue = value.value() == null ? values.remove(key) : values.put(key, value);
         memory.addUsage(estimateBytes(value) - estimateBytes(requireNonNullElse(previousValue, TypedValue.NULL)));
     }

@@ -1,33 +1,34 @@
 package io.blipdb.sql.type.codec;
 
+import java.security.MessageDigest;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A growable byte array. Unlike {@code ByteArrayOutputStream}, it takes no lock and writes a word at a time. */
-final class ByteWriter {
+public final class ByteWriter {
     private static final VarHandle BIG_ENDIAN_LONG =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private byte[] bytes;
     private int size;
 
-    ByteWriter(int capacityBytes) {
+    public ByteWriter(int capacityBytes) {
         bytes = new byte[capacityBytes];
     }
 
-    int getSize() {
+    public int getSize() {
         return size;
     }
 
-    void writeByte(int value) {
+    public void writeByte(int value) {
         reserveBytes(1);
         bytes[size++] = (byte) value;
     }
 
     /** Appends the low {@code byteCount} bytes of {@code value}, most significant first. */
-    void writeLong(long value, int byteCount) {
+    public void writeLong(long value, int byteCount) {
         reserveBytes(Long.BYTES);
         BIG_ENDIAN_LONG.set(bytes, size, value << (Long.SIZE - byteCount * Byte.SIZE));
         size += byteCount;
@@ -45,7 +46,15 @@ final class ByteWriter {
         }
     }
 
-    byte[] toByteArray() {
+    public void clear() {
+        size = 0;
+    }
+
+    public void writeTo(MessageDigest digest) {
+        digest.update(bytes, 0, size);
+    }
+
+    public byte[] toByteArray() {
         return Arrays.copyOf(bytes, size);
     }
 

@@ -16,7 +16,10 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes values without their SQL types, for rows that a statement moves to disk. The format is never stored. */
+/**
+ * Encodes values without their SQL types, for rows that a statement moves to disk and for sessions that move to another
+ * node. Nodes of adjacent releases exchange the format.
+ */
 public final class TaggedValues {
     private static final TypeFamily[] FAMILIES = TypeFamily.values();
 
@@ -39,7 +42,7 @@ public final class TaggedValues {
         return values;
     }
 
-    private static void writeValue(ByteWriter output, @Nullable Object value) {
+    public static void writeValue(ByteWriter output, @Nullable Object value) {
         switch (value) {
             case null -> output.writeByte(TypeFamily.NULL.ordinal());
             case Long number -> writeNumber(output, TypeFamily.INTEGER, number);
@@ -60,7 +63,7 @@ public final class TaggedValues {
         }
     }
 
-    private static @Nullable Object readValue(ByteBuffer input) {
+    public static @Nullable Object readValue(ByteBuffer input) {
         return switch (FAMILIES[input.get()]) {
             case NULL -> null;
             case INTEGER -> input.getLong();

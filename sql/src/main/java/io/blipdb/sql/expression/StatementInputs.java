@@ -1,0 +1,97 @@
+package io.blipdb.sql.expression;
+
+import io.blipdb.sql.type.Values;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Supplies and records the nondeterministic values of one execution of a statement. A replay receives the values of the
+ * original execution in their order, and new ones if it needs more.
+ */
+public final class StatementInputs {
+    /** Generates every value and records none. It has no state, so threads share it. */
+    public static final StatementInputs UNRECORDED = new StatementInputs(List.of(), 0);
+
+    private static final int INPUT_OVERHEAD_BYTES = 64;
+
+    /** The ordinals are part of an exported record. */
+    public enum Kind {
+        CLOCK,
+        RANDOM_SEED,
+        RANDOM_BYTES,
+        UUID,
+        GENERATED_IDS
+    }
+
+    /**
+     * Identifies a series of interchangeable values, so that a replay that examines other rows cannot receive a value
+     * that was generated for another purpose.
+     *
+     * @param counterId the AUTO_INCREMENT counter of GENERATED_IDS
+     * @param size the number of ids or of random bytes
+     */
+    public record Source(Kind kind, long counterId, long size) {
+        public Source(Kind kind) {
+            this(kind, 0, 0);
+        }
+    }
+
+    /** {@code value} has the Java class of a SQL type. */
+    public record Input(Source source, Object value) {}
+
+    private final Map<Source, Queue<Object>> originalValues = new HashMap<>(0);
+    private final List<Input> inputs = new ArrayList<>(0);
+    private final long maxSizeBytes;
+    private long sizeBytes;
+    private @Nullable SplittableRandom random;
+
+    /** Stops recording once {@link #getSizeBytes} exceeds {@code maxSizeBytes}. */
+    public StatementInputs(List<Input> originalInputs, long maxSizeBytes) {
+        this.maxSizeBytes = maxSizeBytes;
+        for (Input input : originalInputs) {
+            originalValues.computeIfAbsent(input.source(), _ -> new ArrayDeque<>()).add(input.value());
+        }
+    }
+
+    /** Returns the original execution's next value from {@code source}, or else one from {@code generator}. */
+    public <T> T getValue(Source source, Class<T> type, Supplier<T> generator) {
+        if (maxSizeBytes == 0) {
+            return generator.get();
+        }
+        Queue<Object> original = originalValues.get(source);
+        T value = original == null || original.isEmpty() ? generator.get() : type.cast(original.remove());
+        if (sizeBytes <= maxSizeBytes) {
+            sizeBytes += INPUT_OVERHEAD_BYTES + Values.estimateSizeBytes(value);
+            inputs.add(new Input(source, value));
+        }
+        return value;
+    }
+
+    /** Returns the next value of RAND(). Only the seed is recorded. */
+    public double nextRandomDouble() {
+        if (maxSizeBytes == 0) {
+            return ThreadLocalRandom.current().nextDouble();
+        }
+        if (random == null) {
+            random = new SplittableRandom(
+                    getValue(new Source(Kind.RANDOM_SEED), Long.class, ThreadLocalRandom.current()::nextLong));
+        }
+        return random.nextDouble();
+    }
+
+    public List<Input> getRecordedInputs() {
+        return List.copyOf(inputs);
+    }
+
+    public long getSizeBytes() {
+        return sizeBytes;
+    }
+}

@@ -1,0 +1,35 @@
+package io.blipdb.sql.session;
+
+import io.blipdb.sql.parser.tree.AccountStatement;
+import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.parser.tree.SessionStatement;
+import io.blipdb.sql.parser.tree.SetItem;
+import io.blipdb.sql.parser.tree.VariableScope;
+import io.blipdb.sql.session.plan.Plan;
+
+/** Identifies the statements whose effects neither a rollback nor a restoration of the session's settings undoes. */
+final class ExternalEffects {
+    private ExternalEffects() {}
+
+    /** Named locks and LOAD DATA LOCAL are detected during the execution instead. */
+    static boolean hasExternalEffect(Plan plan) {
+        return switch (plan.syntax()) {
+            case SchemaStatement _,
+                    AccountStatement _,
+                    SessionStatement.Kill _,
+                    SessionStatement.LockTables _,
+                    SessionStatement.UnlockTables _ -> true;
+            case SessionStatement.SetTransaction set -> exceedsSession(set.scope());
+            case SessionStatement.SetVariables set -> set.items().stream().anyMatch(ExternalEffects::exceedsSession);
+            default -> plan.isDefinition();
+        };
+    }
+
+    private static boolean exceedsSession(SetItem item) {
+        return item instanceof SetItem.SetSystemVariable set && exceedsSession(set.scope());
+    }
+
+    private static boolean exceedsSession(VariableScope scope) {
+        return scope != VariableScope.UNSPECIFIED && scope != VariableScope.SESSION;
+    }
+}

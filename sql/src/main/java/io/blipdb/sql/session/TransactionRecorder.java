@@ -1,0 +1,155 @@
+package io.blipdb.sql.session;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.blipdb.sql.session.plan.Plan;
+import io.blipdb.sql.session.record.EncodedAdditions;
+import io.blipdb.sql.session.record.RecordedStatement;
+import io.blipdb.sql.session.record.ResponseDigest;
+import io.blipdb.sql.session.record.SessionSettings;
+import io.blipdb.sql.session.record.StatementTrace;
+import io.blipdb.sql.session.record.TransactionRecord;
+import io.blipdb.sql.session.state.SessionTransaction;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the record of a session's open transaction. A record starts after BEGIN, or with the statement that starts a
+ * transaction implicitly, so it never contains a commit. An autocommit statement is not recorded.
+ */
+final class TransactionRecorder {
+    private static final RecordAdditions NO_ADDITIONS = new RecordAdditions(false, null, new byte[0]);
+
+    private final Session session;
+    private @Nullable ResponseDigest digest;
+
+    /** Whether a statement of the transaction has begun. Without a {@link #record}, it is then not replayable. */
+    private boolean isActive;
+
+    private @Nullable TransactionRecord record;
+    private int transactionNumber;
+    private boolean hasOnlyRead = true;
+    private int exportedStatementCount;
+    private long exportedSettingsVersion;
+
+    TransactionRecorder(Session session) {
+        this.session = session;
+    }
+
+    /** Precedes each statement. Returns the digest for its response, or null if it is not recorded. */
+    @Nullable
+    ResponseDigest beginStatement() {
+        clearIfEnded();
+        SessionTransaction transaction = session.getState().getTransaction();
+        if (!isActive && !transaction.isAutocommitted()) {
+            isActive = true;
+            transactionNumber = transaction.getNumber();
+            // A snapshot precedes the record only if the client has asked for one at that moment.
+            if (!transaction.hasSnapshot() && session.estimateSettingsBytes() <= SessionSettings.MAX_SIZE_BYTES) {
+                record = new TransactionRecord(
+                        session.copySettings(), session.getState().copyStatus());
+            }
+        }
+        if (record == null) {
+            return null;
+        }
+        if (digest == null) {
+            digest = new ResponseDigest();
+        }
+        return digest;
+    }
+
+    /** Follows each statement, and drops the record of a transaction that has ended. */
+    void clearIfEnded() {
+        SessionTransaction transaction = session.getState().getTransaction();
+        if (isActive && (transaction.getNumber() != transactionNumber || !transaction.hasState())) {
+            clear();
+        }
+    }
+
+    void clear() {
+        discardRecord();
+        isActive = false;
+        hasOnlyRead = true;
+        exportedStatementCount = 0;
+    }
+
+    /** Makes the rest of the transaction unreplayable. */
+    void discardRecord() {
+        if (record != null) {
+            record.releaseMemory();
+            record = null;
+        }
+    }
+
+    /** Returns the record, which outlasts a failed commit until {@link #clearIfEnded}, or null if there is none. */
+    @Nullable
+    TransactionRecord findRecord() {
+        return record;
+    }
+
+    void noteExecution(Plan plan) {
+        if (isActive && (plan.changesData() || plan.hasLockingRead())) {
+            hasOnlyRead = false;
+        }
+    }
+
+    void addStatement(StatementRequest request, StatementTrace trace, long inputBytes) {
+        if (record != null
+                && !record.tryAddStatement(
+                        request.toRecordedStatement(trace),
+                        inputBytes + request.estimateSizeBytes(record.getStatements().isEmpty()))) {
+            discardRecord();
+        }
+    }
+
+    boolean hasOnlyRead() {
+        clearIfEnded();
+        return hasOnlyRead;
+    }
+
+    /** Returns whether the open transaction, if there is one, can be executed again. */
+    boolean isReplayable() {
+        clearIfEnded();
+        return isActive ? record != null : !session.getState().getTransaction().hasSnapshot();
+    }
+
+    /** See {@link Session#takeRecordAdditions}. */
+    @Nullable
+    RecordAdditions takeAdditions() {
+        clearIfEnded();
+        long previousSettingsVersion = exportedSettingsVersion;
+        markSettingsExported();
+        if (record == null) {
+            return isReplayable() ? null : NO_ADDITIONS;
+        }
+        List<RecordedStatement> statements = record.getStatements();
+        boolean isFirst = exportedStatementCount == 0;
+        List<StatementTrace> traces = Lists.transform(
+                statements.subList(exportedStatementCount, statements.size()),
+                statement -> requireNonNull(statement).trace());
+        exportedStatementCount = statements.size();
+        SessionSettings settings = record.getStartSettings();
+        return new RecordAdditions(
+                isFirst,
+                isFirst && settings.version() != previousSettingsVersion ? settings.encode() : null,
+                new EncodedAdditions(isFirst ? record.getStartStatus() : null, traces).encode());
+    }
+
+    void markSettingsExported() {
+        exportedSettingsVersion = session.getSettingsVersion();
+    }
+
+    /**
+     * Rolls back and returns the session to the start of {@code replayed}, whose statements are then recorded again.
+     * The additions that were taken are not offered a second time.
+     */
+    void rewind(TransactionRecord replayed) {
+        int statementCount = exportedStatementCount;
+        clear();
+        session.restoreSettings(replayed.getStartSettings());
+        session.getState().restoreStatus(replayed.getStartStatus());
+        exportedStatementCount = statementCount;
+    }
+}

@@ -1,0 +1,104 @@
+package io.blipdb.sql.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.record.RecordedStatement;
+import io.blipdb.sql.session.record.SessionSettings;
+import io.blipdb.sql.session.record.StatementTrace;
+import io.blipdb.sql.session.record.TransactionRecord;
+import io.blipdb.sql.session.state.SessionStatus;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes recorded statements again with their recorded inputs and without output. If each response has its recorded
+ * digest, the client cannot tell that the transaction now has a later snapshot, so it continues.
+ */
+final class TransactionReplay {
+    interface CompletionHandler {
+        /**
+         * @param failure null if all responses matched. Otherwise the transaction is rolled back, and the session has
+         *     the settings and status that it had before the replay.
+         */
+        void handleCompletion(int replayCount, @Nullable Throwable failure);
+    }
+
+    private final Session session;
+    private final Deque<RecordedStatement> remainingStatements;
+    private final CompletionHandler completionHandler;
+    private final SessionSettings initialSettings;
+    private final SessionStatus initialStatus;
+    private int replayCount;
+
+    /**
+     * @param statements those that follow the session's current record
+     * @param replayCount how often the transaction has been replayed for the client's current statement
+     */
+    TransactionReplay(
+            Session session,
+            List<RecordedStatement> statements,
+            int replayCount,
+            CompletionHandler completionHandler) {
+        this.session = session;
+        this.remainingStatements = new ArrayDeque<>(statements);
+        this.replayCount = replayCount;
+        this.completionHandler = completionHandler;
+        initialSettings = session.copySettings();
+        initialStatus = session.getState().copyStatus();
+    }
+
+    static SqlException createMismatchError() {
+        return SqlException.withMessage(
+                ErrorCode.LOCK_DEADLOCK,
+                "Deadlock found: a result of the transaction is no longer current; try restarting transaction");
+    }
+
+    int getReplayCount() {
+        return replayCount;
+    }
+
+    /** Rolls back, and starts from the first statement of the session's record. */
+    void restart() {
+        TransactionRecord record = requireNonNull(session.getRecorder().findRecord());
+        record.getStatements().reversed().forEach(remainingStatements::addFirst);
+        replayCount++;
+        session.getEngine().getCounter(StatusCounter.TRANSACTION_REPLAYS).increment();
+        session.getRecorder().rewind(record);
+        scheduleNextStatement();
+    }
+
+    /** Each statement is a task of its own, so that a long record delays no other connection. */
+    void scheduleNextStatement() {
+        session.getClient().getEventLoop().execute(() -> {
+            if (remainingStatements.isEmpty()) {
+                completionHandler.handleCompletion(replayCount, null);
+            } else {
+                session.startStatement(StatementRequest.ofReplay(remainingStatements.getFirst(), this));
+            }
+        });
+    }
+
+    /**
+     * Ends the current statement.
+     *
+     * @param trace null if the statement has ended the transaction or its record
+     */
+    void compareResponse(@Nullable StatementTrace trace, @Nullable Throwable failure) {
+        if (trace != null && trace.hasSameResponse(remainingStatements.removeFirst().trace())) {
+            scheduleNextStatement();
+            return;
+        }
+        session.getEngine().getCounter(StatusCounter.REPLAY_MISMATCHES).increment();
+        // A rollback keeps the assignments of all statements that the client has executed.
+        session.restoreSettings(initialSettings);
+        session.getState().restoreStatus(initialStatus);
+        session.getState().getTransaction().rollback();
+        session.getRecorder().clear();
+        completionHandler.handleCompletion(replayCount, failure == null ? createMismatchError() : failure);
+    }
+}
