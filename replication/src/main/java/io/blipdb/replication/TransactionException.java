@@ -22,14 +22,27 @@ public final class TransactionException extends RuntimeException {
         TOO_LARGE
     }
 
+    public static final int UNKNOWN_KEYSPACE_ID = -1;
+
     private final Reason reason;
+    private final int keyspaceId;
 
     public TransactionException(Reason reason, String message) {
+        this(reason, message, UNKNOWN_KEYSPACE_ID);
+    }
+
+    public TransactionException(Reason reason, String message, int keyspaceId) {
         super(message, null, false, false);
         this.reason = reason;
+        this.keyspaceId = keyspaceId;
     }
 
     public Reason getReason() {
         return reason;
+    }
+
+    /** Returns the keyspace of the conflicting or locked key, or {@link #UNKNOWN_KEYSPACE_ID}. */
+    public int getKeyspaceId() {
+        return keyspaceId;
     }
 }

@@ -1,5 +1,6 @@
 package io.blipdb.replication.commit;
 
+import io.blipdb.replication.Keys;
 import com.google.common.collect.Iterables;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.TransactionException;
@@ -97,7 +98,7 @@ public final class Validator {
         counters.increment(counter);
         contention.recordConflict(access.getContentionKey());
         return new TransactionException(
-                TransactionException.Reason.CONFLICT, "The transaction conflicts with one that committed first");
+                TransactionException.Reason.CONFLICT, "The transaction conflicts with one that committed first", Keys.getKeyspaceId(access.key()));
     }
 
     /**

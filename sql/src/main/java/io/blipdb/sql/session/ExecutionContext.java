@@ -132,7 +132,7 @@ final class ExecutionContext implements CommandContext {
     /** Precedes an effect outside the transaction, after which the transaction is not replayed and its session not moved. */
     void beginExternalEffect() {
         if (isReplay()) {
-            throw TransactionReplay.createMismatchError();
+            throw ConflictErrors.createMismatchError();
         }
         if (pinning == null) {
             Client client = session.getClient();

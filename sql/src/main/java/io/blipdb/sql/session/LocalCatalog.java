@@ -33,6 +33,11 @@ final class LocalCatalog {
         return catalog;
     }
 
+    /** Returns the last result of {@link #getLatest}, which may be outdated, without blocking. */
+    @Nullable Catalog findLastLoaded() {
+        return latestCatalog;
+    }
+
     Catalog getAtSnapshot(Transaction transaction) {
         return cache.getCatalog(transaction);
     }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.session.record.StatementTrace;
 import java.util.List;
@@ -205,7 +206,7 @@ final class StatementExecution {
         Plan plan = request.resolvePlan(
                 session, engine.getLocalCatalog().getLatest(control.canBlock()), control.canBlock());
         if (transaction.isAborted() && !(plan.syntax() instanceof SessionStatement.Rollback)) {
-            throw TransactionReplay.createMismatchError();
+            throw ConflictErrors.createMismatchError();
         }
         long timeoutMillis = plan.timeoutHintMillis() > 0
                 ? plan.timeoutHintMillis()
@@ -263,7 +264,7 @@ final class StatementExecution {
 
     private Phase commit(Phase nextPhase) {
         if (request.findReplay() != null) {
-            throw TransactionReplay.createMismatchError();
+            throw ConflictErrors.createMismatchError();
         }
         isCommitting = true;
         awaitedFuture = transaction.commit(nextPhase == Phase.REPLY ? attempt::prepareAutocommit : attempt::preparePrecedingCommit);
@@ -401,6 +402,10 @@ final class StatementExecution {
 
     private void sendError(Throwable cause) {
         SqlException error = Failures.toSqlException(cause);
+        if (error.getCode() == ErrorCode.LOCK_DEADLOCK && cause instanceof TransactionException conflict) {
+            Catalog catalog = engine.getLocalCatalog().findLastLoaded();
+            error = catalog == null ? error : ConflictErrors.describeConflict(conflict, catalog, session.getAccount(catalog));
+        }
         if (Failures.endsTransaction(error) || (transaction.isOpen() && transaction.isAutocommitted())) {
             transaction.rollback();
         } else if (!transaction.hasSnapshot()) {

@@ -52,12 +52,6 @@ final class TransactionReplay {
         initialStatus = session.getState().copyStatus();
     }
 
-    static SqlException createMismatchError() {
-        return SqlException.withMessage(
-                ErrorCode.LOCK_DEADLOCK,
-                "Deadlock found: a result of the transaction is no longer current; try restarting transaction");
-    }
-
     int getReplayCount() {
         return replayCount;
     }
@@ -99,6 +93,6 @@ final class TransactionReplay {
         session.getState().restoreStatus(initialStatus);
         session.getState().getTransaction().rollback();
         session.getRecorder().clear();
-        completionHandler.handleCompletion(replayCount, failure == null ? createMismatchError() : failure);
+        completionHandler.handleCompletion(replayCount, failure == null ? ConflictErrors.createMismatchError() : failure);
     }
 }

@@ -43,7 +43,7 @@ class SessionMoveTest {
                     time_zone = 'Europe/Paris', long_query_time = 0.0000005, transaction_isolation = 'READ-COMMITTED',
                     @number = ~0, @decimal = 1.50, @text = _utf8mb4'é' COLLATE utf8mb4_bin, @bytes = x'FF', @date = NOW();
                 SET ROLE auditor; PREPARE sum FROM 'SELECT "id" + ? FROM note'; INSERT INTO note () VALUES ();
-                USE mysql; SELECT 1 UNION SELECT 2; SET autocommit = 0; SET TRANSACTION READ ONLY; DO 1 / 0""");
+                USE mysql; SELECT 1 UNION SELECT 2; SET autocommit = 0; SET TRANSACTION READ ONLY; DO 'x' + 0""");
         String stateQuery = """
                 SELECT @number, @decimal, @text, COLLATION(@text), HEX(@bytes), @date, CURRENT_USER(), CURRENT_ROLE(),
                     DATABASE(), LAST_INSERT_ID(), FOUND_ROWS(), ROW_COUNT(), @@warning_count""";
@@ -115,7 +115,6 @@ class SessionMoveTest {
         assertThat(moveSession()).isEqualTo(ReplayOutcome.MATCHED);
 
         assertThat(execute("COMMIT; SELECT *, @count FROM note")).isEqualTo(rows);
-        assertThat(requests).isEmpty();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.sql.testing.TestConnection;
@@ -206,6 +207,28 @@ class TransactionReplayTest {
 
         assertThat(first.getErrorNumber("COMMIT")).isEqualTo(1213);
         assertThat(second.query("SELECT * FROM note")).isEmpty();
+    }
+
+    @Test
+    void errorNamesTheTableAndIndexButNoValue() {
+        first.execute("BEGIN; SELECT COUNT(*) FROM member WHERE realm = 1; INSERT INTO note () VALUES ()");
+        addMember();
+
+        assertThatThrownBy(() -> first.execute("COMMIT"))
+                .hasMessage("Deadlock found when trying to get lock; try restarting transaction"
+                        + " (conflict on table 'test.member', index 'realm')");
+    }
+
+    @Test
+    void errorDoesNotNameTheTableBehindAView() {
+        first.execute("""
+                CREATE VIEW total AS SELECT SUM(amount) FROM item; CREATE USER clerk;
+                GRANT SELECT ON total TO clerk; GRANT INSERT ON note TO clerk""");
+        TestConnection clerk = database.connect("clerk", "", "test");
+        clerk.execute("BEGIN; SELECT * FROM total; INSERT INTO note () VALUES ()");
+        second.execute("UPDATE item SET amount = 0");
+
+        assertThatThrownBy(() -> clerk.execute("COMMIT")).hasMessageEndingWith("try restarting transaction");
     }
 
     private void beginWithScan() {
