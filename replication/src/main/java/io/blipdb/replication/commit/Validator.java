@@ -1,8 +1,8 @@
 package io.blipdb.replication.commit;
 
-import io.blipdb.replication.Keys;
 import com.google.common.collect.Iterables;
 import io.blipdb.replication.DeltaEvaluator;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
@@ -98,7 +98,9 @@ public final class Validator {
         counters.increment(counter);
         contention.recordConflict(access.getContentionKey());
         return new TransactionException(
-                TransactionException.Reason.CONFLICT, "The transaction conflicts with one that committed first", Keys.getKeyspaceId(access.key()));
+                TransactionException.Reason.CONFLICT,
+                "The transaction conflicts with one that committed first",
+                Keys.getKeyspaceId(access.key()));
     }
 
     /**

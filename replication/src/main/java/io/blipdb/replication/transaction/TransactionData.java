@@ -273,7 +273,9 @@ final class TransactionData {
                 GuardedDelta.applySteps(services.deltaEvaluator(), snapshot.readValue(delta.key()), delta.steps());
         if (value == null) {
             throw new TransactionException(
-                    TransactionException.Reason.CONFLICT, "The condition of an earlier update no longer holds", Keys.getKeyspaceId(delta.key()));
+                    TransactionException.Reason.CONFLICT,
+                    "The condition of an earlier update no longer holds",
+                    Keys.getKeyspaceId(delta.key()));
         }
         return value;
     }

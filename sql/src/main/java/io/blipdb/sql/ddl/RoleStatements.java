@@ -15,7 +15,6 @@ import io.blipdb.sql.parser.tree.RoleSelection;
 import io.blipdb.sql.parser.tree.UserName;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** GRANT and REVOKE of roles, and SET DEFAULT ROLE. */
@@ -95,7 +94,8 @@ public final class RoleStatements {
                 editor.putAccount(account.withGrants(
                         account.grants(),
                         account.roles().stream()
-                                .map(grant -> new RoleGrant(grant.role(), grant.adminOption(), selectedRoles.contains(grant.role())))
+                                .map(grant -> new RoleGrant(
+                                        grant.role(), grant.adminOption(), selectedRoles.contains(grant.role())))
                                 .toList()));
             }
         });

@@ -57,7 +57,9 @@ public final class StatementInputs {
     public StatementInputs(List<Input> originalInputs, long maxSizeBytes) {
         this.maxSizeBytes = maxSizeBytes;
         for (Input input : originalInputs) {
-            originalValues.computeIfAbsent(input.source(), _ -> new ArrayDeque<>()).add(input.value());
+            originalValues
+                    .computeIfAbsent(input.source(), _ -> new ArrayDeque<>())
+                    .add(input.value());
         }
     }
 

@@ -26,7 +26,8 @@ final class ConflictErrors {
             for (Index index : table.getIndexes()) {
                 if (index.keyspaceId() == conflict.getKeyspaceId()
                         && account.canAccessTable(table.getDatabaseName(), table.getName())) {
-                    return createError("conflict on table '%s', index '%s'".formatted(table.getQualifiedName(), index.name()));
+                    return createError(
+                            "conflict on table '%s', index '%s'".formatted(table.getQualifiedName(), index.name()));
                 }
             }
         }
@@ -34,6 +35,7 @@ final class ConflictErrors {
     }
 
     private static SqlException createError(String detail) {
-        return SqlException.withMessage(ErrorCode.LOCK_DEADLOCK, ErrorCode.LOCK_DEADLOCK.formatMessage() + " (" + detail + ")");
+        return SqlException.withMessage(
+                ErrorCode.LOCK_DEADLOCK, ErrorCode.LOCK_DEADLOCK.formatMessage() + " (" + detail + ")");
     }
 }

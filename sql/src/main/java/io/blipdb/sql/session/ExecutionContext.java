@@ -1,10 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.account.AccountName;
-import io.blipdb.sql.expression.StatementInputs;
-import io.blipdb.sql.session.record.StatementTrace;
-import io.blipdb.sql.session.record.TransactionRecord;
-import java.util.concurrent.Future;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -12,8 +7,8 @@ import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Accounts;
-import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -24,11 +19,14 @@ import io.blipdb.sql.executor.SessionMetadata;
 import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
 import io.blipdb.sql.expression.SessionAccess;
+import io.blipdb.sql.expression.StatementInputs;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.command.CommandContext;
 import io.blipdb.sql.session.lock.SessionLocks;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.PreparedStatement;
+import io.blipdb.sql.session.record.StatementTrace;
+import io.blipdb.sql.session.record.TransactionRecord;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
@@ -46,7 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** The services of a session for one statement. It outlives the statement's restarts and retries. */
@@ -137,7 +135,8 @@ final class ExecutionContext implements CommandContext {
         if (pinning == null) {
             Client client = session.getClient();
             pinning = control.canBlock()
-                    ? CompletableFuture.supplyAsync(client::pinSession, client.getEventLoop()).thenCompose(pin -> pin)
+                    ? CompletableFuture.supplyAsync(client::pinSession, client.getEventLoop())
+                            .thenCompose(pin -> pin)
                     : client.pinSession();
         }
         if (pinning.state() != Future.State.SUCCESS) {
@@ -157,12 +156,14 @@ final class ExecutionContext implements CommandContext {
     }
 
     /** Returns null if the statement has not used the time. */
-    @Nullable Instant findStatementTime() {
+    @Nullable
+    Instant findStatementTime() {
         return statementTime;
     }
 
     /** Returns null if the last execution has used no input. */
-    @Nullable StatementInputs findInputs() {
+    @Nullable
+    StatementInputs findInputs() {
         return inputs;
     }
 
@@ -171,7 +172,9 @@ final class ExecutionContext implements CommandContext {
         if (inputs == null) {
             inputs = session.getRecorder().findRecord() == null
                     ? StatementInputs.UNRECORDED
-                    : new StatementInputs(originalTrace == null ? List.of() : originalTrace.inputs(), TransactionRecord.MAX_SIZE_BYTES);
+                    : new StatementInputs(
+                            originalTrace == null ? List.of() : originalTrace.inputs(),
+                            TransactionRecord.MAX_SIZE_BYTES);
         }
         return inputs;
     }

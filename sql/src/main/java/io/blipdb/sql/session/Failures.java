@@ -56,7 +56,8 @@ final class Failures {
 
     /** Returns whether this node cannot serve any transaction at present. */
     static boolean isUnavailability(Throwable failure) {
-        return hasReason(failure, TransactionException.Reason.NOT_PRIMARY) || failure instanceof RejectedExecutionException;
+        return hasReason(failure, TransactionException.Reason.NOT_PRIMARY)
+                || failure instanceof RejectedExecutionException;
     }
 
     static boolean hasReason(Throwable failure, TransactionException.Reason reason) {

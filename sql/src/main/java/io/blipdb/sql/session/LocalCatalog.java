@@ -34,7 +34,8 @@ final class LocalCatalog {
     }
 
     /** Returns the last result of {@link #getLatest}, which may be outdated, without blocking. */
-    @Nullable Catalog findLastLoaded() {
+    @Nullable
+    Catalog findLastLoaded() {
         return latestCatalog;
     }
 

@@ -79,7 +79,9 @@ final class PreparedStatements {
     long getNamedTextLength() {
         return namedStatements.isEmpty()
                 ? 0
-                : namedStatements.values().stream().mapToLong(statement -> statement.getSql().length()).sum();
+                : namedStatements.values().stream()
+                        .mapToLong(statement -> statement.getSql().length())
+                        .sum();
     }
 
     Map<String, PreparedStatement.Definition> copyNamedStatements() {
@@ -128,7 +130,8 @@ final class PreparedStatements {
     }
 
     private boolean hasCapacityFor(String sql) {
-        return openCount.get() < MAX_SESSION_STATEMENT_COUNT && openTextLength.get() + sql.length() <= MAX_SESSION_TEXT_LENGTH;
+        return openCount.get() < MAX_SESSION_STATEMENT_COUNT
+                && openTextLength.get() + sql.length() <= MAX_SESSION_TEXT_LENGTH;
     }
 
     private static SqlException createCapacityError() {

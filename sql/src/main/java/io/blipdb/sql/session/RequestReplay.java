@@ -19,7 +19,10 @@ final class RequestReplay {
     /** Replays the recorded statements of {@code request}, and answers it with one empty update result. */
     void start(StatementRequest request) {
         new TransactionReplay(
-                        session, traces.stream().map(request::toRecordedStatement).toList(), 0, (_, failure) -> finishRequest(failure))
+                        session,
+                        traces.stream().map(request::toRecordedStatement).toList(),
+                        0,
+                        (_, failure) -> finishRequest(failure))
                 .scheduleNextStatement();
     }
 

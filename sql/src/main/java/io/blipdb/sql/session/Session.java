@@ -1,12 +1,6 @@
 package io.blipdb.sql.session;
 
 import static java.util.Objects.requireNonNull;
-import java.util.List;
-import io.blipdb.sql.catalog.CatalogCodec;
-import io.blipdb.sql.catalog.TemporarySchema;
-import io.blipdb.sql.session.record.SessionSettings;
-import io.blipdb.sql.session.record.EncodedAdditions;
-import io.blipdb.sql.session.state.SessionStatus;
 import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.sql.account.Account;
@@ -15,23 +9,28 @@ import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.Database;
+import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.SessionMetadata;
 import io.blipdb.sql.session.lock.SessionLocks;
 import io.blipdb.sql.session.plan.PreparedStatement;
+import io.blipdb.sql.session.record.EncodedAdditions;
+import io.blipdb.sql.session.record.SessionSettings;
 import io.blipdb.sql.session.state.SessionState;
+import io.blipdb.sql.session.state.SessionStatus;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
 import io.blipdb.sql.type.Collation;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,7 +145,8 @@ public final class Session implements AutoCloseable {
 
     /** Restores a result of {@link PreparedStatement#exportDefinition}. Its first execution plans it. */
     public PreparedStatement restorePreparedStatement(byte[] definition) {
-        return preparedStatements.restoreStatement(CatalogCodec.decodeRecord(definition, PreparedStatement.Definition.class));
+        return preparedStatements.restoreStatement(
+                CatalogCodec.decodeRecord(definition, PreparedStatement.Definition.class));
     }
 
     /** Returns whether the settings, the status and a replay can recreate this session on another node. */
@@ -178,7 +178,10 @@ public final class Session implements AutoCloseable {
             SessionSettings settings = SessionSettings.decode(encodedSettings);
             if (catalog.getAccounts().findAccount(settings.account()) == null) {
                 AccountName name = settings.account().name();
-                throw SqlException.withMessage(ErrorCode.ACCESS_DENIED_ERROR, "Access denied for user '%s'@'%s': the account no longer exists".formatted(name.user(), name.host()));
+                throw SqlException.withMessage(
+                        ErrorCode.ACCESS_DENIED_ERROR,
+                        "Access denied for user '%s'@'%s': the account no longer exists"
+                                .formatted(name.user(), name.host()));
             }
             return settings;
         });
@@ -225,7 +228,8 @@ public final class Session implements AutoCloseable {
 
     /** Returns the outcome of the request that followed {@link #expectReplay}. */
     public ReplayOutcome finishReplay() {
-        ReplayOutcome outcome = requireNonNull(requestReplay, "expectReplay was not called").getOutcome();
+        ReplayOutcome outcome =
+                requireNonNull(requestReplay, "expectReplay was not called").getOutcome();
         requestReplay = null;
         return outcome;
     }
@@ -342,7 +346,8 @@ public final class Session implements AutoCloseable {
         if (settings.version() != getSettingsVersion()) {
             setActiveRoles(settings.selectedRoles());
             // The variables include the collation of the database.
-            state.setDatabase(settings.database() == null ? null : new Database(settings.database(), Collation.DEFAULT));
+            state.setDatabase(
+                    settings.database() == null ? null : new Database(settings.database(), Collation.DEFAULT));
             getVariables().restoreSettings(settings.variables());
             state.getUserVariables().restoreValues(settings.userVariables());
             preparedStatements.restoreNamedStatements(settings.namedStatements());

@@ -1,24 +1,24 @@
 package io.blipdb.sql.session;
 
 import io.blipdb.replication.CommitTag;
-import io.blipdb.sql.session.PendingCommit.Response;
-import io.blipdb.sql.expression.StatementInputs;
-import io.blipdb.sql.session.record.StatementTrace;
-import io.blipdb.sql.session.record.ResponseDigest;
-import io.blipdb.sql.session.plan.ResultDescription;
-import java.nio.ByteBuffer;
-import java.util.List;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultSink;
+import io.blipdb.sql.expression.StatementInputs;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.ShowStatement;
+import io.blipdb.sql.session.PendingCommit.Response;
 import io.blipdb.sql.session.plan.Plan;
+import io.blipdb.sql.session.plan.ResultDescription;
+import io.blipdb.sql.session.record.ResponseDigest;
+import io.blipdb.sql.session.record.StatementTrace;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.variable.SystemVariable;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -100,12 +100,14 @@ final class StatementAttempt implements ResultSink {
     }
 
     /** Asks the client for the tag of the commit that precedes this statement. */
-    @Nullable CompletableFuture<@Nullable CommitTag> preparePrecedingCommit() {
+    @Nullable
+    CompletableFuture<@Nullable CommitTag> preparePrecedingCommit() {
         return client.prepareCommit(new PendingCommit(Response.NONE, UpdateResult.EMPTY, true, request.getOffset()));
     }
 
     /** Asks the client for the tag of the commit that ends this statement. */
-    @Nullable CompletableFuture<@Nullable CommitTag> prepareAutocommit() {
+    @Nullable
+    CompletableFuture<@Nullable CommitTag> prepareAutocommit() {
         long previousRowCount = state.getRowCount();
         state.setRowCount(getRowCount());
         try {
@@ -126,7 +128,8 @@ final class StatementAttempt implements ResultSink {
      * @param error null if the statement has succeeded
      * @return null if the statement was not recorded
      */
-    @Nullable StatementTrace recordOutcome(@Nullable SqlException error) {
+    @Nullable
+    StatementTrace recordOutcome(@Nullable SqlException error) {
         if (error != null) {
             state.getDiagnostics().addError(error);
         } else if (request.getPlan().syntax() instanceof ShowStatement.ShowWarnings) {

@@ -1,19 +1,19 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.catalog.Catalog;
-import io.blipdb.sql.parser.tree.SessionStatement;
-import io.blipdb.sql.session.record.StatementTrace;
-import java.util.List;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.WouldBlockException;
+import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.plan.Plan;
+import io.blipdb.sql.session.record.StatementTrace;
 import io.blipdb.sql.session.state.SessionTransaction;
 import io.blipdb.sql.session.variable.SystemVariable;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -267,7 +267,8 @@ final class StatementExecution {
             throw ConflictErrors.createMismatchError();
         }
         isCommitting = true;
-        awaitedFuture = transaction.commit(nextPhase == Phase.REPLY ? attempt::prepareAutocommit : attempt::preparePrecedingCommit);
+        awaitedFuture = transaction.commit(
+                nextPhase == Phase.REPLY ? attempt::prepareAutocommit : attempt::preparePrecedingCommit);
         return nextPhase;
     }
 
@@ -371,7 +372,8 @@ final class StatementExecution {
                 && session.getRecorder().findRecord() != null
                 && attempt.isRepeatable()
                 && !control.isInterrupted()
-                && request.getReplayCount() < (control.isLongRunning() ? MAX_LONG_STATEMENT_RETRY_COUNT : MAX_REPLAY_COUNT);
+                && request.getReplayCount()
+                        < (control.isLongRunning() ? MAX_LONG_STATEMENT_RETRY_COUNT : MAX_REPLAY_COUNT);
     }
 
     /** Replays the earlier statements of the transaction, and then executes this one again. */
@@ -379,13 +381,14 @@ final class StatementExecution {
         attempt.restoreAutocommit();
         TransactionReplay replay = request.findReplay();
         if (replay == null) {
-            replay = new TransactionReplay(session, List.of(), request.getReplayCount(), (replayCount, replayFailure) -> {
-                if (replayFailure == null) {
-                    session.startStatement(request.createRepetition(replayCount));
-                } else {
-                    sendError(Failures.isUnavailability(replayFailure) ? replayFailure : conflict);
-                }
-            });
+            replay = new TransactionReplay(
+                    session, List.of(), request.getReplayCount(), (replayCount, replayFailure) -> {
+                        if (replayFailure == null) {
+                            session.startStatement(request.createRepetition(replayCount));
+                        } else {
+                            sendError(Failures.isUnavailability(replayFailure) ? replayFailure : conflict);
+                        }
+                    });
         }
         replay.restart();
     }
@@ -404,7 +407,9 @@ final class StatementExecution {
         SqlException error = Failures.toSqlException(cause);
         if (error.getCode() == ErrorCode.LOCK_DEADLOCK && cause instanceof TransactionException conflict) {
             Catalog catalog = engine.getLocalCatalog().findLastLoaded();
-            error = catalog == null ? error : ConflictErrors.describeConflict(conflict, catalog, session.getAccount(catalog));
+            error = catalog == null
+                    ? error
+                    : ConflictErrors.describeConflict(conflict, catalog, session.getAccount(catalog));
         }
         if (Failures.endsTransaction(error) || (transaction.isOpen() && transaction.isAutocommitted())) {
             transaction.rollback();

@@ -1,8 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.session.record.RecordedStatement;
-import io.blipdb.sql.session.record.StatementTrace;
-import io.blipdb.sql.type.Values;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.catalog.Catalog;
@@ -19,8 +16,11 @@ import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.session.plan.ResultDescription;
 import io.blipdb.sql.session.plan.StatementSource;
 import io.blipdb.sql.session.plan.TextStatement;
+import io.blipdb.sql.session.record.RecordedStatement;
+import io.blipdb.sql.session.record.StatementTrace;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.type.TypedValue;
+import io.blipdb.sql.type.Values;
 import org.jspecify.annotations.Nullable;
 
 /** One statement of a client's request, on its way from text or a prepared statement to a plan. */
@@ -63,7 +63,8 @@ final class StatementRequest {
     }
 
     static StatementRequest ofReplay(RecordedStatement statement, TransactionReplay replay) {
-        StatementRequest request = new StatementRequest(statement.sql(), statement.trace().offset(), statement.preparedSource());
+        StatementRequest request =
+                new StatementRequest(statement.sql(), statement.trace().offset(), statement.preparedSource());
         request.replay = replay;
         request.originalTrace = statement.trace();
         return request;
@@ -93,12 +94,14 @@ final class StatementRequest {
     }
 
     /** Returns the replay that executes this statement, or null if the client is waiting for its response. */
-    @Nullable TransactionReplay findReplay() {
+    @Nullable
+    TransactionReplay findReplay() {
         return replay;
     }
 
     /** Returns the trace of the execution that this one replays, or null. */
-    @Nullable StatementTrace findOriginalTrace() {
+    @Nullable
+    StatementTrace findOriginalTrace() {
         return originalTrace;
     }
 

@@ -99,7 +99,9 @@ final class TransactionRecorder {
         if (record != null
                 && !record.tryAddStatement(
                         request.toRecordedStatement(trace),
-                        inputBytes + request.estimateSizeBytes(record.getStatements().isEmpty()))) {
+                        inputBytes
+                                + request.estimateSizeBytes(
+                                        record.getStatements().isEmpty()))) {
             discardRecord();
         }
     }

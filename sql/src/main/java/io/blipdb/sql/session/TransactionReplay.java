@@ -2,8 +2,6 @@ package io.blipdb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.record.RecordedStatement;
 import io.blipdb.sql.session.record.SessionSettings;
 import io.blipdb.sql.session.record.StatementTrace;
@@ -12,7 +10,6 @@ import io.blipdb.sql.session.state.SessionStatus;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class TransactionReplay {
     interface CompletionHandler {
         /**
+         * Is called once, on the event loop, unless the session closes first.
+         *
          * @param failure null if all responses matched. Otherwise the transaction is rolled back, and the session has
          *     the settings and status that it had before the replay.
          */
@@ -40,10 +39,7 @@ final class TransactionReplay {
      * @param replayCount how often the transaction has been replayed for the client's current statement
      */
     TransactionReplay(
-            Session session,
-            List<RecordedStatement> statements,
-            int replayCount,
-            CompletionHandler completionHandler) {
+            Session session, List<RecordedStatement> statements, int replayCount, CompletionHandler completionHandler) {
         this.session = session;
         this.remainingStatements = new ArrayDeque<>(statements);
         this.replayCount = replayCount;
@@ -83,7 +79,8 @@ final class TransactionReplay {
      * @param trace null if the statement has ended the transaction or its record
      */
     void compareResponse(@Nullable StatementTrace trace, @Nullable Throwable failure) {
-        if (trace != null && trace.hasSameResponse(remainingStatements.removeFirst().trace())) {
+        if (trace != null
+                && trace.hasSameResponse(remainingStatements.removeFirst().trace())) {
             scheduleNextStatement();
             return;
         }
@@ -93,6 +90,7 @@ final class TransactionReplay {
         session.getState().restoreStatus(initialStatus);
         session.getState().getTransaction().rollback();
         session.getRecorder().clear();
-        completionHandler.handleCompletion(replayCount, failure == null ? ConflictErrors.createMismatchError() : failure);
+        completionHandler.handleCompletion(
+                replayCount, failure == null ? ConflictErrors.createMismatchError() : failure);
     }
 }

@@ -44,11 +44,11 @@ class AccessPathTest extends SeatFixture {
         first.execute("BEGIN; INSERT INTO audit VALUES (1)");
         assertThat(first.queryRow("SELECT " + query)).isEqualTo(expectedValue);
         second.execute("DELETE FROM sales WHERE id = 3003");
-        assertThat(first.getErrorNumber("COMMIT")).isZero();
+        assertThat(first.commitWithoutReplay()).isZero();
 
         first.execute("BEGIN; INSERT INTO audit VALUES (2); SELECT " + query);
         second.execute("UPDATE sales SET " + phantom);
-        assertThat(first.getErrorNumber("COMMIT")).isEqualTo(1213);
+        assertThat(first.commitWithoutReplay()).isEqualTo(1213);
         assertThat(first.queryRow("SELECT " + query)).isNotEqualTo(expectedValue);
     }
 
@@ -63,7 +63,7 @@ class AccessPathTest extends SeatFixture {
         assertThat(first.queryRow("EXPLAIN " + query)).contains("Using index for group-by");
         first.execute("BEGIN; INSERT INTO audit VALUES (1); " + query);
         second.execute(write);
-        assertThat(first.getErrorNumber("COMMIT")).isEqualTo(expectedError);
+        assertThat(first.commitWithoutReplay()).isEqualTo(expectedError);
     }
 
     @ParameterizedTest
@@ -72,7 +72,7 @@ class AccessPathTest extends SeatFixture {
         first.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; BEGIN; INSERT INTO audit VALUES (1)");
         first.execute("SELECT amount FROM sales WHERE " + condition + " FOR UPDATE");
         second.execute("INSERT INTO sales VALUES (9000, 2, 100, 'new', 0, 1)");
-        assertThat(first.getErrorNumber("COMMIT")).isEqualTo(1213);
+        assertThat(first.commitWithoutReplay()).isEqualTo(1213);
     }
 
     @Test

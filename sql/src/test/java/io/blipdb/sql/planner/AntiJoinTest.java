@@ -31,7 +31,7 @@ class AntiJoinTest extends SeatFixture {
         assertThat(second.queryRow(query)).isEqualTo(expectedCount);
         first.execute(query + " AND e.id = 0");
         second.execute("DELETE FROM seats WHERE id = 19");
-        assertThat(first.getErrorNumber("COMMIT")).isEqualTo(expectedError);
+        assertThat(first.commitWithoutReplay()).isEqualTo(expectedError);
     }
 
     private String countOperandEvaluations(int nullCount) {

@@ -30,6 +30,6 @@ class ReadSetTest extends SeatFixture {
     void commitFailsOnlyIfAConcurrentWriteChangesWhatTheQueryRead(String query, String write, int expectedError) {
         first.execute("BEGIN; INSERT INTO audit VALUES (1); SELECT " + query);
         second.execute(write);
-        assertThat(first.getErrorNumber("COMMIT")).isEqualTo(expectedError);
+        assertThat(first.commitWithoutReplay()).isEqualTo(expectedError);
     }
 }

@@ -51,7 +51,9 @@ class SessionMoveTest {
         byte[] status = connection.callSession(Session::exportStatus);
         copy.runSession(session -> session.importStatus(status));
 
-        assertThat(copy.query("SHOW WARNINGS")).isEqualTo(connection.query("SHOW WARNINGS")).hasSize(1);
+        assertThat(copy.query("SHOW WARNINGS"))
+                .isEqualTo(connection.query("SHOW WARNINGS"))
+                .hasSize(1);
         assertThat(copy.queryRow(stateQuery)).isEqualTo(connection.queryRow(stateQuery));
         assertThat(copy.query("SHOW VARIABLES")).isEqualTo(connection.query("SHOW VARIABLES"));
         assertThat(copy.queryRow("EXECUTE sum USING @decimal")).isEqualTo("2.50");
@@ -74,7 +76,9 @@ class SessionMoveTest {
         long changedVersion = connection.callSession(Session::getSettingsVersion);
         connection.runSession(Session::reset);
 
-        assertThat(changedVersion).isGreaterThan(version).isLessThan(connection.callSession(Session::getSettingsVersion));
+        assertThat(changedVersion)
+                .isGreaterThan(version)
+                .isLessThan(connection.callSession(Session::getSettingsVersion));
     }
 
     @Test
@@ -174,12 +178,14 @@ class SessionMoveTest {
             commits.add(commit);
             statuses.add(session.exportStatus());
         });
-        String request = "INSERT INTO note () VALUES ();BEGIN;DELETE FROM note;COMMIT AND CHAIN;SELECT * FROM note;COMMIT";
+        String request =
+                "INSERT INTO note () VALUES ();BEGIN;DELETE FROM note;COMMIT AND CHAIN;SELECT * FROM note;COMMIT";
         connection.execute(request);
 
         assertThat(commits)
                 .containsExactly(
-                        new PendingCommit(Response.UPDATE, new UpdateResult(1, 1, 1, ""), true, request.indexOf("BEGIN")),
+                        new PendingCommit(
+                                Response.UPDATE, new UpdateResult(1, 1, 1, ""), true, request.indexOf("BEGIN")),
                         new PendingCommit(Response.NONE, UpdateResult.EMPTY, true, request.indexOf("COMMIT")));
         root.runSession(session -> session.importStatus(statuses.getFirst()));
         assertThat(root.queryRow("SELECT ROW_COUNT(), LAST_INSERT_ID()")).isEqualTo("1|1");

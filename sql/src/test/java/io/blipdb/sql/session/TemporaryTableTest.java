@@ -63,7 +63,7 @@ class TemporaryTableTest {
         owner.execute("UPDATE t SET n = 0 WHERE id = 1");
         other.execute("UPDATE t SET n = 0 WHERE id = 2");
 
-        assertThat(owner.getErrorNumber("COMMIT")).isEqualTo(1213);
+        assertThat(owner.commitWithoutReplay()).isEqualTo(1213);
         assertThat(owner.query("SELECT * FROM copy")).isEmpty();
     }
 

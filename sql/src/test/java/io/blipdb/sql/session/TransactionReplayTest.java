@@ -1,7 +1,7 @@
 package io.blipdb.sql.session;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
@@ -54,14 +54,13 @@ class TransactionReplayTest {
         first.execute("BEGIN; SELECT amount > 0 FROM item WHERE id = 1");
         second.execute("UPDATE item SET amount = amount + 1");
 
-        assertThat(first.queryRow("SELECT amount FROM item WHERE id = 2 FOR UPDATE")).isEqualTo("21");
+        assertThat(first.queryRow("SELECT amount FROM item WHERE id = 2 FOR UPDATE"))
+                .isEqualTo("21");
         assertThat(getReplayCount()).isOne();
     }
 
     @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            textBlock = """
+    @CsvSource(delimiter = '|', textBlock = """
             SELECT amount FROM item WHERE id = 1               | UPDATE item SET amount = 11 WHERE id = 1
             SELECT id FROM item WHERE amount > 100             | INSERT INTO item VALUES (3, 300, '3')
             UPDATE item SET label = 'x' WHERE amount > 100     | INSERT INTO item VALUES (3, 300, '3')
@@ -133,7 +132,8 @@ class TransactionReplayTest {
 
     @Test
     void mismatchKeepsTheAssignmentsOfAllStatements() {
-        first.execute("BEGIN; SELECT amount FROM item; INSERT INTO note () VALUES (); SET @a = 5, time_zone = '+01:00'");
+        first.execute(
+                "BEGIN; SELECT amount FROM item; INSERT INTO note () VALUES (); SET @a = 5, time_zone = '+01:00'");
         second.execute("UPDATE item SET amount = 0");
 
         assertThat(first.getErrorNumber("COMMIT")).isEqualTo(1213);
@@ -155,7 +155,8 @@ class TransactionReplayTest {
     void statementThatFailedOnALockIsNotExecuted() {
         second.execute("BEGIN; SELECT * FROM item WHERE id = 1 FOR UPDATE");
         beginWithScan();
-        assertThat(first.getErrorNumber("INSERT INTO note (body) SELECT label FROM item WHERE id = 1 FOR UPDATE NOWAIT"))
+        assertThat(first.getErrorNumber(
+                        "INSERT INTO note (body) SELECT label FROM item WHERE id = 1 FOR UPDATE NOWAIT"))
                 .isEqualTo(3572);
         first.execute("SHOW WARNINGS; INSERT INTO note (body) VALUES ('first')");
         second.execute("ROLLBACK");
@@ -166,9 +167,11 @@ class TransactionReplayTest {
 
     @Test
     void streamedResultAndTemporaryRowsAreReplayed() {
-        first.execute("CREATE TEMPORARY TABLE scratch (id INT AUTO_INCREMENT PRIMARY KEY); SET cte_max_recursion_depth = 5000");
+        first.execute(
+                "CREATE TEMPORARY TABLE scratch (id INT AUTO_INCREMENT PRIMARY KEY); SET cte_max_recursion_depth = 5000");
         beginWithScan();
-        first.execute("WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 5000) SELECT * FROM n");
+        first.execute(
+                "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 5000) SELECT * FROM n");
         first.execute("INSERT INTO scratch () VALUES (); INSERT INTO note () VALUES ()");
         commitAfterConflict();
 
@@ -207,6 +210,15 @@ class TransactionReplayTest {
 
         assertThat(first.getErrorNumber("COMMIT")).isEqualTo(1213);
         assertThat(second.query("SELECT * FROM note")).isEmpty();
+    }
+
+    @Test
+    void writeThatPrecedesASchemaChangeIsReplayedOnTheNewSchema() {
+        first.execute("BEGIN; INSERT INTO item VALUES (3, 30, '3')");
+        second.execute("CREATE INDEX amount ON item (amount)");
+
+        assertThat(first.query("COMMIT; SELECT id FROM item FORCE INDEX (amount) WHERE amount = 30"))
+                .containsExactly("3");
     }
 
     @Test

@@ -1,15 +1,13 @@
 package io.blipdb.sql.testing;
 
-import java.util.function.BiConsumer;
-import java.util.function.Function;
-import io.blipdb.sql.session.PendingCommit;
-import io.blipdb.replication.CommitTag;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.blipdb.replication.CommitTag;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.session.Client;
 import io.blipdb.sql.session.Login;
+import io.blipdb.sql.session.PendingCommit;
 import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.UpdateResult;
@@ -28,7 +26,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,5 @@
 package io.blipdb.sql.testing;
 
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import io.blipdb.sql.session.PendingCommit;
-import io.blipdb.sql.session.Session;
-import io.blipdb.sql.session.plan.PreparedStatement;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Iterables;
 import io.blipdb.replication.BlockingTransactions;
@@ -13,11 +7,17 @@ import io.blipdb.sql.account.AuthenticationPlugin;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.Login;
 import io.blipdb.sql.session.PasswordProof;
+import io.blipdb.sql.session.PendingCommit;
+import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.SqlEngine;
+import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.type.Collation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A session that runs SQL text. A failed statement throws its {@link SqlException}. */
@@ -84,7 +84,8 @@ public final class TestConnection implements AutoCloseable {
 
     public void importSettings(byte[] settings) {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
-        runSession(session -> session.importSettings(settings, () -> result.complete(true), result::completeExceptionally));
+        runSession(session ->
+                session.importSettings(settings, () -> result.complete(true), result::completeExceptionally));
         awaitResult(result);
     }
 
@@ -125,6 +126,12 @@ public final class TestConnection implements AutoCloseable {
     /** Returns the number of the error with which {@code sql} fails, or 0 if it succeeds. */
     public int getErrorNumber(String sql) {
         return getErrorNumber(submit(sql));
+    }
+
+    /** Returns the error number of COMMIT, after an external effect so that no replay hides a lost certification. */
+    public int commitWithoutReplay() {
+        execute("DO RELEASE_ALL_LOCKS()");
+        return getErrorNumber("COMMIT");
     }
 
     /** Waits for a submitted statement, and returns its error number, or 0 if it succeeds. */

@@ -1,7 +1,5 @@
 package io.blipdb.sql.executor.write;
 
-import io.blipdb.sql.expression.StatementInputs.Kind;
-import io.blipdb.sql.expression.StatementInputs.Source;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.sql.error.ErrorCode;
@@ -10,6 +8,8 @@ import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.write.constraint.KeyConflict;
 import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
 import io.blipdb.sql.executor.write.sequence.ValueBlock;
+import io.blipdb.sql.expression.StatementInputs.Kind;
+import io.blipdb.sql.expression.StatementInputs.Source;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -109,7 +109,8 @@ final class IdGenerator {
 
     private void allocateValues(long valueCount) {
         isReplayed = true;
-        Source source = new Source(Kind.GENERATED_IDS, column.table().getDefinition().autoIncrementId(), valueCount);
+        Source source =
+                new Source(Kind.GENERATED_IDS, column.table().getDefinition().autoIncrementId(), valueCount);
         long start = context.getInputs().getValue(source, Long.class, () -> {
             isReplayed = false;
             awaitSequence(() -> allocated = sequence.allocateValues(valueCount, column.maxValue()));

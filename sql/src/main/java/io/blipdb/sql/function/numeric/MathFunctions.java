@@ -19,7 +19,6 @@ import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;

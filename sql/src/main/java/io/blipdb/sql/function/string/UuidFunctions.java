@@ -1,12 +1,12 @@
 package io.blipdb.sql.function.string;
 
-import io.blipdb.sql.expression.StatementInputs.Kind;
-import io.blipdb.sql.expression.StatementInputs.Source;
 import com.google.common.primitives.Longs;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.StatementInputs.Kind;
+import io.blipdb.sql.expression.StatementInputs.Source;
 import io.blipdb.sql.expression.Variability;
 import io.blipdb.sql.expression.operator.Logic;
 import io.blipdb.sql.function.Call;
@@ -48,7 +48,10 @@ public final class UuidFunctions {
                 0,
                 call -> call.deriveText(UUID_LENGTH)
                         .withVariability(Variability.VOLATILE)
-                        .build(List.of(), (_, context) -> context.getInputs().getValue(new Source(Kind.UUID), String.class, UuidFunctions::generateUuid)));
+                        .build(
+                                List.of(),
+                                (_, context) -> context.getInputs()
+                                        .getValue(new Source(Kind.UUID), String.class, UuidFunctions::generateUuid)));
         registry.define(
                 "is_uuid",
                 1,
@@ -77,7 +80,13 @@ public final class UuidFunctions {
                 1,
                 call -> EncodingFunctions.deriveBytes(MAX_RANDOM_BYTES)
                         .withVariability(Variability.VOLATILE)
-                        .apply(call.asLong(0), (length, context) -> context.getInputs().getValue(new Source(Kind.RANDOM_BYTES, 0, length), byte[].class, () -> generateBytes(length))));
+                        .apply(
+                                call.asLong(0),
+                                (length, context) -> context.getInputs()
+                                        .getValue(
+                                                new Source(Kind.RANDOM_BYTES, 0, length),
+                                                byte[].class,
+                                                () -> generateBytes(length))));
     }
 
     private static Operand<Boolean> asSwapFlag(Call call) {

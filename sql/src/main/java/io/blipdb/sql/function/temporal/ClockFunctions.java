@@ -1,15 +1,15 @@
 package io.blipdb.sql.function.temporal;
 
-import io.blipdb.sql.expression.EvaluationContext;
-import io.blipdb.sql.expression.StatementInputs.Kind;
-import io.blipdb.sql.expression.StatementInputs.Source;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.FractionScales;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.StatementInputs.Kind;
+import io.blipdb.sql.expression.StatementInputs.Source;
 import io.blipdb.sql.expression.Variability;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;

@@ -1,11 +1,8 @@
 package io.blipdb.sql.session.command;
 
-import java.util.List;
-import io.blipdb.sql.account.AccountName;
-import org.jspecify.annotations.Nullable;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Account;
-import io.blipdb.sql.account.RoleGrant;
+import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.parser.tree.WriteStatement;
@@ -13,7 +10,8 @@ import io.blipdb.sql.session.lock.SessionLocks;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.variable.SystemVariables;
 import java.time.Duration;
-import java.util.function.Predicate;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link SessionCommand} may do beyond what any statement may. */
 public interface CommandContext extends StatementContext {

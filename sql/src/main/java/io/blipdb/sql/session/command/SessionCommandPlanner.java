@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
-import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.NameResolver;
@@ -58,9 +57,7 @@ public final class SessionCommandPlanner {
             case ReleaseSavepoint(String name) -> ofTransaction(transaction -> transaction.releaseSavepoint(name));
             case SessionStatement.SetRole(RoleSelection roles) ->
                 SessionCommand.ofLocal(context -> context.setActiveRoles(
-                        roles == null
-                                ? null
-                                : RoleStatements.resolveSelection(roles, context.getStoredAccount())));
+                        roles == null ? null : RoleStatements.resolveSelection(roles, context.getStoredAccount())));
             case Use(String database) -> planUse(database, planning);
             case Kill kill -> planKill(kill, planning);
             case LockTables lock -> TableLockCommands.planLock(lock.locks(), planning);

@@ -1,15 +1,16 @@
 package io.blipdb.sql.session.plan;
 
-import io.blipdb.sql.catalog.CatalogCodec;
-import io.blipdb.sql.session.variable.SqlMode;
-import io.blipdb.sql.type.Collation;
 import static java.util.Objects.requireNonNull;
+
 import io.blipdb.sql.account.AccessControl;
+import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.parser.ParsedStatement;
 import io.blipdb.sql.parser.StatementShape;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.session.state.PlanningSettings;
+import io.blipdb.sql.session.variable.SqlMode;
+import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import java.util.Collections;
 import java.util.List;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PreparedStatement implements AutoCloseable {
     /** The text of a statement and the context in which it was prepared. */
-    public record Definition(String sql, int parameterCount, @Nullable String database, String sqlMode, Collation collation) {}
+    public record Definition(
+            String sql, int parameterCount, @Nullable String database, String sqlMode, Collation collation) {}
 
     private final String sql;
     private final Runnable closeListener;
@@ -48,11 +50,19 @@ public final class PreparedStatement implements AutoCloseable {
         sql = definition.sql();
         parameterTypes = Collections.nCopies(definition.parameterCount(), SqlType.NULL);
         settings = PlanningSettings.of(
-                definition.database(), SqlMode.parse(definition.sqlMode()), definition.collation(), TemporarySchema.EMPTY);
+                definition.database(),
+                SqlMode.parse(definition.sqlMode()),
+                definition.collation(),
+                TemporarySchema.EMPTY);
     }
 
     public Definition getDefinition() {
-        return new Definition(sql, getParameterCount(), settings.database(), settings.sqlMode().toString(), settings.collation());
+        return new Definition(
+                sql,
+                getParameterCount(),
+                settings.database(),
+                settings.sqlMode().toString(),
+                settings.collation());
     }
 
     /** Returns the argument of {@code Session.restorePreparedStatement}. */
@@ -69,7 +79,8 @@ public final class PreparedStatement implements AutoCloseable {
     }
 
     public ResultDescription getResultDescription() {
-        return requireNonNull(latestPlan, "a restored statement has no plan before its execution").description();
+        return requireNonNull(latestPlan, "a restored statement has no plan before its execution")
+                .description();
     }
 
     public StatementSource bindParameters(@Nullable Object[] parameters) {
@@ -83,13 +94,16 @@ public final class PreparedStatement implements AutoCloseable {
             public Plan getPlan(PlanCache cache, PlanRequest request) {
                 TemporarySchema temporarySchema =
                         request.state().getTemporaryTables().getSchema();
-                if (latestPlan == null || !temporarySchema.equals(settings.temporarySchema())
+                if (latestPlan == null
+                        || !temporarySchema.equals(settings.temporarySchema())
                         || !latestPlan.isReusable(request.catalog(), request.nowNanos())
                         || !ParameterTypes.canHold(parameterTypes, parameters)) {
                     List<SqlType> types = ParameterTypes.inferTypes(parameters, parameterTypes, settings.collation());
                     PlanningSettings newSettings = settings.withTemporarySchema(temporarySchema);
                     // The cached plan's tree is shared by all connections that prepare this text.
-                    Statement syntax = latestPlan == null ? cache.parsePrepared(sql, settings.parserOptions()).statement() : latestPlan.syntax();
+                    Statement syntax = latestPlan == null
+                            ? cache.parsePrepared(sql, settings.parserOptions()).statement()
+                            : latestPlan.syntax();
                     latestPlan = cache.getPlan(new PlanCache.Key(sql, newSettings, types), syntax, request);
                     settings = newSettings;
                     parameterTypes = types;

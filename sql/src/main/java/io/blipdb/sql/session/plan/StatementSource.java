@@ -1,6 +1,5 @@
 package io.blipdb.sql.session.plan;
 
-import io.blipdb.sql.parser.tree.Statement;
 import org.jspecify.annotations.Nullable;
 
 /** One statement with the values of its parameters, as text or as a prepared statement. */

@@ -1,7 +1,7 @@
 package io.blipdb.sql.session.record;
 
-import io.blipdb.sql.account.AccountIdentity;
 import com.google.common.collect.Maps;
+import io.blipdb.sql.account.AccountIdentity;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.session.plan.PreparedStatement;

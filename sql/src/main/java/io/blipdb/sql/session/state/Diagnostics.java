@@ -1,6 +1,5 @@
 package io.blipdb.sql.session.state;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Strings;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -8,6 +7,7 @@ import io.blipdb.sql.executor.SessionMetadata.Diagnostic;
 import io.blipdb.sql.session.variable.SystemVariable;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The notes, warnings and error of one statement. All are counted, and the first {@code max_error_count} are kept. */
 public final class Diagnostics {
@@ -54,7 +54,8 @@ public final class Diagnostics {
     }
 
     /** Returns null if there are no diagnostics. */
-    @Nullable Contents copyContents() {
+    @Nullable
+    Contents copyContents() {
         return totalCount == 0 ? null : new Contents(getEntries(), totalCount, errorCount);
     }
 

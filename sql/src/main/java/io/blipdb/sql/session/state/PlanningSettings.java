@@ -21,17 +21,21 @@ public record PlanningSettings(
     private static final Interner<PlanningSettings> INTERNER = Interners.newWeakInterner();
 
     static PlanningSettings of(@Nullable String database, SystemVariables variables, TemporarySchema temporarySchema) {
-        return of(database, variables.getSqlMode(), variables.getCollation(SystemVariable.COLLATION_CONNECTION), temporarySchema);
+        return of(
+                database,
+                variables.getSqlMode(),
+                variables.getCollation(SystemVariable.COLLATION_CONNECTION),
+                temporarySchema);
     }
 
-    public static PlanningSettings of(@Nullable String database, SqlMode mode, Collation collation, TemporarySchema temporarySchema) {
+    public static PlanningSettings of(
+            @Nullable String database, SqlMode mode, Collation collation, TemporarySchema temporarySchema) {
         ParserOptions options = new ParserOptions(
                 mode.contains("ANSI_QUOTES"),
                 mode.contains("NO_BACKSLASH_ESCAPES"),
                 mode.contains("PIPES_AS_CONCAT"),
                 mode.contains("REAL_AS_FLOAT"));
-        return INTERNER.intern(new PlanningSettings(
-                database, mode, options, collation, temporarySchema));
+        return INTERNER.intern(new PlanningSettings(database, mode, options, collation, temporarySchema));
     }
 
     public PlanningSettings withTemporarySchema(TemporarySchema schema) {

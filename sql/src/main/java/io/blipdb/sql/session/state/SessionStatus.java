@@ -35,7 +35,8 @@ public record SessionStatus(
         return diagnostics == null
                 ? 0
                 : diagnostics.entries().stream()
-                        .mapToLong(entry -> DIAGNOSTIC_OVERHEAD_BYTES + entry.message().length())
+                        .mapToLong(entry ->
+                                DIAGNOSTIC_OVERHEAD_BYTES + entry.message().length())
                         .sum();
     }
 

@@ -1,10 +1,9 @@
 package io.blipdb.sql.session.state;
 
-import io.blipdb.replication.CommitTag;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
@@ -21,6 +20,7 @@ import java.util.Locale;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,15 +97,18 @@ public final class SessionTransaction {
         isAborted = true;
     }
 
-    @Nullable Characteristics findBegunCharacteristics() {
+    @Nullable
+    Characteristics findBegunCharacteristics() {
         return isExplicit ? characteristics : null;
     }
 
-    @Nullable Characteristics findNextCharacteristics() {
+    @Nullable
+    Characteristics findNextCharacteristics() {
         return nextCharacteristics;
     }
 
-    @Nullable Characteristics findEndedCharacteristics() {
+    @Nullable
+    Characteristics findEndedCharacteristics() {
         return endedCharacteristics;
     }
 
@@ -209,6 +212,8 @@ public final class SessionTransaction {
     }
 
     /**
+     * Like {@link #commit()}, with a tag.
+     *
      * @param tagSupplier is called if there are writes, when the transaction no longer appears open. It returns the tag
      *     of the writeset, or null for none.
      */
@@ -227,9 +232,11 @@ public final class SessionTransaction {
         return submitCommit(committing, tag);
     }
 
-    private CompletableFuture<?> submitCommit(Transaction committing, @Nullable CompletableFuture<@Nullable CommitTag> tag) {
+    private CompletableFuture<?> submitCommit(
+            Transaction committing, @Nullable CompletableFuture<@Nullable CommitTag> tag) {
         if (tag != null && !tag.isDone()) {
-            return tag.handleAsync((_, _) -> submitCommit(committing, tag), eventLoop).thenCompose(commit -> commit);
+            return tag.handleAsync((_, _) -> submitCommit(committing, tag), eventLoop)
+                    .thenCompose(commit -> commit);
         }
         try (committing) {
             return committing.commit(tag == null ? null : tag.join());

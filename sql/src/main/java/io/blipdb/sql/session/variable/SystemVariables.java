@@ -1,13 +1,5 @@
 package io.blipdb.sql.session.variable;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Objects;
-import java.util.stream.Stream;
-import java.nio.ByteBuffer;
-import io.blipdb.sql.type.codec.TaggedValues;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableBiMap;
@@ -17,14 +9,22 @@ import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.TypedValue;
+import io.blipdb.sql.type.codec.TaggedValues;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The values of the system variables in one scope: those of a node, or those of one of its sessions. */
@@ -121,7 +121,8 @@ public final class SystemVariables {
     }
 
     public void restoreSettings(Map<SystemVariable, @Nullable Object> settings) {
-        SETTING_VARIABLES.forEach(variable -> storeValue(variable, settings.getOrDefault(variable, variable.getDefaultValue())));
+        SETTING_VARIABLES.forEach(
+                variable -> storeValue(variable, settings.getOrDefault(variable, variable.getDefaultValue())));
     }
 
     /** Encodes each name and value as SET would receive it. */

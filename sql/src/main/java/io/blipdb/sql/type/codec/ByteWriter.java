@@ -1,9 +1,9 @@
 package io.blipdb.sql.type.codec;
 
-import java.security.MessageDigest;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.security.MessageDigest;
 import java.util.Arrays;
 
 /** A growable byte array. Unlike {@code ByteArrayOutputStream}, it takes no lock and writes a word at a time. */

@@ -47,7 +47,7 @@ class PendingChangeTest {
 
         database.connect().execute("CREATE INDEX i ON t (a)");
 
-        assertThat(client.getErrorNumber("COMMIT")).isEqualTo(1213);
+        assertThat(client.commitWithoutReplay()).isEqualTo(1213);
     }
 
     @ParameterizedTest
@@ -56,7 +56,7 @@ class PendingChangeTest {
         client.execute("SET TRANSACTION ISOLATION LEVEL " + isolationLevel
                 + "; BEGIN; INSERT INTO parent VALUES (4); SELECT a FROM t WHERE id = 1 FOR UPDATE");
         database.connect().execute("ALTER TABLE t MODIFY b VARCHAR(9)");
-        assertThat(client.getErrorNumber("COMMIT")).isEqualTo(1213);
+        assertThat(client.commitWithoutReplay()).isEqualTo(1213);
     }
 
     @ParameterizedTest

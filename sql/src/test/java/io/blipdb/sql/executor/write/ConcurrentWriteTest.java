@@ -58,8 +58,8 @@ class ConcurrentWriteTest {
             buyer.execute("BEGIN; SELECT price FROM events WHERE id = 1; " + BUY
                     + "; INSERT INTO orders (event_id) VALUES (1)");
         }
-        second.execute("COMMIT");
-        first.execute("COMMIT");
+        assertThat(second.commitWithoutReplay()).isZero();
+        assertThat(first.commitWithoutReplay()).isZero();
 
         assertThat(first.queryRow("SELECT remaining, changed IS NOT NULL FROM events"))
                 .isEqualTo("0|1");
@@ -72,7 +72,7 @@ class ConcurrentWriteTest {
         first.execute("BEGIN; " + decrement + "; INSERT INTO orders (event_id) VALUES (1)");
         second.execute(decrement + ";" + decrement);
 
-        assertThat(first.getErrorNumber("COMMIT")).isEqualTo(1213);
+        assertThat(first.commitWithoutReplay()).isEqualTo(1213);
         assertThat(first.queryRow("SELECT remaining, (SELECT COUNT(*) FROM orders) FROM events"))
                 .isEqualTo("0|0");
     }
@@ -90,7 +90,7 @@ class ConcurrentWriteTest {
         String decrement = "UPDATE events SET remaining = " + form;
         first.execute("BEGIN; " + decrement);
         second.execute("SET innodb_lock_wait_timeout = 1; " + decrement);
-        first.execute("COMMIT");
+        assertThat(first.commitWithoutReplay()).isZero();
         assertThat(first.queryRow("SELECT remaining FROM events")).isEqualTo("0");
     }
 
@@ -134,7 +134,7 @@ class ConcurrentWriteTest {
         }
         assertThat(isConcurrent).isTrue();
         first.execute("COMMIT");
-        assertThat(second.getErrorNumber("COMMIT")).isEqualTo(1213);
+        assertThat(second.commitWithoutReplay()).isEqualTo(1213);
     }
 
     @Test
@@ -167,8 +167,7 @@ class ConcurrentWriteTest {
 
         (childCommitsFirst ? first : second).execute("COMMIT");
 
-        assertThat((childCommitsFirst ? second : first).getErrorNumber("COMMIT"))
-                .isEqualTo(1213);
+        assertThat((childCommitsFirst ? second : first).commitWithoutReplay()).isEqualTo(1213);
         assertThat(first.query("SELECT * FROM orders WHERE event_id NOT IN (SELECT id FROM events)"))
                 .isEmpty();
     }
