@@ -12,5 +12,7 @@ public enum Channel {
      * The chunks of a full copy and their requests, of which the receiver must bound how many are outstanding. Where
      * possible they bypass the group's thread and connections, so they may be delivered on another thread.
      */
-    TRANSFER_CHUNKS
+    TRANSFER_CHUNKS,
+    /** Small messages about client connections, from cluster version 3. */
+    SESSIONS
 }

@@ -3,6 +3,7 @@ package io.blipdb.mysql;
 import io.blipdb.mysql.packet.InputBudget;
 import io.blipdb.mysql.packet.PacketAssembler;
 import io.blipdb.mysql.statement.StatementHandles;
+import io.blipdb.sql.error.RedactedFailure;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.variable.SystemVariable;
@@ -140,7 +141,7 @@ final class Connection implements LoginQueue.PendingLogin {
     }
 
     void closeAfterInternalError(Throwable cause) {
-        LOG.error("Closing connection {} after an internal error", session.getId(), cause);
+        LOG.error("Closing connection {} after an internal error", session.getId(), new RedactedFailure(cause));
         transport.close();
     }
 

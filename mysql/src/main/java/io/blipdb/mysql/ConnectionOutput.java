@@ -95,6 +95,11 @@ final class ConnectionOutput implements Client {
     }
 
     @Override
+    public boolean countsFoundRows() {
+        return responses.getCapabilities().contains(Capabilities.FOUND_ROWS);
+    }
+
+    @Override
     public void discardResultSet() {
         responses.discardResultSet();
     }

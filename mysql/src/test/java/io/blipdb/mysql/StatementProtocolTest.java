@@ -192,4 +192,16 @@ class StatementProtocolTest {
             assertThat(client.queryRow("SELECT 1")).containsExactly(1L);
         }
     }
+
+    @ParameterizedTest
+    @CsvSource({"useAffectedRows=false, 1", "useAffectedRows=true, 0"})
+    void rowCountFunctionCountsWhatTheClientAskedFor(String properties, long expectedRowCount) throws Exception {
+        try (JdbcClient client = server.connect(properties)) {
+            client.execute("CREATE TABLE t (v INT)");
+            client.execute("INSERT INTO t VALUES (1)");
+            client.execute("UPDATE t SET v = 1");
+
+            assertThat(client.queryRow("SELECT ROW_COUNT()")).containsExactly(expectedRowCount);
+        }
+    }
 }

@@ -42,6 +42,14 @@ public interface TransactionManager {
     /** Returns whether this node is in the primary component. */
     boolean isPrimary();
 
+    /**
+     * Returns a number that increases whenever this node leaves the primary component or the view. If it is unchanged
+     * after a read barrier, the other members have had this one in their view throughout.
+     */
+    long getPrimaryLossCount();
+
+    PeerMessenger getPeerMessenger();
+
     /** Returns whether the member is in the latest applied view, which is at or after the latest snapshot. */
     boolean isMemberInView(int memberId);
 

@@ -209,6 +209,9 @@ public final class Applier {
                 sizeBytes += message.payload().length;
             } else if (delivery instanceof Delivery.ViewChange change) {
                 viewMemberIds = change.view().memberIds();
+                if (!viewMemberIds.contains(group.getLocalMemberId())) {
+                    appliedState.countPrimaryLoss();
+                }
             } else if (delivery instanceof Delivery.VersionChange change) {
                 certifier.setClusterVersion(change.clusterVersion());
             }

@@ -62,6 +62,7 @@ public final class ReplicaCore {
     private final ReplicaVerifier verifier;
     private final StateTransfer transfer;
     private final ChannelService channels;
+    private final GroupPeerMessenger messenger;
     private final TransactionManager transactionManager;
     private final CoalescedTask applyTask;
     private final List<CoalescedTask> tickTasks;
@@ -117,7 +118,8 @@ public final class ReplicaCore {
                 uniqueIds,
                 this::flushStore,
                 this::installCheckpoint));
-        transactionManager = new ReplicaTransactionManager(services, store, group, applier, transfer, guard);
+        messenger = new GroupPeerMessenger(group, applier);
+        transactionManager = new ReplicaTransactionManager(messenger, services, store, group, applier, transfer, guard);
         applyTask = new CoalescedTask(applyExecutor, this::applyDeliveries);
         tickTasks = List.of(
                 new CoalescedTask(applyExecutor, applier::onTick),
@@ -249,6 +251,7 @@ public final class ReplicaCore {
                 case LOCKS -> dispatchMessage(controlExecutor, services.locks()::handleFrame, senderId, payload);
                 case STATE_TRANSFER, TRANSFER_CHUNKS ->
                     dispatchMessage(transferExecutor, transfer::handleMessage, senderId, payload);
+                case SESSIONS -> dispatchMessage(controlExecutor, messenger::handleMessage, senderId, payload);
                 case ADMIN -> dispatchMessage(applyExecutor, verifier::handleMessage, senderId, payload);
             }
         }

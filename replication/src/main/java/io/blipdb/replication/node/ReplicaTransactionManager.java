@@ -4,6 +4,7 @@ import io.blipdb.group.Group;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.replication.HotKey;
 import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.PeerMessenger;
 import io.blipdb.replication.RangeEstimate;
 import io.blipdb.replication.ReplicationStatus;
 import io.blipdb.replication.Transaction;
@@ -23,6 +24,7 @@ import java.util.concurrent.Executor;
 
 /** Creates the transactions of one node, and reports its state. */
 record ReplicaTransactionManager(
+        PeerMessenger messenger,
         TransactionServices services,
         Store store,
         Group group,
@@ -59,6 +61,16 @@ record ReplicaTransactionManager(
     @Override
     public boolean isPrimary() {
         return services.appliedState().isPrimary();
+    }
+
+    @Override
+    public long getPrimaryLossCount() {
+        return services.appliedState().getPrimaryLossCount();
+    }
+
+    @Override
+    public PeerMessenger getPeerMessenger() {
+        return messenger;
     }
 
     @Override

@@ -22,6 +22,7 @@ public final class AppliedState implements AutoCloseable {
     private volatile ConflictWindow window;
     private volatile boolean primary;
     private volatile boolean closed;
+    private volatile long primaryLossCount;
 
     public AppliedState(SharedSnapshot snapshot, ConflictWindow window) {
         this.latest = snapshot;
@@ -58,6 +59,14 @@ public final class AppliedState implements AutoCloseable {
 
     public ConflictWindow getWindow() {
         return window;
+    }
+
+    public long getPrimaryLossCount() {
+        return primaryLossCount;
+    }
+
+    public synchronized void countPrimaryLoss() {
+        primaryLossCount++;
     }
 
     public boolean isPrimary() {
@@ -98,6 +107,9 @@ public final class AppliedState implements AutoCloseable {
     }
 
     public synchronized void setPrimary(boolean primary, CompletionBatch completions) {
+        if (!primary) {
+            countPrimaryLoss();
+        }
         this.primary = primary;
         while (!primary && !waits.isEmpty()) {
             completions.addCompletions(waits.remove().waiters(), createNotPrimaryException());

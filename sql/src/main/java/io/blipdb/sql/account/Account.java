@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id distinguishes the account from earlier ones with its name; {@link #NO_ID} for the initial root, and for an
  *     account that an earlier release has written
+ * @param retainedCredential the previous password, which also works after RETAIN CURRENT PASSWORD
+ * @param maxConnectionCount how many connections the account may have on each node, or 0 for no limit
  * @param locked whether logins are refused
  * @param tlsRequired whether logins without TLS are refused
  * @param grants at most one non-empty grant per scope
@@ -23,6 +25,8 @@ public record Account(
         AccountName name,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int id,
         Credential credential,
+        @Nullable Credential retainedCredential,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int maxConnectionCount,
         boolean locked,
         boolean tlsRequired,
         List<Grant> grants,
@@ -36,13 +40,13 @@ public record Account(
 
     /** Creates an account without privileges. */
     public Account(AccountIdentity identity, Credential credential, boolean locked) {
-        this(identity.name(), identity.id(), credential, locked, false, List.of(), List.of());
+        this(identity.name(), identity.id(), credential, null, 0, locked, false, List.of(), List.of());
     }
 
     /** Creates {@code root@%} with every privilege. */
     public static Account createRoot(Credential credential) {
         Grant grant = new Grant(PrivilegeScope.GLOBAL, EnumSet.allOf(Privilege.class));
-        return new Account(AccountName.ROOT, NO_ID, credential, false, false, List.of(grant), List.of());
+        return new Account(AccountName.ROOT, NO_ID, credential, null, 0, false, false, List.of(grant), List.of());
     }
 
     public AccountIdentity getIdentity() {
@@ -50,7 +54,16 @@ public record Account(
     }
 
     public Account withIdentity(AccountIdentity identity) {
-        return new Account(identity.name(), identity.id(), credential, locked, tlsRequired, grants, roles);
+        return new Account(
+                identity.name(),
+                identity.id(),
+                credential,
+                retainedCredential,
+                maxConnectionCount,
+                locked,
+                tlsRequired,
+                grants,
+                roles);
     }
 
     /** As in MySQL, only the most specific of the database-level grants that match {@code object} applies. */
@@ -100,9 +113,21 @@ public record Account(
                 .orElse(Set.of());
     }
 
-    /** Returns this account, with {@code replacement} if its credential is a configured one. */
+    /** Returns this account, with {@code replacement} for a credential that is a configured one. */
     public Account withConfiguredCredential(Credential replacement) {
-        return credential.configured() ? new Account(name, id, replacement, locked, tlsRequired, grants, roles) : this;
+        return withCredentials(
+                credential.configured() ? replacement : credential,
+                retainedCredential != null && retainedCredential.configured() ? replacement : retainedCredential);
+    }
+
+    public Account withCredentials(Credential newCredential, @Nullable Credential newRetainedCredential) {
+        return new Account(
+                name, id, newCredential, newRetainedCredential, maxConnectionCount, locked, tlsRequired, grants, roles);
+    }
+
+    public Account withOptions(int newMaxConnectionCount, boolean isLocked, boolean requiresTls) {
+        return new Account(
+                name, id, credential, retainedCredential, newMaxConnectionCount, isLocked, requiresTls, grants, roles);
     }
 
     public Account withPrivileges(PrivilegeScope scope, Set<Privilege> privileges) {
@@ -116,7 +141,8 @@ public record Account(
     }
 
     public Account withGrants(List<Grant> newGrants, List<RoleGrant> newRoles) {
-        return new Account(name, id, credential, locked, tlsRequired, newGrants, newRoles);
+        return new Account(
+                name, id, credential, retainedCredential, maxConnectionCount, locked, tlsRequired, newGrants, newRoles);
     }
 
     public @Nullable RoleGrant findRole(AccountName role) {

@@ -34,11 +34,20 @@ public record Credential(
      * Returns the form to store. It is slow for caching_sha2_password; mysql_native_password is unsalted, as in MySQL.
      */
     public static Credential ofPassword(AuthenticationPlugin plugin, String user, String password) {
+        return ofPassword(plugin, EncryptedDigests.deriveNonce(user), password);
+    }
+
+    /** Returns a credential that one login can check together with this one, because they share the key request. */
+    public Credential createSuccessor(String user, String password) {
+        return ofPassword(plugin, encrypted == null ? EncryptedDigests.deriveNonce(user) : encrypted.nonce(), password);
+    }
+
+    private static Credential ofPassword(AuthenticationPlugin plugin, byte[] nonce, String password) {
         if (password.isEmpty()) {
             return ofDigest(plugin, new byte[0]);
         }
         return plugin == CACHING_SHA2_PASSWORD
-                ? new Credential(plugin, new byte[0], EncryptedDigests.create(user, password), false)
+                ? new Credential(plugin, new byte[0], EncryptedDigests.create(nonce, password), false)
                 : ofDigest(plugin, plugin.computeDigest(password));
     }
 

@@ -41,8 +41,7 @@ public record EncryptedDigests(byte[] nonce, byte[] salt, int iterationCount, Li
     /** A constant initialization vector is safe, because each key encrypts one message. */
     private static final GCMParameterSpec CIPHER_PARAMETERS = new GCMParameterSpec(128, new byte[12]);
 
-    static EncryptedDigests create(String user, String password) {
-        byte[] nonce = deriveNonce(user);
+    static EncryptedDigests create(byte[] nonce, String password) {
         byte[] salt = new byte[SALT_BYTES];
         new SecureRandom().nextBytes(salt);
         byte[] plaintext = Bytes.concat(

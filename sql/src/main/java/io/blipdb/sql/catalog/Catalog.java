@@ -1,9 +1,11 @@
 package io.blipdb.sql.catalog;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import io.blipdb.sql.account.Accounts;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -23,7 +25,8 @@ public final class Catalog {
     private final ImmutableMap<QualifiedName, View> views;
     private final Accounts accounts;
     private final TemporarySchema temporarySchema;
-    private final ImmutableMap<String, byte[]> tableLocks;
+    private final ImmutableListMultimap<String, TableLock> tableLocks;
+    private final ImmutableMap<String, String> globalVariables;
     private final List<Table> changingTables;
     private final ListMultimap<QualifiedName, ResolvedForeignKey> foreignKeysByChild;
     private final ListMultimap<QualifiedName, ResolvedForeignKey> foreignKeysByParent;
@@ -34,7 +37,8 @@ public final class Catalog {
             List<Table> tables,
             List<View> views,
             Accounts accounts,
-            Map<String, byte[]> tableLocks) {
+            List<TableLock> tableLocks,
+            Map<String, String> globalVariables) {
         this.version = version;
         this.temporarySchema = TemporarySchema.EMPTY;
         this.databases = new TreeMap<>();
@@ -43,7 +47,8 @@ public final class Catalog {
         this.tables = Maps.uniqueIndex(tables, Table::getQualifiedName);
         this.views = Maps.uniqueIndex(views, View::name);
         this.accounts = accounts;
-        this.tableLocks = ImmutableMap.copyOf(tableLocks);
+        this.tableLocks = Multimaps.index(tableLocks, TableLock::lockName);
+        this.globalVariables = ImmutableMap.copyOf(globalVariables);
         this.changingTables = tables.stream()
                 .filter(table -> table.getPendingChange() != null)
                 .toList();
@@ -71,6 +76,7 @@ public final class Catalog {
         views = source.views;
         accounts = source.accounts;
         tableLocks = source.tableLocks;
+        globalVariables = source.globalVariables;
         changingTables = source.changingTables;
         foreignKeysByChild = source.foreignKeysByChild;
         foreignKeysByParent = source.foreignKeysByParent;
@@ -156,8 +162,17 @@ public final class Catalog {
         return accounts;
     }
 
-    /** Returns the encoded holders of the locks of LOCK TABLES, by lock name. */
-    public Map<String, byte[]> getTableLocks() {
-        return tableLocks;
+    public boolean hasTableLocks() {
+        return !tableLocks.isEmpty();
+    }
+
+    /** Returns the locks of LOCK TABLES on {@code table}, including those of members that have left the view. */
+    public List<TableLock> getTableLocks(QualifiedName table) {
+        return tableLocks.get(TableLock.getLockName(table));
+    }
+
+    /** Returns the text of the system variables that are set for the whole cluster, by name. */
+    public Map<String, String> getGlobalVariables() {
+        return globalVariables;
     }
 }

@@ -20,6 +20,7 @@ public final class CatalogKeys {
 
     static final byte ACCOUNT_KIND = 'a';
     static final byte DATABASE_KIND = 'd';
+    static final byte GLOBAL_VARIABLE_KIND = 'g';
     static final byte TABLE_LOCK_KIND = 'l';
     static final byte NEXT_ID_KIND = 'i';
     static final byte TABLE_KIND = 't';
@@ -36,6 +37,11 @@ public final class CatalogKeys {
 
     public static byte[] encodeDatabaseKey(String name) {
         return encodeCatalogKey(DATABASE_KIND, name);
+    }
+
+    /** These keys exist from cluster version 3. */
+    public static byte[] encodeGlobalVariableKey(String name) {
+        return encodeCatalogKey(GLOBAL_VARIABLE_KIND, name);
     }
 
     /** Returns the key of the sequence from which keyspaces, counters and schema changes take their ids. */

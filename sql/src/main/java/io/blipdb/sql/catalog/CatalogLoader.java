@@ -9,6 +9,7 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Accounts;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,13 +29,17 @@ final class CatalogLoader {
     Catalog loadCatalog(Transaction transaction) {
         Map<ByteBuffer, Object> previousObjects = objectsByEncoding;
         Map<ByteBuffer, Object> objects = new LinkedHashMap<>();
-        Map<String, byte[]> tableLocks = new HashMap<>();
+        List<TableLock> tableLocks = new ArrayList<>();
+        Map<String, String> globalVariables = new HashMap<>();
         try (Cursor cursor = transaction.scanCatalog()) {
             while (cursor.next()) {
                 byte[] key = cursor.getKey();
                 if (key[Keys.KEYSPACE_ID_BYTES] == CatalogKeys.TABLE_LOCK_KIND) {
-                    int nameOffset = Keys.KEYSPACE_ID_BYTES + 1;
-                    tableLocks.put(new String(key, nameOffset, key.length - nameOffset, UTF_8), cursor.getValue());
+                    tableLocks.add(TableLock.decode(decodeName(key), cursor.getValue()));
+                    continue;
+                }
+                if (key[Keys.KEYSPACE_ID_BYTES] == CatalogKeys.GLOBAL_VARIABLE_KIND) {
+                    globalVariables.put(decodeName(key), new String(cursor.getValue(), UTF_8));
                     continue;
                 }
                 ByteBuffer encoding = ByteBuffer.wrap(cursor.getValue());
@@ -50,7 +55,13 @@ final class CatalogLoader {
                 selectObjects(objects, Table.class),
                 selectObjects(objects, View.class),
                 new Accounts(accounts.isEmpty() ? List.of(initialRoot) : accounts),
-                tableLocks);
+                tableLocks,
+                globalVariables);
+    }
+
+    private static String decodeName(byte[] key) {
+        int nameOffset = Keys.KEYSPACE_ID_BYTES + 1;
+        return new String(key, nameOffset, key.length - nameOffset, UTF_8);
     }
 
     private Object decodeObject(byte[] key, byte[] value) {

@@ -118,14 +118,18 @@ record DefinitionContext(
     }
 
     /**
-     * Executes and commits {@code body}, after any pending change of the tables that it affects. It may run repeatedly.
+     * Executes and commits {@code body}, after any pending change or lock of the tables that it affects. It may run repeatedly.
      */
     <T> T computeEdit(Function<CatalogEditor, T> body) {
         while (true) {
             try {
                 return transactions.executeEdit(editor -> {
                     checkAccountExists(editor);
-                    return body.apply(editor);
+                    T result = body.apply(editor);
+                    if (!session.admitDefinition(editor.getOriginalCatalog(), editor.getChangedTableNames())) {
+                        throw new PendingChangeException();
+                    }
+                    return result;
                 });
             } catch (PendingChangeException _) {
                 sleep(PENDING_CHANGE_POLL_INTERVAL);

@@ -1,8 +1,10 @@
 package io.blipdb.sql.ddl;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.PrivilegeScope;
 import io.blipdb.sql.account.RequiredPrivilege;
@@ -16,9 +18,14 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** GRANT and REVOKE. An account can pass on or take away only privileges that it holds, and only with GRANT OPTION. */
 final class GrantStatements {
+    /** MariaDB has split REPLICATION CLIENT into these. */
+    private static final ImmutableSet<String> MONITOR_PRIVILEGE_NAMES =
+            ImmutableSet.of("BINLOG MONITOR", "SLAVE MONITOR", "REPLICA MONITOR");
+
     private GrantStatements() {}
 
     static void grantPrivileges(AccountStatement.Grant statement, DefinitionContext context) {
@@ -35,8 +42,8 @@ final class GrantStatements {
                     && !editor.containsName(new QualifiedName(scope.database(), scope.table()))) {
                 throw new SqlException(ErrorCode.NO_SUCH_TABLE, scope.database(), scope.table());
             }
-            for (UserName user : statement.users()) {
-                Account account = getGrantee(editor, context, user, ErrorCode.CANT_CREATE_USER_WITH_GRANT);
+            for (AccountStatement.UserSpecification user : statement.users()) {
+                Account account = prepareGrantee(editor, context, user, statement.options());
                 editor.putAccount(
                         account.withPrivileges(scope, Sets.union(account.getGrantedPrivileges(scope), privileges)));
             }
@@ -81,12 +88,29 @@ final class GrantStatements {
         });
     }
 
+    /** MariaDB's SHOW GRANTS prints an account as a GRANT with its password, which creates the account if necessary. */
+    private static Account prepareGrantee(
+            CatalogEditor editor,
+            DefinitionContext context,
+            AccountStatement.UserSpecification user,
+            AccountStatement.AccountOptions options) {
+        if (user.isIdentified() || !options.equals(AccountStatement.AccountOptions.NONE)) {
+            UserStatements.checkAdministrator(context);
+        }
+        AccountName name = context.resolveAccount(user.user());
+        Account account = user.isIdentified() && editor.findAccount(name) == null
+                ? UserStatements.createAccount(editor, name)
+                : getGrantee(editor, context, user.user(), ErrorCode.CANT_CREATE_USER_WITH_GRANT);
+        return LoginSettings.applySettings(account, user, options, context);
+    }
+
     private static Account getGrantee(
-            CatalogEditor editor, DefinitionContext context, UserName user, ErrorCode notFoundError) {
-        Account account = editor.findAccount(context.resolveAccount(user));
+            CatalogEditor editor, DefinitionContext context, @Nullable UserName user, ErrorCode notFoundError) {
+        AccountName name = context.resolveAccount(user);
+        Account account = editor.findAccount(name);
         if (account == null) {
             throw notFoundError == ErrorCode.NONEXISTING_GRANT
-                    ? new SqlException(notFoundError, user.user(), user.host())
+                    ? new SqlException(notFoundError, name.user(), name.host())
                     : new SqlException(notFoundError);
         }
         context.checkManageable(editor, account);
@@ -105,7 +129,9 @@ final class GrantStatements {
             if (name.equals("ALL")) {
                 privileges.addAll(Privilege.getAll(level));
             } else if (!name.equals("USAGE")) {
-                privileges.add(parsePrivilege(name, level));
+                privileges.add(parsePrivilege(
+                        MONITOR_PRIVILEGE_NAMES.contains(name) ? Privilege.REPLICATION_CLIENT.getSqlName() : name,
+                        level));
             }
         }
         return privileges;

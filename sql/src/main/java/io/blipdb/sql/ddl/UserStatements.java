@@ -1,13 +1,11 @@
 package io.blipdb.sql.ddl;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
-import io.blipdb.sql.account.AuthenticationPlugin;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
@@ -20,18 +18,15 @@ import io.blipdb.sql.parser.tree.AccountStatement.AccountOptions;
 import io.blipdb.sql.parser.tree.AccountStatement.UserSpecification;
 import io.blipdb.sql.parser.tree.UserName;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** CREATE, ALTER, DROP and RENAME USER. A statement changes all of its accounts or none. */
 final class UserStatements {
     private static final int MAX_USER_LENGTH = 32;
     private static final int MAX_HOST_LENGTH = 255;
-    private static final Pattern NATIVE_PASSWORD_HASH = Pattern.compile("\\*\\p{XDigit}{40}");
 
     private UserStatements() {}
 
@@ -43,15 +38,13 @@ final class UserStatements {
                 context,
                 (editor, skippedNames) -> {
                     for (UserSpecification user : statement.users()) {
-                        AccountName name = checkName(context.resolveAccount(user.user()));
+                        AccountName name = context.resolveAccount(user.user());
                         if (editor.findAccount(name) != null) {
                             skippedNames.add(name);
                         } else {
 
-                            editor.putAccount(applySpecification(
-                                    new Account(editor.allocateIdentity(name), Credential.NO_PASSWORD, false),
-                                    user,
-                                    statement.options()));
+                            editor.putAccount(LoginSettings.applySettings(
+                                    createAccount(editor, name), user, statement.options(), context));
                             statement
                                     .defaultRoles()
                                     .forEach(role -> RoleStatements.addRole(
@@ -65,9 +58,10 @@ final class UserStatements {
     }
 
     static void alterUsers(AccountStatement.AlterUser statement, DefinitionContext context) {
-        boolean changesOwnPassword = statement.options().equals(new AccountOptions(null, null))
+        boolean changesOwnPassword = statement.options().equals(AccountOptions.NONE)
                 && statement.users().stream()
                         .allMatch(user -> user.plugin() == null
+                                && user.oldPassword() == AccountStatement.OldPassword.UNCHANGED
                                 && context.resolveAccount(user.user())
                                         .equals(context.getAccount().name()));
         if (!changesOwnPassword) {
@@ -80,8 +74,8 @@ final class UserStatements {
                 (editor, skippedNames) -> {
                     for (UserSpecification user : statement.users()) {
                         findManagedAccount(editor, context, user.user(), skippedNames)
-                                .ifPresent(account ->
-                                        editor.putAccount(applySpecification(account, user, statement.options())));
+                                .ifPresent(account -> editor.putAccount(
+                                        LoginSettings.applySettings(account, user, statement.options(), context)));
                     }
                 });
     }
@@ -146,7 +140,12 @@ final class UserStatements {
         return account;
     }
 
-    private static void checkAdministrator(DefinitionContext context) {
+    /** Returns an account without a password or privileges, which the caller stores. */
+    static Account createAccount(CatalogEditor editor, AccountName name) {
+        return new Account(editor.allocateIdentity(checkName(name)), Credential.NO_PASSWORD, false);
+    }
+
+    static void checkAdministrator(DefinitionContext context) {
         AccessControl.checkPrivilege(context.getAccount(), RequiredPrivilege.ofGlobal(Privilege.CREATE_USER));
     }
 
@@ -161,43 +160,5 @@ final class UserStatements {
             throw SqlException.unsupported("user names that are empty or contain NUL");
         }
         return name;
-    }
-
-    private static Account applySpecification(Account account, UserSpecification user, AccountOptions options) {
-        return new Account(
-                account.name(),
-                account.id(),
-                createCredential(user, account),
-                requireNonNullElse(options.locked(), account.locked()),
-                requireNonNullElse(options.requireTls(), account.tlsRequired()),
-                account.grants(),
-                account.roles());
-    }
-
-    private static Credential createCredential(UserSpecification user, Account account) {
-        Credential current = account.credential();
-        AuthenticationPlugin plugin = user.plugin() == null ? current.plugin() : getPlugin(user.plugin());
-        String hash = user.passwordHash();
-        if (user.plugin() != null && user.password() == null && hash == null && current.hasPassword()) {
-            // MySQL empties and expires the password. Without expiry, that would open the account to everyone.
-            throw SqlException.unsupported("changing the plugin of an account without BY 'password'");
-        }
-        if (hash == null || hash.isEmpty()) {
-            return user.plugin() == null && user.password() == null
-                    ? current
-                    : Credential.ofPassword(plugin, account.name().user(), requireNonNullElse(user.password(), ""));
-        }
-        if (plugin != AuthenticationPlugin.MYSQL_NATIVE_PASSWORD) {
-            throw SqlException.unsupported("IDENTIFIED WITH caching_sha2_password AS");
-        }
-        if (!NATIVE_PASSWORD_HASH.matcher(hash).matches()) {
-            throw new SqlException(ErrorCode.PASSWORD_FORMAT);
-        }
-        return Credential.ofDigest(plugin, HexFormat.of().parseHex(hash.substring(1)));
-    }
-
-    private static AuthenticationPlugin getPlugin(String name) {
-        return AuthenticationPlugin.findByName(name)
-                .orElseThrow(() -> new SqlException(ErrorCode.PLUGIN_IS_NOT_LOADED, name));
     }
 }

@@ -58,6 +58,7 @@ public enum ErrorCode {
     KILL_DENIED_ERROR(1095, "HY000", "You are not owner of thread %s"),
     NO_TABLES_USED(1096, "HY000", "No tables used"),
     TOO_BIG_SET(1097, "HY000", "Too many strings for column %s and SET"),
+    TABLE_NOT_LOCKED_FOR_WRITE(1099, "HY000", "Table '%s' was locked with a READ lock and can't be updated"),
     BLOB_CANT_HAVE_DEFAULT(1101, "42000", "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value"),
     WRONG_DB_NAME(1102, "42000", "Incorrect database name '%s'"),
     WRONG_TABLE_NAME(1103, "42000", "Incorrect table name '%s'"),
@@ -96,6 +97,10 @@ public enum ErrorCode {
             "HY000",
             "You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column."),
     KEY_DOES_NOT_EXITS(1176, "42000", "Key '%s' doesn't exist in table '%s'"),
+    LOCK_OR_ACTIVE_TRANSACTION(
+            1192,
+            "HY000",
+            "Can't execute the given command because you have active locked tables or an active transaction"),
     UNKNOWN_SYSTEM_VARIABLE(1193, "HY000", "Unknown system variable '%s'"),
     TRANS_CACHE_FULL(1197, "HY000", "Transaction size exceeds the limit of %s bytes"),
     LOCK_WAIT_TIMEOUT(1205, "HY000", "Lock wait timeout exceeded; try restarting transaction"),
@@ -104,6 +109,7 @@ public enum ErrorCode {
     CANNOT_ADD_FOREIGN(1215, "HY000", "Cannot add foreign key constraint"),
     WRONG_USAGE(1221, "HY000", "Incorrect usage of %s and %s"),
     WRONG_NUMBER_OF_COLUMNS_IN_SELECT(1222, "21000", "The used SELECT statements have a different number of columns"),
+    USER_LIMIT_REACHED(1226, "42000", "User '%s' has exceeded the '%s' resource (current value: %s)"),
     SPECIFIC_ACCESS_DENIED_ERROR(
             1227, "42000", "Access denied; you need (at least one of) the %s privilege(s) for this operation"),
     LOCAL_VARIABLE(1228, "HY000", "Variable '%s' is a SESSION variable and can't be used with SET GLOBAL"),
@@ -314,6 +320,7 @@ public enum ErrorCode {
             "HY000",
             "You cannot use the alias '%s' of an expression containing a window function in this context.'"),
     FIELD_IN_GROUPING_NOT_GROUP_BY(3602, "HY000", "Argument #%s of GROUPING function is not in GROUP BY"),
+    VAR_DOES_NOT_EXIST(3615, "HY000", "Variable %s does not exist in persisted config file"),
     CTE_MAX_RECURSION_DEPTH(
             3636,
             "HY000",
@@ -372,6 +379,14 @@ public enum ErrorCode {
     DEPENDENT_BY_FUNCTIONAL_INDEX(
             3837, "HY000", "Column '%s' has a functional index dependency and cannot be dropped or renamed."),
     CANNOT_CONVERT_STRING(3854, "HY000", "Cannot convert string '%s' from %s to %s"),
+    SECOND_PASSWORD_CANNOT_BE_EMPTY(
+            3878, "HY000", "Empty password can not be retained as second password for user %s."),
+    PASSWORD_CANNOT_BE_RETAINED_ON_PLUGIN_CHANGE(
+            3894,
+            "HY000",
+            "Current password can not be retained for user %s because authentication plugin is being changed."),
+    CURRENT_PASSWORD_CANNOT_BE_RETAINED(
+            3895, "HY000", "Current password can not be retained for user %s because new password is empty."),
     MULTIPLE_CONSTRAINTS_WITH_SAME_NAME(
             3939, "HY000", "Table has multiple constraints with the name '%s'. Use constraint specific '%s' clause."),
     CONSTRAINT_NOT_FOUND(3940, "HY000", "Constraint '%s' does not exist."),

@@ -2,12 +2,15 @@ package io.blipdb.sql.executor;
 
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.WouldBlockException;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import java.io.InputStream;
+import java.util.Set;
 
 /** The services that a session gives to the statement that it executes. One thread at a time uses it. */
 public interface StatementContext extends EvaluationContext {
@@ -70,6 +73,12 @@ public interface StatementContext extends EvaluationContext {
      * Returns the client's file for LOAD DATA LOCAL. The session buffers it, so a repeated execution may call again.
      */
     InputStream openLocalFile(String name);
+
+    /**
+     * Checks a change of {@code catalog} by a DEFINITION statement against {@code read_only} and LOCK TABLES. Returns false
+     * if it has to wait for another session's lock on one of {@code changedTables}.
+     */
+    boolean admitDefinition(Catalog catalog, Set<QualifiedName> changedTables);
 
     /** Executes and commits {@code statement} on behalf of a DEFINITION statement. Returns the affected row count. */
     long executeNested(WriteStatement statement);

@@ -111,6 +111,8 @@ public final class SystemTables {
     /** The tables that have no case describe features that do not exist here, such as triggers, and are empty. */
     private static BiConsumer<MetadataSource, RowList> getCatalogProducer(String name) {
         return switch (name) {
+            case "persisted_variables" ->
+                (source, rows) -> NodeRows.addVariables(source.catalog().getGlobalVariables(), rows);
             case "SCHEMATA" -> TableRows::addDatabases;
             case "TABLES" -> TableRows::addTables;
             case "PARTITIONS" -> TableRows::addPartitions;

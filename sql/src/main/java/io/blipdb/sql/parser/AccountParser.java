@@ -1,12 +1,14 @@
 package io.blipdb.sql.parser;
 
 import com.google.common.base.Ascii;
+import com.google.common.primitives.Ints;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.AccountStatement;
 import io.blipdb.sql.parser.tree.AccountStatement.AccountOptions;
 import io.blipdb.sql.parser.tree.AccountStatement.AlterUser;
 import io.blipdb.sql.parser.tree.AccountStatement.CreateUser;
 import io.blipdb.sql.parser.tree.AccountStatement.Grant;
+import io.blipdb.sql.parser.tree.AccountStatement.OldPassword;
 import io.blipdb.sql.parser.tree.AccountStatement.PrivilegeLevel;
 import io.blipdb.sql.parser.tree.AccountStatement.Revoke;
 import io.blipdb.sql.parser.tree.AccountStatement.UserSpecification;
@@ -25,7 +27,7 @@ final class AccountParser {
     static CreateUser parseCreateUser(TokenCursor tokens) {
         boolean ifNotExists = SchemaParser.acceptIfNotExists(tokens);
         return new CreateUser(
-                tokens.parseList(AccountParser::parseSpecification),
+                tokens.parseList(_ -> parseSpecification(tokens, false)),
                 tokens.acceptSequence("DEFAULT", "ROLE") ? RoleParser.parseNames(tokens) : List.of(),
                 ifNotExists,
                 parseOptions(tokens));
@@ -33,10 +35,10 @@ final class AccountParser {
 
     static AccountStatement parseAlterUser(TokenCursor tokens) {
         boolean ifExists = tokens.acceptSequence("IF", "EXISTS");
-        List<UserSpecification> users = tokens.parseList(AccountParser::parseSpecification);
+        List<UserSpecification> users = tokens.parseList(_ -> parseSpecification(tokens, true));
         UserName first = users.getFirst().user();
         if (first != null
-                && users.equals(List.of(new UserSpecification(first, null, null, null)))
+                && users.equals(List.of(new UserSpecification(first)))
                 && tokens.acceptSequence("DEFAULT", "ROLE")) {
             return new AccountStatement.SetDefaultRoles(RoleParser.parseSelection(tokens), List.of(first));
         }
@@ -47,8 +49,9 @@ final class AccountParser {
         UserName user = tokens.accept("FOR") ? parseUserOrCurrent(tokens) : null;
         tokens.rejectUnsupported("SET PASSWORD ", "TO");
         tokens.expect("=");
-        UserSpecification specification = new UserSpecification(user, null, parsePassword(tokens), null);
-        return new AlterUser(List.of(specification), false, new AccountOptions(null, null));
+        UserSpecification specification =
+                new UserSpecification(user, null, parsePassword(tokens), null, parseRetention(tokens));
+        return new AlterUser(List.of(specification), false, AccountOptions.NONE);
     }
 
     static AccountStatement parseGrant(TokenCursor tokens) {
@@ -58,13 +61,18 @@ final class AccountParser {
         List<String> privileges = tokens.parseList(AccountParser::parsePrivilege);
         PrivilegeLevel level = parseLevel(tokens);
         tokens.expect("TO");
-        Grant grant = new Grant(
-                privileges,
-                level,
-                tokens.parseList(AccountParser::parseUserName),
-                tokens.acceptSequence("WITH", "GRANT", "OPTION"));
+        List<UserSpecification> users = tokens.parseList(_ -> parseSpecification(tokens, false));
+        Boolean requireTls = parseTlsRequirement(tokens);
+        boolean withGrantOption = false;
+        Integer maxConnectionCount = null;
+        if (tokens.accept("WITH")) {
+            withGrantOption = tokens.acceptSequence("GRANT", "OPTION");
+            maxConnectionCount = withGrantOption && !isAtResourceLimit(tokens) ? null : parseResourceLimits(tokens);
+            withGrantOption |= tokens.acceptSequence("GRANT", "OPTION");
+        }
         tokens.rejectUnsupported("GRANT ... ", "AS");
-        return grant;
+        return new Grant(
+                privileges, level, users, new AccountOptions(requireTls, maxConnectionCount, null), withGrantOption);
     }
 
     static AccountStatement parseRevoke(TokenCursor tokens) {
@@ -101,34 +109,76 @@ final class AccountParser {
         return current ? null : parseUserName(tokens);
     }
 
-    private static UserSpecification parseSpecification(TokenCursor tokens) {
+    /** MariaDB writes BY PASSWORD for a hash of mysql_native_password, VIA for WITH, and USING for AS. */
+    private static UserSpecification parseSpecification(TokenCursor tokens, boolean isAlteration) {
         UserName user = parseUserOrCurrent(tokens);
+        if (isAlteration && tokens.acceptSequence("DISCARD", "OLD", "PASSWORD")) {
+            return new UserSpecification(user, null, null, null, OldPassword.DISCARD);
+        }
         if (!tokens.accept("IDENTIFIED")) {
-            return new UserSpecification(user, null, null, null);
+            return new UserSpecification(user);
         }
-        if (tokens.expectAny("BY", "WITH").equals("BY")) {
-            return new UserSpecification(user, null, parsePassword(tokens), null);
+        String plugin = null;
+        boolean hasHash = tokens.acceptSequence("BY", "PASSWORD");
+        if (hasHash) {
+            plugin = "mysql_native_password";
+        } else if (!tokens.isAt("BY")) {
+            tokens.expectAny("WITH", "VIA");
+            plugin = Ascii.toLowerCase(NameParser.parseIdentifierOrString(tokens));
+            hasHash = tokens.acceptAny("AS", "USING");
         }
-        String plugin = Ascii.toLowerCase(NameParser.parseIdentifierOrString(tokens));
-        if (tokens.accept("AS")) {
-            return new UserSpecification(user, plugin, null, LiteralParser.parseEncodedString(tokens));
-        }
-        return new UserSpecification(user, plugin, tokens.accept("BY") ? parsePassword(tokens) : null, null);
+        String hash = hasHash ? LiteralParser.parseEncodedString(tokens) : null;
+        String password = !hasHash && tokens.accept("BY") ? parsePassword(tokens) : null;
+        tokens.rejectUnsupported("several authentication methods with ", "OR");
+        return new UserSpecification(
+                user, plugin, password, hash, isAlteration ? parseRetention(tokens) : OldPassword.UNCHANGED);
     }
 
     private static String parsePassword(TokenCursor tokens) {
         tokens.rejectUnsupported("passwords with ", "RANDOM");
         String password = LiteralParser.parseString(tokens);
-        tokens.rejectUnsupported("passwords with ", "REPLACE", "RETAIN", "AND");
+        tokens.rejectUnsupported("passwords with ", "REPLACE", "AND");
         return password;
     }
 
-    private static AccountOptions parseOptions(TokenCursor tokens) {
-        Boolean requireTls = null;
-        if (tokens.accept("REQUIRE")) {
-            tokens.rejectUnsupported("REQUIRE ", "X509", "CIPHER", "ISSUER", "SUBJECT");
-            requireTls = tokens.expectAny("SSL", "NONE").equals("SSL");
+    private static OldPassword parseRetention(TokenCursor tokens) {
+        return tokens.acceptSequence("RETAIN", "CURRENT", "PASSWORD") ? OldPassword.RETAIN : OldPassword.UNCHANGED;
+    }
+
+    private static @Nullable Boolean parseTlsRequirement(TokenCursor tokens) {
+        if (!tokens.accept("REQUIRE")) {
+            return null;
         }
+        tokens.rejectUnsupported("REQUIRE ", "X509", "CIPHER", "ISSUER", "SUBJECT");
+        return tokens.expectAny("SSL", "NONE").equals("SSL");
+    }
+
+    private static boolean isAtResourceLimit(TokenCursor tokens) {
+        return tokens.peekKeyword().startsWith("MAX_");
+    }
+
+    /** Returns MAX_USER_CONNECTIONS, or null if it is not among the limits. The others must be 0, which is no limit. */
+    private static @Nullable Integer parseResourceLimits(TokenCursor tokens) {
+        Integer maxConnectionCount = null;
+        do {
+            String name = tokens.expectAny(
+                    "MAX_USER_CONNECTIONS",
+                    "MAX_QUERIES_PER_HOUR",
+                    "MAX_UPDATES_PER_HOUR",
+                    "MAX_CONNECTIONS_PER_HOUR",
+                    "MAX_STATEMENT_TIME");
+            if (name.equals("MAX_USER_CONNECTIONS")) {
+                maxConnectionCount = Ints.saturatedCast(LiteralParser.parseLong(tokens));
+            } else if (!tokens.isAt(TokenType.INTEGER) || LiteralParser.parseLong(tokens) != 0) {
+                throw SqlException.unsupported("the account option " + name);
+            }
+        } while (isAtResourceLimit(tokens));
+        return maxConnectionCount;
+    }
+
+    private static AccountOptions parseOptions(TokenCursor tokens) {
+        Boolean requireTls = parseTlsRequirement(tokens);
+        Integer maxConnectionCount = tokens.accept("WITH") ? parseResourceLimits(tokens) : null;
         Boolean locked = null;
         while (true) {
             if (tokens.accept("ACCOUNT")) {
@@ -137,14 +187,12 @@ final class AccountParser {
                 tokens.rejectUnsupported(
                         "the account option ",
                         "PASSWORD",
-                        "WITH",
                         "DEFAULT",
                         "FAILED_LOGIN_ATTEMPTS",
                         "PASSWORD_LOCK_TIME",
                         "COMMENT",
-                        "ATTRIBUTE",
-                        "DISCARD");
-                return new AccountOptions(requireTls, locked);
+                        "ATTRIBUTE");
+                return new AccountOptions(requireTls, maxConnectionCount, locked);
             }
         }
     }

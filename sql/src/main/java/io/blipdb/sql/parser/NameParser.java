@@ -89,7 +89,7 @@ final class NameParser {
         return switch (first) {
             case "global" -> new SystemVariable(VariableScope.GLOBAL, second);
             case "session", "local" -> new SystemVariable(VariableScope.SESSION, second);
-            case "persist", "persist_only" -> throw SqlException.unsupported("SET PERSIST");
+            case "persist_only" -> throw SqlException.unsupported("SET PERSIST_ONLY");
             default -> new SystemVariable(VariableScope.UNSPECIFIED, first + '.' + second);
         };
     }

@@ -31,10 +31,10 @@ final class RoleParser {
     static AccountStatement parseCreateRole(TokenCursor tokens) {
         boolean ifNotExists = SchemaParser.acceptIfNotExists(tokens);
         return new CreateUser(
-                tokens.parseList(_ -> new UserSpecification(AccountParser.parseUserName(tokens), null, null, null)),
+                tokens.parseList(_ -> new UserSpecification(AccountParser.parseUserName(tokens))),
                 List.of(),
                 ifNotExists,
-                new AccountOptions(null, true));
+                new AccountOptions(null, null, true));
     }
 
     static AccountStatement parseGrant(TokenCursor tokens) {

@@ -49,6 +49,15 @@ final class SessionParser {
         return new Flush(List.of(FlushTarget.TABLES));
     }
 
+    static SessionStatement parseReset(TokenCursor tokens) {
+        if (!tokens.accept("PERSIST")) {
+            throw SqlException.unsupported("RESET statements other than RESET PERSIST");
+        }
+        boolean ifExists = tokens.acceptSequence("IF", "EXISTS");
+        return new SessionStatement.ResetPersist(
+                ifExists || !tokens.isAt(TokenType.END) ? NameParser.parseIdentifier(tokens) : null, ifExists);
+    }
+
     static Prepare parsePrepare(TokenCursor tokens) {
         String name = NameParser.parseIdentifier(tokens);
         tokens.expect("FROM");
@@ -78,9 +87,9 @@ final class SessionParser {
     private static TableLock parseTableLock(TokenCursor tokens) {
         TableName table = NameParser.parseTableName(tokens);
         String alias = NameParser.parseTableAlias(tokens);
-        boolean write = !tokens.acceptSequence("READ", "LOCAL")
-                && tokens.expectAny("READ", "WRITE").equals("WRITE");
-        return new TableLock(table, alias, write);
+        boolean local = tokens.acceptSequence("READ", "LOCAL");
+        boolean write = !local && tokens.expectAny("READ", "WRITE").equals("WRITE");
+        return new TableLock(table, alias, write, local);
     }
 
     private static FlushTarget parseFlushTarget(TokenCursor tokens) {

@@ -40,8 +40,7 @@ final class SetParser {
         // A scope keyword also applies to the later assignments that name no scope.
         VariableScope currentScope = VariableScope.SESSION;
         do {
-            tokens.rejectUnsupported("SET ", "PERSIST", "PERSIST_ONLY");
-            VariableScope scope = NameParser.parseScope(tokens);
+            VariableScope scope = parseAssignmentScope(tokens);
             if (scope == VariableScope.UNSPECIFIED) {
                 items.add(parseItem(tokens, currentScope));
             } else {
@@ -52,11 +51,22 @@ final class SetParser {
         return new SetVariables(List.copyOf(items));
     }
 
+    static VariableScope parseAssignmentScope(TokenCursor tokens) {
+        tokens.rejectUnsupported("SET ", "PERSIST_ONLY");
+        return tokens.accept("PERSIST") ? VariableScope.PERSIST : NameParser.parseScope(tokens);
+    }
+
     private static SetItem parseItem(TokenCursor tokens, VariableScope scope) {
         if (tokens.isAt(TokenType.AT_NAME)) {
             String name = NameParser.parseUserVariableName(tokens);
             tokens.expectAny("=", ":=");
             return new SetUserVariable(name, ExpressionParser.parseExpression(tokens));
+        }
+        if (tokens.isAt("@@") && tokens.peek(1).name().equalsIgnoreCase("persist") && tokens.isAt(2, ".")) {
+            tokens.advance();
+            tokens.advance();
+            tokens.advance();
+            return parseNamedVariable(tokens, VariableScope.PERSIST);
         }
         if (tokens.isAt("@@")) {
             SystemVariable variable = NameParser.parseSystemVariable(tokens);

@@ -19,7 +19,7 @@ final class StatementParser {
     private static final ImmutableSet<String> DATA_STATEMENTS =
             Keywords.splitWords("SELECT INSERT UPDATE DELETE REPLACE WITH TABLE VALUES (");
     private static final ImmutableSet<String> UNSUPPORTED_STATEMENTS = Keywords.splitWords(
-            "BINLOG CACHE CALL CHANGE CHECKSUM CLONE GET HANDLER HELP IMPORT INSTALL PURGE RESET RESIGNAL RESTART SHUTDOWN SIGNAL STOP UNINSTALL XA");
+            "BINLOG CACHE CALL CHANGE CHECKSUM CLONE GET HANDLER HELP IMPORT INSTALL PURGE RESIGNAL RESTART SHUTDOWN SIGNAL STOP UNINSTALL XA");
 
     private StatementParser() {}
 
@@ -75,6 +75,7 @@ final class StatementParser {
             case "REVOKE" -> AccountParser::parseRevoke;
             case "KILL" -> SessionParser::parseKill;
             case "LOCK", "UNLOCK" -> _ -> SessionParser.parseTableLocking(tokens, keyword);
+            case "RESET" -> SessionParser::parseReset;
             case "FLUSH" -> SessionParser::parseFlush;
             case "PREPARE" -> SessionParser::parsePrepare;
             case "EXECUTE" -> SessionParser::parseExecute;

@@ -53,7 +53,7 @@ final class TransactionParser {
     }
 
     static SetTransaction parseSetTransaction(TokenCursor tokens) {
-        VariableScope scope = NameParser.parseScope(tokens);
+        VariableScope scope = SetParser.parseAssignmentScope(tokens);
         tokens.expect("TRANSACTION");
         String isolationLevel = null;
         Boolean readOnly = null;

@@ -75,4 +75,14 @@ public interface Client {
 
     /** Closes the connection without a reply. */
     void disconnect();
+
+    /** Closes the connection because of a KILL from any node, so it must not be resumed. Any thread may call it. */
+    default void disconnectAfterKill() {
+        disconnect();
+    }
+
+    /** Returns whether the client counts the rows that an update matches rather than those that it changes. */
+    default boolean countsFoundRows() {
+        return false;
+    }
 }

@@ -2,13 +2,16 @@ package io.blipdb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Stopwatch;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Accounts;
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.account.PrivilegeScope;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -22,14 +25,15 @@ import io.blipdb.sql.expression.SessionAccess;
 import io.blipdb.sql.expression.StatementInputs;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.command.CommandContext;
-import io.blipdb.sql.session.lock.SessionLocks;
+import io.blipdb.sql.session.lock.TableLocks;
+import io.blipdb.sql.session.lock.TableUse;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.session.record.StatementTrace;
 import io.blipdb.sql.session.record.TransactionRecord;
 import io.blipdb.sql.session.state.SessionState;
+import io.blipdb.sql.session.variable.GlobalVariables;
 import io.blipdb.sql.session.variable.SystemVariable;
-import io.blipdb.sql.session.variable.SystemVariables;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -43,6 +47,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +68,7 @@ final class ExecutionContext implements CommandContext {
     private @Nullable Instant statementTime;
     private @Nullable List<byte[]> localFileChunks;
     private @Nullable IdentityHashMap<Object, Object> executionCache;
-    private @Nullable Stopwatch tableLockWait;
+    private @Nullable TableLockWait tableLockWait;
     private @Nullable List<SpillFile> spillFiles;
     private @Nullable Runnable repetitionAction;
     private @Nullable StatementTrace originalTrace;
@@ -89,10 +94,13 @@ final class ExecutionContext implements CommandContext {
             repetitionAction = null;
         }
         // Privileges come from the latest catalog, so a REVOKE also reaches transactions with an older snapshot.
-        account = session.getAccount(session.getEngine().getLocalCatalog().getLatest(control.canBlock()));
+        Catalog latestCatalog = session.getEngine().getLocalCatalog().getLatest(control.canBlock());
+        account = session.getAccount(latestCatalog);
+        session.checkLocksHeld();
         PlanPreconditions.checkExecutable(plan, state, account, planTransaction);
-        if (planTransaction != null && !plan.tableLockNames().isEmpty()) {
-            checkTableLocks(plan, planTransaction);
+        if (planTransaction != null
+                && (latestCatalog.hasTableLocks() || plan.catalogVersion() != latestCatalog.getVersion())) {
+            getTableLockWait().checkStatement(plan, planTransaction, latestCatalog);
         }
         if (ExternalEffects.hasExternalEffect(plan)) {
             beginExternalEffect();
@@ -387,8 +395,8 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
-    public SystemVariables getGlobalVariables() {
-        return session.getEngine().getGlobalVariables();
+    public GlobalVariables getGlobalVariables() {
+        return session.getEngine().getClusterVariables();
     }
 
     @Override
@@ -416,7 +424,7 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
-    public SessionLocks getTableLocks() {
+    public TableLocks getTableLocks() {
         return session.getTableLocks();
     }
 
@@ -431,7 +439,50 @@ final class ExecutionContext implements CommandContext {
         if (queryOnly && connectionId == session.getId()) {
             throw new SqlException(ErrorCode.QUERY_INTERRUPTED);
         }
-        session.getEngine().getSessions().killSession(connectionId, queryOnly, getAccount());
+        SqlEngine engine = session.getEngine();
+        Session localTarget = engine.getSessions().findSession(connectionId);
+        // A driver cancels a statement from a new connection, which must also work while the node is cut off.
+        if (!queryOnly || localTarget == null || !localTarget.getUserName().equals(session.getUserName())) {
+            confirmLogin();
+        }
+        if (localTarget == null) {
+            control.requireWorkerThread();
+        }
+        CompletableFuture<SessionRegistry.KillOutcome> outcome = engine.getPeerSessions()
+                .killSession(new SessionRegistry.KillRequest(
+                        connectionId,
+                        queryOnly,
+                        session.getUserName(),
+                        getAccount().hasPrivilege(Privilege.SUPER, PrivilegeScope.GLOBAL)));
+        try {
+            if (!outcome.isDone()) {
+                control.awaitCompletion(outcome);
+            }
+        } finally {
+            outcome.cancel(false);
+        }
+        switch (outcome.join()) {
+            case NOT_FOUND -> throw new SqlException(ErrorCode.NO_SUCH_THREAD, connectionId);
+            case DENIED -> throw new SqlException(ErrorCode.KILL_DENIED_ERROR, connectionId);
+            case KILLED -> {}
+        }
+    }
+
+    /** Precedes an effect on other sessions by a statement that has had no read barrier. */
+    void confirmLogin() {
+        if (!session.getLogins().isConfirmed()) {
+            control.requireWorkerThread();
+            control.awaitCompletion(session.getLogins().refreshCatalog());
+            account = session.getAccount(session.getEngine().getLocalCatalog().getLatest(true));
+        }
+    }
+
+    @Override
+    public boolean admitDefinition(Catalog catalog, Set<QualifiedName> changedTables) {
+        session.getEngine().getClusterVariables().applyCatalog(catalog);
+        PlanPreconditions.checkWritable(state, getAccount());
+        return changedTables.stream()
+                .noneMatch(table -> getTableLockWait().isExcluded(catalog, new TableUse(table, true)));
     }
 
     @Override
@@ -453,23 +504,10 @@ final class ExecutionContext implements CommandContext {
         session.getPreparedStatements().closeNamedStatement(name);
     }
 
-    /** A read within a transaction does not wait, because it may be impossible to move its snapshot afterwards. */
-    private void checkTableLocks(Plan plan, Transaction planTransaction) {
-        if (!plan.changesData()
-                && !plan.commitsFirst()
-                && !state.getTransaction().isAutocommitted()) {
-            return;
+    private TableLockWait getTableLockWait() {
+        if (tableLockWait == null) {
+            tableLockWait = new TableLockWait(session);
         }
-        LocalCatalog catalogs = session.getEngine().getLocalCatalog();
-        for (String name : plan.tableLockNames()) {
-            if (getTableLocks().isExcludedBy(catalogs.getAtSnapshot(planTransaction), name)) {
-                tableLockWait = tableLockWait == null ? Stopwatch.createStarted() : tableLockWait;
-                if (tableLockWait.elapsed().toSeconds()
-                        >= state.getVariables().getInteger(SystemVariable.LOCK_WAIT_TIMEOUT)) {
-                    throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
-                }
-                throw getTableLocks().createWait(planTransaction, catalogs.getLatest(control.canBlock()), name);
-            }
-        }
+        return tableLockWait;
     }
 }

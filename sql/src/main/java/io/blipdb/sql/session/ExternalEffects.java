@@ -17,6 +17,7 @@ final class ExternalEffects {
             case SchemaStatement _,
                     AccountStatement _,
                     SessionStatement.Kill _,
+                    SessionStatement.ResetPersist _,
                     SessionStatement.LockTables _,
                     SessionStatement.UnlockTables _ -> true;
             case SessionStatement.SetTransaction set -> exceedsSession(set.scope());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Strings;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.RedactedFailure;
 import io.blipdb.sql.error.SqlException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
@@ -105,7 +106,7 @@ final class Failures {
                 SqlException.withMessage(ErrorCode.STACK_OVERRUN_NEED_MORE, "The statement is nested too deeply");
             case RejectedExecutionException _ -> new SqlException(ErrorCode.SERVER_SHUTDOWN);
             case Throwable unexpected -> {
-                LOG.error("A statement failed with an internal error", unexpected);
+                LOG.error("A statement failed with an internal error", new RedactedFailure(unexpected));
                 yield new SqlException(ErrorCode.UNKNOWN_ERROR, "Internal error: " + unexpected).withCause(unexpected);
             }
         };

@@ -6,6 +6,7 @@ import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.CatalogCache;
+import io.blipdb.sql.session.variable.GlobalVariables;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class LocalCatalog {
     private final TransactionManager transactionManager;
     private final CatalogCache cache;
+    private final GlobalVariables globalVariables;
     private volatile @Nullable Catalog latestCatalog;
 
-    LocalCatalog(TransactionManager transactionManager, CatalogCache cache) {
+    LocalCatalog(TransactionManager transactionManager, CatalogCache cache, GlobalVariables globalVariables) {
+        this.globalVariables = globalVariables;
         this.transactionManager = transactionManager;
         this.cache = cache;
     }
@@ -52,6 +55,7 @@ final class LocalCatalog {
     /** Every session needs a new version at the same time. The monitor makes one of them load it. */
     private synchronized Catalog loadLatest() {
         Catalog catalog = cache.getLocalCatalog();
+        globalVariables.applyCatalog(catalog);
         latestCatalog = catalog;
         return catalog;
     }

@@ -34,7 +34,9 @@ public record Login(
     public sealed interface Result {}
 
     public record Accepted(
-            AccountIdentity account, @Nullable Database database) implements Result {}
+            AccountIdentity account,
+            int maxConnectionCount,
+            @Nullable Database database) implements Result {}
 
     /** The client has to repeat its proof with the plugin called {@code pluginName}. */
     public record PluginMismatch(String pluginName) implements Result {}
@@ -47,8 +49,8 @@ public record Login(
 
     Result verify(Catalog catalog, InetAddress address, DigestCache digests) {
         Account account = catalog.getAccounts().findAccount(user, address);
-        PasswordCheck check = new PasswordCheck(user, address, proof, digests);
-        Optional<Result> nextStep = check.findNextStep(account == null ? null : account.credential());
+        PasswordCheck check = createCheck(address, digests);
+        Optional<Result> nextStep = check.findNextStep(account);
         if (nextStep.isPresent()) {
             return nextStep.get();
         }
@@ -64,6 +66,12 @@ public record Login(
             throw AccessControl.createDatabaseAccessError(account, database);
         }
         return new Accepted(
-                account.getIdentity(), database == null ? null : catalog.getDatabase(Database.normalizeName(database)));
+                account.getIdentity(),
+                account.maxConnectionCount(),
+                database == null ? null : catalog.getDatabase(Database.normalizeName(database)));
+    }
+
+    PasswordCheck createCheck(InetAddress address, DigestCache digests) {
+        return new PasswordCheck(user, address, proof, digests);
     }
 }

@@ -1,7 +1,9 @@
 package io.blipdb.sql.session;
 
 import static io.blipdb.sql.account.AuthenticationPlugin.CACHING_SHA2_PASSWORD;
+import static java.util.Objects.requireNonNullElse;
 
+import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AuthenticationPlugin;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.account.DigestCache;
@@ -9,17 +11,42 @@ import io.blipdb.sql.account.EncryptedDigests;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import java.net.InetAddress;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Compares the proof of one login with a credential. */
+/** Compares the proof of one login with the credentials of an account. */
 record PasswordCheck(String user, InetAddress address, PasswordProof proof, DigestCache digests) {
     /**
      * Returns nothing if the proof is valid, or else what is needed to decide that. Throws if it is invalid. An unknown
-     * user, whose {@code credential} is null, goes through the same exchange as one with a wrong password.
+     * user, whose {@code account} is null, goes through the same exchange as one with a wrong password.
      */
-    Optional<Login.Result> findNextStep(@Nullable Credential credential) {
+    Optional<Login.Result> findNextStep(@Nullable Account account) {
+        if (account == null || account.retainedCredential() == null) {
+            return checkCredential(account == null ? null : account.credential());
+        }
+        Login.Result nextStep = null;
+        for (Credential credential : List.of(account.credential(), account.retainedCredential())) {
+            try {
+                Optional<Login.Result> step = checkCredential(credential);
+                if (step.isEmpty()) {
+                    return step;
+                }
+                nextStep = requireNonNullElse(nextStep, step.get());
+            } catch (SqlException error) {
+                if (error.getCode() != ErrorCode.ACCESS_DENIED_ERROR) {
+                    throw error;
+                }
+            }
+        }
+        if (nextStep == null) {
+            throw createAccessError();
+        }
+        return Optional.of(nextStep);
+    }
+
+    private Optional<Login.Result> checkCredential(@Nullable Credential credential) {
         if (credential == null || credential.encrypted() != null) {
             return checkEncryptedDigests(credential == null ? null : credential.encrypted());
         }

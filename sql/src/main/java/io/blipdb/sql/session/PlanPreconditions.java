@@ -10,6 +10,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.variable.SystemVariable;
+import io.blipdb.sql.session.variable.SystemVariables;
 import org.jspecify.annotations.Nullable;
 
 /** What each execution of a shared plan requires of its session: privileges, write access and unchanged names. */
@@ -27,17 +28,27 @@ final class PlanPreconditions {
         }
     }
 
-    private static void checkWritable(SessionState state, Account account) {
+    static void checkWritable(SessionState state, Account account) {
         if (state.getTransaction().getCharacteristics().readOnly()) {
             throw new SqlException(ErrorCode.CANT_EXECUTE_IN_READ_ONLY_TRANSACTION);
         }
-        if (state.getVariables().isEnabled(SystemVariable.SUPER_READ_ONLY)) {
-            throw new SqlException(ErrorCode.OPTION_PREVENTS_STATEMENT, "--super-read-only");
+        SqlException refusal = findReadOnlyError(state.getVariables(), account);
+        if (refusal != null) {
+            throw refusal;
         }
-        if (state.getVariables().isEnabled(SystemVariable.READ_ONLY)
-                && !account.hasPrivilege(Privilege.SUPER, PrivilegeScope.GLOBAL)) {
-            throw new SqlException(ErrorCode.OPTION_PREVENTS_STATEMENT, "--read-only");
+    }
+
+    /** Returns error 1290 if {@code read_only} or {@code super_read_only} keeps {@code account} from writing. */
+    static @Nullable SqlException findReadOnlyError(SystemVariables variables, Account account) {
+        if (!variables.isEnabled(SystemVariable.READ_ONLY)) {
+            return null;
         }
+        if (variables.isEnabled(SystemVariable.SUPER_READ_ONLY)) {
+            return new SqlException(ErrorCode.OPTION_PREVENTS_STATEMENT, "--super-read-only");
+        }
+        return account.hasPrivilege(Privilege.SUPER, PrivilegeScope.GLOBAL)
+                ? null
+                : new SqlException(ErrorCode.OPTION_PREVENTS_STATEMENT, "--read-only");
     }
 
     /**

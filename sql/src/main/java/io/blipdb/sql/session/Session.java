@@ -3,6 +3,7 @@ package io.blipdb.sql.session;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountIdentity;
 import io.blipdb.sql.account.AccountName;
@@ -16,6 +17,8 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.SessionMetadata;
 import io.blipdb.sql.session.lock.SessionLocks;
+import io.blipdb.sql.session.lock.TableLocks;
+import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.session.record.EncodedAdditions;
 import io.blipdb.sql.session.record.SessionSettings;
@@ -38,12 +41,6 @@ import org.jspecify.annotations.Nullable;
  * starts no request until the previous one is answered.
  */
 public final class Session implements AutoCloseable {
-    /**
-     * A login first waits this long for a read barrier, so that a password that was just changed on another node is
-     * refused. After that the local catalog decides, so monitors can log in during a blip or a partition.
-     */
-    private static final int LOGIN_BARRIER_TIMEOUT_MILLIS = 100;
-
     /** A larger copy of the settings is not cached, because an outdated one would retain values without accounting. */
     private static final int MAX_CACHED_SETTINGS_BYTES = 4096;
 
@@ -59,7 +56,8 @@ public final class Session implements AutoCloseable {
     private final SqlEngine engine;
     private final Client client;
     private final SessionLocks userLocks;
-    private final SessionLocks tableLocks;
+    private final TableLocks tableLocks;
+    private final LoginVerifier logins;
     private final PreparedStatements preparedStatements;
     private final WorkerWatchdog watchdog;
     private final TransactionRecorder recorder = new TransactionRecorder(this);
@@ -74,6 +72,7 @@ public final class Session implements AutoCloseable {
     private @Nullable RequestReplay requestReplay;
     private long changeCount;
     private long accountCatalogVersion;
+    private long checkedPrimaryLossCount;
     private long idleSinceNanos = System.nanoTime();
     private boolean isMultiStatementsAllowed;
     private boolean isClosed;
@@ -83,7 +82,8 @@ public final class Session implements AutoCloseable {
         this.engine = engine;
         this.client = client;
         userLocks = new SessionLocks(engine.getNamedLocks(), id, client::disconnect);
-        tableLocks = new SessionLocks(engine.getTableLocks(), id, client::disconnect);
+        tableLocks = new TableLocks(engine.getTableLocks(), engine.getCatalogTransactions(), id, client::disconnect);
+        logins = new LoginVerifier(this, engine, client);
         preparedStatements = new PreparedStatements(engine, client.getEventLoop(), this::getAccount);
         watchdog = new WorkerWatchdog(engine.getTransactionManager());
         state = new SessionState(engine.getGlobalVariables(), engine.getTransactionManager(), client.getEventLoop());
@@ -91,22 +91,9 @@ public final class Session implements AutoCloseable {
 
     /** Verifies {@code login}. If it is accepted, the session starts afresh as that user. */
     public void logIn(Login login, Consumer<Login.Result> resultHandler, Consumer<SqlException> errorHandler) {
-        ScheduledExecutorService eventLoop = client.getEventLoop();
-        CompletableFuture<Boolean> barrier =
-                engine.getLocalCatalog().refresh(eventLoop).handle((_, failure) -> failure == null);
-        eventLoop.schedule(() -> barrier.complete(false), LOGIN_BARRIER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-        CatalogTask<Login.Result> verification = new CatalogTask<>(
-                engine,
-                eventLoop,
-                (catalog, _) -> login.verify(catalog, client.getAddress().getAddress(), engine.getDigests()));
         deliverOutcome(
-                barrier.thenCompose(_ -> verifyLogin(verification)),
-                result -> {
-                    if (result instanceof Login.Accepted accepted) {
-                        acceptLogin(login, accepted);
-                    }
-                    resultHandler.accept(result);
-                },
+                logins.verifyLogin(login).thenApplyAsync(result -> admitLogin(login, result), client::runOnEventLoop),
+                resultHandler,
                 error -> {
                     engine.getCounter(StatusCounter.ABORTED_CONNECTS).increment();
                     errorHandler.accept(error);
@@ -132,7 +119,9 @@ public final class Session implements AutoCloseable {
             String sql, Consumer<PreparedStatement> resultHandler, Consumer<SqlException> errorHandler) {
         watchdog.start(this::abortRequest);
         deliverOutcome(
-                preparedStatements.prepareStatement(sql, state),
+                preparedStatements
+                        .prepareStatement(sql, state)
+                        .thenCompose(statement -> confirmPreparation(sql, statement)),
                 statement -> {
                     if (isClosed) {
                         statement.close();
@@ -153,14 +142,14 @@ public final class Session implements AutoCloseable {
     public boolean isMovable() {
         return recorder.isReplayable()
                 && state.getTemporaryTables().getSchema().equals(TemporarySchema.EMPTY)
-                && !userLocks.hasLocks()
+                && logins.isConfirmed()
                 && !tableLocks.hasLocks()
                 && estimateSettingsBytes() <= SessionSettings.MAX_SIZE_BYTES;
     }
 
     /** Returns a number that increases whenever the result of {@link #exportSettings} changes. */
     public long getSettingsVersion() {
-        return changeCount + state.getChangeCount() + preparedStatements.getChangeCount();
+        return changeCount + state.getChangeCount() + preparedStatements.getChangeCount() + userLocks.getChangeCount();
     }
 
     /** Encodes the current {@link SessionSettings}. They name the account, so they must be signed on their way. */
@@ -170,7 +159,8 @@ public final class Session implements AutoCloseable {
 
     /**
      * Starts the session afresh with a result of {@link #exportSettings}, instead of a login. Like any open session, it
-     * is not affected by a password change. It fails with error 1045 if the account no longer exists.
+     * is not affected by a password change. It fails with error 1045 if the account no longer exists. It takes over the
+     * named locks of this connection id, or fails with error 1317 if one was lost.
      */
     public void importSettings(byte[] encodedSettings, Runnable resultHandler, Consumer<SqlException> errorHandler) {
         ScheduledExecutorService eventLoop = client.getEventLoop();
@@ -186,9 +176,14 @@ public final class Session implements AutoCloseable {
             return settings;
         });
         deliverOutcome(
-                engine.getLocalCatalog().refresh(eventLoop).thenCompose(_ -> verification.start()),
+                engine.getLocalCatalog()
+                        .refresh(eventLoop)
+                        .thenCompose(_ -> verification.start())
+                        .thenCompose(this::takeOverNamedLocks),
                 settings -> {
-                    if (!isClosed) {
+                    if (isClosed) {
+                        userLocks.abandonLocks();
+                    } else {
                         acceptSettings(settings);
                         resultHandler.run();
                     }
@@ -246,6 +241,7 @@ public final class Session implements AutoCloseable {
 
     /** Returns the session to its state after login, but keeps the default database. */
     public void reset() {
+        userLocks.abandonLocks();
         String database = state.getDatabase();
         Collation databaseCollation = state.getVariables().getCollation(SystemVariable.COLLATION_DATABASE);
         replaceState(database == null ? null : new Database(database, databaseCollation));
@@ -259,8 +255,16 @@ public final class Session implements AutoCloseable {
             interruptStatement();
         } else {
             releaseResources();
+            userLocks.abandonLocks();
             engine.getSessions().unregister(this);
         }
+    }
+
+    /** Closes a session that may continue on another node, which has 10 s to take over its named locks. */
+    public void closeForMove() {
+        userLocks.prepareMove();
+        engine.getSessions().reserveId(id);
+        close();
     }
 
     /** Must be called once a second. Ends a request that a worker still holds on a non-primary node. */
@@ -305,7 +309,15 @@ public final class Session implements AutoCloseable {
         return userLocks;
     }
 
-    SessionLocks getTableLocks() {
+    LoginVerifier getLogins() {
+        return logins;
+    }
+
+    AccountIdentity getAccountIdentity() {
+        return accountIdentity;
+    }
+
+    TableLocks getTableLocks() {
         return tableLocks;
     }
 
@@ -318,7 +330,9 @@ public final class Session implements AutoCloseable {
     }
 
     long estimateSettingsBytes() {
-        return state.getUserVariables().getSizeBytes() + preparedStatements.getNamedTextLength();
+        return state.getUserVariables().getSizeBytes()
+                + preparedStatements.getNamedTextLength()
+                + userLocks.estimateSizeBytes();
     }
 
     SessionSettings copySettings() {
@@ -335,6 +349,7 @@ public final class Session implements AutoCloseable {
                 getVariables().copySettings(),
                 state.getUserVariables().copyValues(),
                 preparedStatements.copyNamedStatements(),
+                userLocks.getAcquisitionCounts(),
                 version,
                 estimateSettingsBytes());
         cachedSettings = settings.sizeBytes() <= MAX_CACHED_SETTINGS_BYTES ? settings : null;
@@ -360,8 +375,39 @@ public final class Session implements AutoCloseable {
 
     /** Answers error 1047 and ends the session, whose state a worker may still be using. */
     void abortRequest() {
-        client.disconnectWithError(Failures.createNotPrimaryError());
-        close();
+        closeWithError(Failures.createNotPrimaryError());
+    }
+
+    void closeWithError(SqlException error) {
+        if (!isClosed) {
+            client.disconnectWithError(error);
+            close();
+        }
+    }
+
+    /** Ends the session if its node has been out of the primary component while it held named or table locks. */
+    void checkLocksHeld() {
+        long primaryLossCount = engine.getTransactionManager().getPrimaryLossCount();
+        if (primaryLossCount != checkedPrimaryLossCount) {
+            userLocks.checkLocksHeld();
+            tableLocks.checkLocksHeld();
+            checkedPrimaryLossCount = primaryLossCount;
+        }
+    }
+
+    /** Throws if the open transaction must not commit. Error 1290 rolls it back, as in MySQL. */
+    void checkCommit() {
+        checkLocksHeld();
+        if (engine.getGlobalVariables().isEnabled(SystemVariable.READ_ONLY)) {
+            Transaction transaction = state.getTransaction().findTransaction();
+            SqlException refusal = PlanPreconditions.findReadOnlyError(
+                    getVariables(),
+                    getAccount(requireNonNull(engine.getLocalCatalog().findLastLoaded())));
+            if (refusal != null && transaction != null && transaction.hasWrites()) {
+                state.getTransaction().rollback();
+                throw refusal;
+            }
+        }
     }
 
     String getUserName() {
@@ -396,7 +442,7 @@ public final class Session implements AutoCloseable {
     }
 
     /** Returns the session's row of the process list. Any thread may call it. */
-    SessionMetadata.Connection describeConnection() {
+    SessionMetadata.Connection describeConnection(boolean showsStatement) {
         StatementExecution current = execution;
         InetSocketAddress address = client.getAddress();
         return new SessionMetadata.Connection(
@@ -410,7 +456,7 @@ public final class Session implements AutoCloseable {
                                 ? idleSinceNanos
                                 : current.getRequest().getStartNanos())),
                 current == null ? "" : current.describeState(),
-                current == null ? null : current.getRequest().getDisplayText());
+                current == null || !showsStatement ? null : current.getRequest().getDisplayText());
     }
 
     void startStatement(StatementRequest request) {
@@ -450,12 +496,50 @@ public final class Session implements AutoCloseable {
         }
     }
 
+    /** The answer to a preparation describes tables and depends on privileges, so it needs a read barrier like a query. */
+    private CompletableFuture<PreparedStatement> confirmPreparation(String sql, PreparedStatement statement) {
+        Plan plan = statement.getLatestPlan();
+        boolean hasCurrentSnapshot = state.getTransaction().hasSnapshot()
+                && engine.getTransactionManager().isPrimary();
+        if (hasCurrentSnapshot || !(plan.usesTransaction() || plan.readsCatalogWithoutSnapshot())) {
+            return CompletableFuture.completedFuture(statement);
+        }
+        return logins.refreshCatalog()
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        statement.close();
+                    }
+                })
+                .thenCompose(_ -> {
+                    if (plan.catalogVersion() == engine.getTransactionManager().getLocalCatalogVersion()) {
+                        return CompletableFuture.completedFuture(statement);
+                    }
+                    statement.close();
+                    return preparedStatements.prepareStatement(sql, state);
+                });
+    }
+
+    private CompletableFuture<SessionSettings> takeOverNamedLocks(SessionSettings settings) {
+        if (settings.namedLocks().isEmpty() && !userLocks.hasLocks()) {
+            return CompletableFuture.completedFuture(settings);
+        }
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    if (!userLocks.takeOverLocks(settings.namedLocks())) {
+                        throw SqlException.withMessage(
+                                ErrorCode.QUERY_INTERRUPTED, "The session has lost one of its named locks");
+                    }
+                    return settings;
+                },
+                engine::executeOnWorker);
+    }
+
     private boolean isRoleActive(RoleGrant grant) {
         return selectedRoles == null ? grant.activeByDefault() : selectedRoles.contains(grant.role());
     }
 
     private void acceptSettings(SessionSettings settings) {
-        accountIdentity = settings.account();
+        setAccountIdentity(settings.account(), 0);
         loginCollation = settings.loginCollation();
         isMultiStatementsAllowed = settings.allowsMultiStatements();
         replaceState(null);
@@ -463,16 +547,25 @@ public final class Session implements AutoCloseable {
         recorder.markSettingsExported();
     }
 
-    private static CompletableFuture<Login.Result> verifyLogin(CatalogTask<Login.Result> verification) {
-        return verification
-                .start()
-                .thenCompose(result -> result instanceof Login.Pending pending
-                        ? pending.decryption().thenCompose(_ -> verifyLogin(verification))
-                        : CompletableFuture.completedFuture(result));
+    private Login.Result admitLogin(Login login, Login.Result result) {
+        if (result instanceof Login.Accepted accepted && !isClosed) {
+            acceptLogin(login, accepted);
+            if (!logins.isConfirmed()) {
+                logins.refreshCatalog();
+            }
+        }
+        return result;
+    }
+
+    /** Counts the session as a connection of {@code identity}, or throws error 1226. */
+    private void setAccountIdentity(AccountIdentity identity, int maxConnectionCount) {
+        engine.getSessions().countConnection(this, identity, maxConnectionCount);
+        accountIdentity = identity;
     }
 
     private void acceptLogin(Login login, Login.Accepted accepted) {
-        accountIdentity = accepted.account();
+        setAccountIdentity(accepted.account(), accepted.maxConnectionCount());
+        userLocks.abandonLocks();
         setActiveRoles(null);
         loginCollation = login.collation();
         replaceState(accepted.database());
@@ -496,7 +589,6 @@ public final class Session implements AutoCloseable {
         recorder.clear();
         state.getUserVariables().clear();
         state.getTemporaryTables().clear();
-        userLocks.abandonLocks();
         tableLocks.abandonLocks();
         preparedStatements.closeNamedStatements();
     }

@@ -1,60 +1,100 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.account.Account;
-import io.blipdb.sql.account.Privilege;
-import io.blipdb.sql.account.PrivilegeScope;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.blipdb.sql.account.AccountIdentity;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The open sessions of a node, by connection id. Thread-safe. */
 final class SessionRegistry {
+    /** What a KILL asks for, with what the check of its privilege needs. */
+    record KillRequest(long connectionId, boolean queryOnly, String userName, boolean hasSuper) {}
+
+    enum KillOutcome {
+        NOT_FOUND,
+        DENIED,
+        KILLED
+    }
+
     private final Map<Long, Session> sessions = new ConcurrentHashMap<>();
+    private final ConnectionIds ids;
+    private final Map<Session, AccountIdentity> accountsBySession = new HashMap<>();
+    private final Multiset<AccountIdentity> connectedAccounts = HashMultiset.create();
 
-    /**
-     * Drivers cancel a statement with KILL on a new connection, which a proxy may route to another node. With a random
-     * first id, that finds no connection instead of an unrelated one.
-     */
-    private final AtomicInteger lastId =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt());
+    /** The first id is random, so that a KILL meant for a connection from before a restart finds none. */
+    SessionRegistry(int memberId) {
+        ids = new ConnectionIds(memberId, ThreadLocalRandom.current().nextInt());
+    }
 
-    Session register(LongFunction<Session> factory) {
-        long id;
-        do {
-            id = lastId.incrementAndGet() & Integer.MAX_VALUE;
-        } while (id == 0 || sessions.containsKey(id));
-        Session session = factory.apply(id);
-        sessions.put(id, session);
-        return session;
+    long allocateId() {
+        return ids.allocateId(sessions::containsKey);
+    }
+
+    void reserveId(long id) {
+        ids.reserveId(id);
+    }
+
+    /** A session with the same id is an earlier stay of the same connection on this node, and is closed. */
+    void register(Session session) {
+        Session previous = sessions.put(session.getId(), session);
+        if (previous != null) {
+            previous.getClient().runOnEventLoop(previous::closeForMove);
+        }
     }
 
     void unregister(Session session) {
-        sessions.remove(session.getId());
+        sessions.remove(session.getId(), session);
+        uncountConnection(session);
+    }
+
+    /** Counts {@code session} for {@code account} alone, or throws error 1226. A {@code maxCount} of 0 is no limit. */
+    synchronized void countConnection(Session session, AccountIdentity account, int maxCount) {
+        uncountConnection(session);
+        if (maxCount > 0 && connectedAccounts.count(account) >= maxCount) {
+            throw new SqlException(
+                    ErrorCode.USER_LIMIT_REACHED, account.name().user(), "max_user_connections", maxCount);
+        }
+        accountsBySession.put(session, account);
+        connectedAccounts.add(account);
+    }
+
+    @Nullable
+    Session findSession(long id) {
+        return sessions.get(id);
     }
 
     Collection<Session> getAll() {
         return sessions.values();
     }
 
-    /** Executes KILL for {@code account}, which needs SUPER for the connections of other users. */
-    void killSession(long id, boolean queryOnly, Account account) {
-        Session target = sessions.get(id);
+    /** Executes KILL on this node. It needs SUPER for the connections of other users. */
+    KillOutcome killSession(KillRequest request) {
+        Session target = sessions.get(request.connectionId());
         if (target == null) {
-            throw new SqlException(ErrorCode.NO_SUCH_THREAD, id);
+            return KillOutcome.NOT_FOUND;
         }
-        if (!target.getUserName().equals(account.name().user())
-                && !account.hasPrivilege(Privilege.SUPER, PrivilegeScope.GLOBAL)) {
-            throw new SqlException(ErrorCode.KILL_DENIED_ERROR, id);
+        if (!target.getUserName().equals(request.userName()) && !request.hasSuper()) {
+            return KillOutcome.DENIED;
         }
-        if (queryOnly) {
+        if (request.queryOnly()) {
             target.interruptStatement();
         } else {
-            target.getClient().disconnect();
+            target.getClient().disconnectAfterKill();
+        }
+        return KillOutcome.KILLED;
+    }
+
+    private synchronized void uncountConnection(Session session) {
+        AccountIdentity account = accountsBySession.remove(session);
+        if (account != null) {
+            connectedAccounts.remove(account);
         }
     }
 }

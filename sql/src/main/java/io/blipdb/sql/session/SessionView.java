@@ -103,6 +103,7 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     public boolean acquireNamedLock(String name, Duration timeout) {
         context.beginExternalEffect();
         context.preventRepetition();
+        context.confirmLogin();
         return session.getUserLocks().acquireLock(name, timeout, context::sleepInterruptibly);
     }
 
@@ -123,6 +124,7 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     @Override
     public @Nullable Long findNamedLockOwner(String name) {
         control.requireWorkerThread();
+        context.confirmLogin();
         return session.getUserLocks().findOwner(name);
     }
 
@@ -154,12 +156,12 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     @Override
     public List<SessionMetadata.Connection> getConnections() {
         return session.getEngine().getSessions().getAll().stream()
-                .map(Session::describeConnection)
+                .map(other -> other.describeConnection(session.getLogins().isConfirmed()))
                 .sorted(Comparator.comparingLong(SessionMetadata.Connection::id))
                 .toList();
     }
 
     private SystemVariables getVariables(boolean global) {
-        return global ? context.getGlobalVariables() : session.getVariables();
+        return global ? session.getEngine().getGlobalVariables() : session.getVariables();
     }
 }

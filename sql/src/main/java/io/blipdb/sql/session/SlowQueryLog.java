@@ -38,9 +38,13 @@ final class SlowQueryLog {
                     suppressedCount == 0 ? "" : " (%d earlier ones not logged)".formatted(suppressedCount),
                     TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
                     session.getId(),
-                    session.getUserName(),
-                    session.getState().getDatabase(),
-                    CharMatcher.whitespace().trimAndCollapseFrom(request.getDisplayText(), ' '));
+                    toSingleLine(session.getUserName()),
+                    toSingleLine(String.valueOf(session.getState().getDatabase())),
+                    toSingleLine(request.getRedactedText()));
         }
+    }
+
+    private static String toSingleLine(String text) {
+        return CharMatcher.whitespace().or(CharMatcher.javaIsoControl()).trimAndCollapseFrom(text, ' ');
     }
 }

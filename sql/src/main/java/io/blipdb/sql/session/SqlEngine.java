@@ -7,12 +7,14 @@ import io.blipdb.sql.account.DigestCache;
 import io.blipdb.sql.catalog.CatalogCache;
 import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.ddl.CatalogService;
+import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.executor.spill.SpillDirectory;
 import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.executor.write.AutoIncrementAllocator;
 import io.blipdb.sql.session.lock.NamedLockService;
 import io.blipdb.sql.session.plan.PlanCache;
 import io.blipdb.sql.session.plan.StatementPlanner;
+import io.blipdb.sql.session.variable.GlobalVariables;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
 import java.time.Duration;
@@ -37,8 +39,11 @@ public final class SqlEngine implements AutoCloseable {
     private final WorkerPool workers;
     private final SpillDirectory spillDirectory;
     private final DigestCache digests = new DigestCache();
-    private final SessionRegistry sessions = new SessionRegistry();
-    private final SystemVariables globalVariables = SystemVariables.createGlobalScope();
+    private final SessionRegistry sessions;
+    private final PeerSessions peerSessions;
+    private final CatalogTransactions catalogTransactions;
+    private final GlobalVariables clusterVariables;
+    private final SystemVariables globalVariables;
     private final LongAdder[] counters =
             Stream.generate(LongAdder::new).limit(StatusCounter.values().length).toArray(LongAdder[]::new);
     private final long startNanos = System.nanoTime();
@@ -50,7 +55,12 @@ public final class SqlEngine implements AutoCloseable {
         this.nodeStatus = nodeStatus;
         CatalogCache catalogCache =
                 new CatalogCache(transactionManager, Credential.ofConfiguredPassword(options.rootPassword()));
-        localCatalog = new LocalCatalog(transactionManager, catalogCache);
+        catalogTransactions = new CatalogTransactions(transactionManager, catalogCache);
+        clusterVariables = new GlobalVariables(catalogTransactions);
+        globalVariables = clusterVariables.getValues();
+        localCatalog = new LocalCatalog(transactionManager, catalogCache, clusterVariables);
+        sessions = new SessionRegistry(transactionManager.getLocalMemberId());
+        peerSessions = new PeerSessions(sessions, transactionManager.getPeerMessenger());
         catalogService = new CatalogService(transactionManager, catalogCache, this::getStatementCount);
         planCache = new PlanCache(new StatementPlanner(transactionManager, catalogService));
         autoIncrementAllocator = new AutoIncrementAllocator(transactionManager);
@@ -68,7 +78,17 @@ public final class SqlEngine implements AutoCloseable {
     /** Creates a session that is not logged in. Call it on the event loop of {@code client}. */
     public Session openSession(Client client) {
         getCounter(StatusCounter.CONNECTIONS).increment();
-        return sessions.register(id -> new Session(id, this, client));
+        return openSession(client, sessions.allocateId());
+    }
+
+    /**
+     * Creates the session of a connection that got {@code id} from any node. An earlier session with that id on this node
+     * is closed with {@link Session#closeForMove}.
+     */
+    public Session openSession(Client client, long id) {
+        Session session = new Session(id, this, client);
+        sessions.register(session);
+        return session;
     }
 
     public SystemVariables getGlobalVariables() {
@@ -108,6 +128,7 @@ public final class SqlEngine implements AutoCloseable {
     @Override
     public void close() {
         catalogService.close();
+        peerSessions.close();
         namedLocks.close();
         tableLocks.close();
         digests.close();
@@ -159,6 +180,18 @@ public final class SqlEngine implements AutoCloseable {
 
     NamedLockService getTableLocks() {
         return tableLocks;
+    }
+
+    PeerSessions getPeerSessions() {
+        return peerSessions;
+    }
+
+    CatalogTransactions getCatalogTransactions() {
+        return catalogTransactions;
+    }
+
+    GlobalVariables getClusterVariables() {
+        return clusterVariables;
     }
 
     SessionRegistry getSessions() {

@@ -247,7 +247,9 @@ final class StatementAttempt implements ResultSink {
     }
 
     private long getRowCount() {
-        return request.getPlan().hasResultSet() ? -1 : updateResult.affectedRowCount();
+        return request.getPlan().hasResultSet()
+                ? -1
+                : client.countsFoundRows() ? updateResult.foundRowCount() : updateResult.affectedRowCount();
     }
 
     private Plan resolvePlan(Catalog catalog) {

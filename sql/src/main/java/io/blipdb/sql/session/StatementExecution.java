@@ -5,6 +5,7 @@ import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.RedactedFailure;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.SessionStatement;
@@ -220,8 +221,12 @@ final class StatementExecution {
 
     private Phase begin() {
         Plan plan = request.getPlan();
-        if (plan.commitsFirst()) {
-            // The recorded transaction has committed, so a conflict of this statement must not replay it.
+        if (plan.usesTransaction() && !isCatalogCurrent && !session.getLogins().isConfirmed()) {
+            refreshCatalog();
+            return Phase.PLAN;
+        }
+        if (plan.commitsFirst()) { // The recorded transaction has committed, so a conflict of this statement must not
+            // replay it.
             session.getRecorder().clear();
         }
         boolean predictsLongExecution = plan.workHistory().predictsLongExecution();
@@ -266,6 +271,7 @@ final class StatementExecution {
         if (request.findReplay() != null) {
             throw ConflictErrors.createMismatchError();
         }
+        session.checkCommit();
         isCommitting = true;
         awaitedFuture = transaction.commit(
                 nextPhase == Phase.REPLY ? attempt::prepareAutocommit : attempt::preparePrecedingCommit);
@@ -274,7 +280,7 @@ final class StatementExecution {
 
     private void refreshCatalog() {
         isCatalogCurrent = true;
-        awaitedFuture = engine.getLocalCatalog().refresh(client.getEventLoop());
+        awaitedFuture = session.getLogins().refreshCatalog();
     }
 
     /** Chooses how to continue after the current phase, or the wait before it, failed with {@code cause}. */
@@ -360,7 +366,7 @@ final class StatementExecution {
             LOG.info(
                     "Closing connection {}: the outcome of its commit is unknown ({})",
                     session.getId(),
-                    failure.toString());
+                    new RedactedFailure(failure).getMessage());
             client.disconnect();
         } else {
             sendError(failure);

@@ -6,6 +6,7 @@ import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.MemoryAccount;
+import io.blipdb.sql.parser.LiteralRedaction;
 import io.blipdb.sql.parser.StatementShape;
 import io.blipdb.sql.parser.tree.AccountStatement;
 import io.blipdb.sql.parser.tree.SessionStatement;
@@ -43,6 +44,7 @@ final class StatementRequest {
     private boolean hasNextStatement;
     private @Nullable StatementSource source;
     private @Nullable Plan plan;
+
     private @Nullable String soleColumnLabel;
     private @Nullable MemoryAccount planMemory;
 
@@ -123,6 +125,7 @@ final class StatementRequest {
             PlanRequest request =
                     new PlanRequest(catalog, session.getState(), session.getAccount(catalog), canBlock, startNanos);
             PlanCache cache = session.getEngine().getPlanCache();
+
             plan = source == null ? planText(session, cache, request) : source.getPlan(cache, request);
         }
         return plan;
@@ -164,7 +167,14 @@ final class StatementRequest {
         return ofText(sql, endOffset);
     }
 
-    /** Returns the text for the process list and the slow-query log, unless it may contain a password. */
+    /** Returns the text for a log, which keeps no literals. A statement that was not understood may have unquoted ones. */
+    String getRedactedText() {
+        return plan == null
+                ? "<redacted>"
+                : LiteralRedaction.redactStatement(sql, offset, plan.parserOptions(), MAX_DISPLAY_LENGTH);
+    }
+
+    /** Returns the text for the process list, unless it may contain a password. */
     String getDisplayText() {
         Plan currentPlan = plan;
         if (currentPlan == null

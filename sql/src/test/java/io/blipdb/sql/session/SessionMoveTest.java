@@ -141,7 +141,6 @@ class SessionMoveTest {
                 "CREATE TEMPORARY TABLE scratch (id INT)",
                 "LOCK TABLES note READ",
                 "LOCK TABLES note WRITE",
-                "DO GET_LOCK('job', 0)",
                 "START TRANSACTION WITH CONSISTENT SNAPSHOT; SELECT * FROM note",
                 "SET @large = REPEAT('x', 1 << 20)",
                 "BEGIN; SET GLOBAL long_query_time = 5"

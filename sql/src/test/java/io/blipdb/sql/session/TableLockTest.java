@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
 import io.blipdb.sql.testing.TestResult;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,7 +35,16 @@ class TableLockTest {
                 "BEGIN; DELETE FROM counter",
                 "DELETE FROM parent",
                 "INSERT INTO price VALUES (1)",
+                "SELECT * FROM price FOR UPDATE",
+                "TRUNCATE price",
+                "LOCK TABLES price WRITE",
                 "SELECT * FROM counter",
+                "SET autocommit = 0; SELECT * FROM counter",
+                "TRUNCATE counter",
+                "ALTER TABLE counter ADD INDEX (n)",
+                "RENAME TABLE counter TO renamed",
+                "DROP DATABASE test",
+                "LOCK TABLES counter READ LOCAL",
                 "LOCK TABLES counter READ",
                 "LOCK TABLES counter WRITE"
             })
@@ -73,5 +83,66 @@ class TableLockTest {
             assertThat(TestConnection.getErrorNumber(increments)).isZero();
         }
         assertThat(other.queryRow("SELECT n FROM counter")).isEqualTo(String.valueOf(10 * roundCount));
+    }
+
+    @Test
+    void readLocksAreSharedAndPermitOnlyReads() {
+        holder.execute("CREATE VIEW prices AS SELECT * FROM price; LOCK TABLES prices READ");
+        other.execute("SET lock_wait_timeout = 1; SELECT * FROM price FOR SHARE; LOCK TABLES price READ");
+
+        assertThat(other.getErrorNumber("INSERT INTO price VALUES (1)")).isEqualTo(1099);
+        assertThat(other.getErrorNumber("TRUNCATE price")).isEqualTo(1099);
+        assertThat(other.getErrorNumber("UNLOCK TABLES; INSERT INTO price VALUES (1)"))
+                .isEqualTo(1205);
+        holder.execute("UNLOCK TABLES");
+        assertThat(other.getErrorNumber("SET lock_wait_timeout = 60; INSERT INTO price VALUES (1)"))
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SERIALIZABLE", "READ COMMITTED"})
+    void dumpSeesOneSnapshotAndStopsNoWrites(String level) {
+        holder.execute(
+                "SET SESSION TRANSACTION ISOLATION LEVEL " + level + "; LOCK TABLES price READ /*!32311 LOCAL */");
+        other.execute("INSERT INTO price VALUES (1)");
+
+        assertThat(holder.query("SELECT * FROM price")).isEmpty();
+        assertThat(holder.query("UNLOCK TABLES; SELECT * FROM price")).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "START TRANSACTION READ ONLY",
+                "BEGIN; SELECT * FROM price",
+                "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; START TRANSACTION READ ONLY",
+                "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN; SELECT * FROM price"
+            })
+    void readerInATransactionNeverSeesAnIntermediateState(String start) {
+        holder.execute("LOCK TABLES counter WRITE; UPDATE counter SET n = 1");
+        other.execute(start);
+        CompletableFuture<TestResult> read = other.submit("SELECT n FROM counter");
+        database.awaitSessionState("waiting for row lock");
+        holder.execute("UPDATE counter SET n = 2; UNLOCK TABLES");
+
+        assertThat(read.join().rows()).containsExactly(List.of("2"));
+    }
+
+    @Test
+    void readerFromBeforeLockWaitsAndKeepsItsSnapshot() {
+        other.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; START TRANSACTION WITH CONSISTENT SNAPSHOT");
+        holder.execute("LOCK TABLES counter WRITE; UPDATE counter SET n = 1");
+        CompletableFuture<TestResult> read = other.submit("SELECT n FROM counter");
+        database.awaitSessionState("waiting for row lock");
+        holder.execute("UNLOCK TABLES");
+
+        assertThat(read.join().rows()).containsExactly(List.of("0"));
+    }
+
+    @Test
+    void holderChangesTheDefinitionOfItsTable() {
+        assertThat(holder.getErrorNumber(
+                        "LOCK TABLES price WRITE; ALTER TABLE price ADD INDEX (id); TRUNCATE price; DROP TABLE price"))
+                .isZero();
     }
 }

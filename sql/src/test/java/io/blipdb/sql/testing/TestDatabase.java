@@ -30,7 +30,15 @@ public final class TestDatabase implements AutoCloseable {
     /** Takes ownership of {@code store}. */
     public TestDatabase(Store store) {
         replica = StandaloneReplica.open(store, new RowDeltaEvaluator());
-        engine = new SqlEngine(
+        engine = createEngine();
+        try (TestConnection connection = connect("root", "", null)) {
+            connection.execute("CREATE DATABASE test");
+        }
+    }
+
+    /** Returns another SQL layer on the same data, as after a restart. The caller closes it. */
+    public SqlEngine createEngine() {
+        return new SqlEngine(
                 replica.getTransactionManager(),
                 new SqlEngineOptions(
                         "test-node",
@@ -39,9 +47,6 @@ public final class TestDatabase implements AutoCloseable {
                         Duration.ofMinutes(1),
                         Path.of(System.getProperty("java.io.tmpdir"))),
                 Map::of);
-        try (TestConnection connection = connect("root", "", null)) {
-            connection.execute("CREATE DATABASE test");
-        }
     }
 
     /** Connects as root, with {@code test} as the default database. */

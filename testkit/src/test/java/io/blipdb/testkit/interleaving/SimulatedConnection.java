@@ -6,7 +6,6 @@ import io.blipdb.sql.session.Client;
 import io.blipdb.sql.session.Login;
 import io.blipdb.sql.session.PasswordProof;
 import io.blipdb.sql.session.Session;
-import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.UpdateResult;
 import io.blipdb.sql.session.plan.ResultDescription;
 import io.blipdb.sql.type.Collation;
@@ -17,27 +16,43 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A session of root on a simulated node. It takes one statement at a time. */
+/** A session on a simulated node. It takes one statement at a time. */
 final class SimulatedConnection implements Client {
     private final ScheduledExecutorService eventLoop;
     private final Session session;
     private final List<List<String>> rows = new ArrayList<>();
     private int columnCount;
+    private volatile boolean isKilled;
+    private volatile boolean isDisconnected;
     private CompletableFuture<Response> response = new CompletableFuture<>();
 
-    SimulatedConnection(SqlEngine engine, ScheduledExecutorService eventLoop) {
+    SimulatedConnection(Function<Client, Session> sessionFactory, ScheduledExecutorService eventLoop) {
         this.eventLoop = eventLoop;
-        this.session = engine.openSession(this);
+        this.session = sessionFactory.apply(this);
     }
 
-    CompletableFuture<Login.Result> logIn() {
+    Session getSession() {
+        return session;
+    }
+
+    boolean isKilled() {
+        return isKilled;
+    }
+
+    boolean isDisconnected() {
+        return isDisconnected;
+    }
+
+    /** The account of {@code user} must have no password. */
+    CompletableFuture<Login.Result> logIn(String user) {
         var proof = new PasswordProof(
                 "caching_sha2_password", new byte[AuthenticationPlugin.NONCE_BYTES], new byte[0], null);
         var result = new CompletableFuture<Login.Result>();
         session.logIn(
-                new Login("root", proof, null, Collation.DEFAULT, false, false),
+                new Login(user, proof, null, Collation.DEFAULT, false, false),
                 result::complete,
                 result::completeExceptionally);
         return result;
@@ -118,7 +133,14 @@ final class SimulatedConnection implements Client {
     }
 
     @Override
+    public void disconnectAfterKill() {
+        isKilled = true;
+        disconnect();
+    }
+
+    @Override
     public void disconnect() {
+        isDisconnected = true;
         eventLoop.execute(() -> {
             session.close();
             response.complete(Response.ofError(Response.CONNECTION_CLOSED));

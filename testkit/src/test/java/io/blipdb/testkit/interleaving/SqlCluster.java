@@ -5,8 +5,11 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.group.Group;
+import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
+import io.blipdb.sql.session.Client;
 import io.blipdb.sql.session.Login;
+import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
@@ -19,6 +22,7 @@ import io.blipdb.testkit.simulation.environment.NetworkProfile;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.Trace;
 import io.blipdb.testkit.simulation.fault.NetworkFaults;
+import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import io.blipdb.testkit.simulation.invariant.Progress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +32,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * Three simulated nodes with the SQL layer on top, on the thread that creates them. Only schema changes and id
@@ -66,12 +71,27 @@ final class SqlCluster implements AutoCloseable {
     }
 
     SimulatedConnection openConnection(int nodeId) {
-        var eventLoop = new SimulatedEventLoop(
-                scheduler, cluster.getNode(nodeId).getProcess().getClientThread());
-        var connection = new SimulatedConnection(engines.get(nodeId), eventLoop);
-        connections.add(connection);
-        Login.Result result = awaitResult(connection.logIn());
+        return openConnection(nodeId, "root");
+    }
+
+    SimulatedConnection openConnection(int nodeId, String user) {
+        SimulatedConnection connection = createConnection(nodeId, engines.get(nodeId)::openSession);
+        Login.Result result = awaitResult(connection.logIn(user));
         checkState(result instanceof Login.Accepted, "The login ended with %s", result);
+        return connection;
+    }
+
+    /** Returns a connection with an existing id, whose session has yet to import its settings. */
+    SimulatedConnection reopenConnection(int nodeId, long connectionId) {
+        return createConnection(nodeId, client -> engines.get(nodeId).openSession(client, connectionId));
+    }
+
+    private SimulatedConnection createConnection(int nodeId, Function<Client, Session> sessionFactory) {
+        var connection = new SimulatedConnection(
+                sessionFactory,
+                new SimulatedEventLoop(
+                        scheduler, cluster.getNode(nodeId).getProcess().getClientThread()));
+        connections.add(connection);
         return connection;
     }
 
@@ -111,6 +131,15 @@ final class SqlCluster implements AutoCloseable {
     Runnable stallApply(int nodeId) {
         cluster.getNode(nodeId).getStoreDevice().suspend();
         return cluster.getNode(nodeId).getStoreDevice()::resume;
+    }
+
+    /** Pauses a node until the others have evicted it. The returned action resumes it, and does not wait. */
+    Runnable pauseUntilEvicted(int nodeId) {
+        Runnable resume = ProcessFaults.pauseNode(cluster.getNode(nodeId));
+        TransactionManager peer =
+                cluster.getNode((nodeId + 1) % NODE_COUNT).getProcess().getTransactionManager();
+        Progress.awaitCondition(scheduler, "the paused node is evicted", () -> !peer.isMemberInView(nodeId), cluster);
+        return resume;
     }
 
     /** Cuts a node off until it has left the primary component. The returned action lets it rejoin. */

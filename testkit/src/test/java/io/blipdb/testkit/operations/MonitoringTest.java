@@ -84,17 +84,17 @@ class MonitoringTest {
             waiting.get();
         }
 
-        repeatUntilLoggedAsSlow(slowStatement, slowStatement);
+        repeatUntilLoggedAsSlow(slowStatement, "DO GET_LOCK(?, ?)");
     }
 
     @Test
     void neitherTheLogNorTheAdminPortRevealsASecretOrARow() throws Exception {
         String secret = "confidential-value";
-        executeSql(node, "SET GLOBAL slow_query_log = OFF");
+
         executeSql(node, "CREATE TABLE shop.cards (number VARCHAR(20) PRIMARY KEY)");
-        executeSql(node, "INSERT INTO shop.cards VALUES ('" + secret + "')");
-        executeSql(node, "SET GLOBAL slow_query_log = ON");
-        repeatUntilLoggedAsSlow("CREATE USER IF NOT EXISTS clerk IDENTIFIED BY '" + secret + "'", "<redacted>");
+        repeatUntilLoggedAsSlow(
+                "REPLACE INTO shop.cards VALUES ('" + secret + "') -- " + secret, "shop.cards VALUES (?)");
+        repeatUntilLoggedAsSlow("CREATE USER IF NOT EXISTS clerk IDENTIFIED BY '" + secret + "'", "IDENTIFIED BY ?");
 
         StringBuilder output = new StringBuilder(Files.readString(node.getLogFile()));
         for (String path : List.of("/", "/ready", "/metrics", "/status", "/history")) {

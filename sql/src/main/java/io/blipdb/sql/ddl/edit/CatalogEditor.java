@@ -1,5 +1,10 @@
 package io.blipdb.sql.ddl.edit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
@@ -25,6 +30,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +120,33 @@ public final class CatalogEditor {
     /** Declares that this edit publishes or cancels the table's pending change, if any, instead of waiting for it. */
     public void endPendingChange(QualifiedName tableName) {
         tablesWithEndedChange.add(tableName);
+    }
+
+    /** Returns the names of the tables that this edit creates, changes or removes. */
+    public Set<QualifiedName> getChangedTableNames() {
+        Map<QualifiedName, Table> originalTables = Maps.uniqueIndex(catalog.getTables(), Table::getQualifiedName);
+        return Sets.filter(
+                Sets.union(originalTables.keySet(), tables.keySet()),
+                name -> !Objects.equals(originalTables.get(name), tables.get(name)));
+    }
+
+    /**
+     * Writes the descriptor of {@code table} unchanged. Every writer of a table certifies that key, so none whose snapshot
+     * precedes this edit can commit after it.
+     */
+    public void fenceWriters(Table table) {
+        byte[] descriptor = transaction.get(table.getDescriptorKey(), ColumnMask.ALL, LockMode.EXCLUSIVE);
+        transaction.put(table.getDescriptorKey(), requireNonNull(descriptor), ColumnMask.ALL);
+    }
+
+    /** Stores the cluster's value of a system variable, or removes it if {@code text} is null. */
+    public void setGlobalVariable(String name, @Nullable String text) {
+        byte[] key = CatalogKeys.encodeGlobalVariableKey(name);
+        if (text == null) {
+            transaction.delete(key);
+        } else {
+            transaction.put(key, text.getBytes(UTF_8), ColumnMask.ALL);
+        }
     }
 
     public @Nullable View findView(QualifiedName name) {

@@ -9,6 +9,7 @@ import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
+import io.blipdb.sql.error.RedactedFailure;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Map;
@@ -57,7 +58,7 @@ public final class SchemaChangeRecovery implements AutoCloseable {
         } catch (TransactionException failure) {
             LOGGER.info("Cannot resume a schema change now: {}", failure.getMessage());
         } catch (RuntimeException failure) {
-            LOGGER.error("Failed to resume a schema change", failure);
+            LOGGER.error("Failed to resume a schema change", new RedactedFailure(failure));
         }
     }
 

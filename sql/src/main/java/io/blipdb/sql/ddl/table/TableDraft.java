@@ -10,6 +10,7 @@ import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.HiddenRowId;
 import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.StorageEngines;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.catalog.ValueSource;
@@ -101,10 +102,8 @@ public final class TableDraft {
     /** Applies table options. Call it before adding columns, whose default collation it sets. */
     public void applyOptions(TableOptions options) {
         String engine = options.engine();
-        if (engine != null
-                && !Identifiers.containsName(
-                        List.of("InnoDB", "MyISAM", "MEMORY", "HEAP", "ARCHIVE", "Aria"), engine)) {
-            throw new SqlException(ErrorCode.UNKNOWN_STORAGE_ENGINE, engine);
+        if (engine != null) {
+            StorageEngines.checkName(engine);
         }
         collation = DataTypes.resolveCollation(options.characterSet(), options.collation(), collation);
         comment = requireNonNullElse(options.comment(), comment);

@@ -10,11 +10,31 @@ public sealed interface AccountStatement extends Statement {
             @Nullable UserName user,
             @Nullable String plugin,
             @Nullable String password,
-            @Nullable String passwordHash) {}
+            @Nullable String passwordHash,
+            OldPassword oldPassword) {
+        public UserSpecification(@Nullable UserName user) {
+            this(user, null, null, null, OldPassword.UNCHANGED);
+        }
 
-    /** REQUIRE SSL or NONE, and ACCOUNT LOCK or UNLOCK; null means not written. */
+        public boolean isIdentified() {
+            return plugin != null || password != null;
+        }
+    }
+
+    /** RETAIN CURRENT PASSWORD, DISCARD OLD PASSWORD or neither. */
+    enum OldPassword {
+        UNCHANGED,
+        RETAIN,
+        DISCARD
+    }
+
+    /** REQUIRE SSL or NONE, MAX_USER_CONNECTIONS, and ACCOUNT LOCK or UNLOCK; null means not written. */
     record AccountOptions(
-            @Nullable Boolean requireTls, @Nullable Boolean locked) {}
+            @Nullable Boolean requireTls,
+            @Nullable Integer maxConnectionCount,
+            @Nullable Boolean locked) {
+        public static final AccountOptions NONE = new AccountOptions(null, null, null);
+    }
 
     /** CREATE USER or CREATE ROLE. */
     record CreateUser(
@@ -37,8 +57,13 @@ public sealed interface AccountStatement extends Statement {
             @Nullable String database,
             @Nullable String table) {}
 
-    /** Each privilege is unvalidated upper-case words such as CREATE VIEW or GRANT OPTION; ALL PRIVILEGES is ALL. */
-    record Grant(List<String> privileges, PrivilegeLevel level, List<UserName> users, boolean withGrantOption)
+    /** Each privilege is unvalidated upper-case words such as CREATE VIEW or GRANT OPTION; ALL PRIVILEGES is ALL. As in MariaDB, it may also set the passwords and options of its accounts. */
+    record Grant(
+            List<String> privileges,
+            PrivilegeLevel level,
+            List<UserSpecification> users,
+            AccountOptions options,
+            boolean withGrantOption)
             implements AccountStatement {}
 
     /** A null {@code level} is {@code REVOKE ALL, GRANT OPTION}, which applies to every level. */

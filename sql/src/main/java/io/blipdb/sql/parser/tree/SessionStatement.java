@@ -17,6 +17,9 @@ public sealed interface SessionStatement extends Statement {
             @Nullable String isolationLevel,
             @Nullable Boolean readOnly) implements SessionStatement {}
 
+    /** A null {@code name} denotes all variables. */
+    record ResetPersist(@Nullable String name, boolean ifExists) implements SessionStatement {}
+
     /** A null {@code roles} is DEFAULT. */
     record SetRole(@Nullable RoleSelection roles) implements SessionStatement {}
 
@@ -36,7 +39,8 @@ public sealed interface SessionStatement extends Statement {
 
     record Kill(ExpressionNode connectionId, boolean queryOnly) implements SessionStatement {}
 
-    record TableLock(TableName table, @Nullable String alias, boolean write) {}
+    /** {@code local} is set for READ LOCAL. */
+    record TableLock(TableName table, @Nullable String alias, boolean write, boolean local) {}
 
     record LockTables(List<TableLock> locks) implements SessionStatement {}
 

@@ -4,5 +4,7 @@ package io.blipdb.sql.parser.tree;
 public enum VariableScope {
     UNSPECIFIED,
     SESSION,
-    GLOBAL
+    GLOBAL,
+    /** Only in SET. */
+    PERSIST
 }

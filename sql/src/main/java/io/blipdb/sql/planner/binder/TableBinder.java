@@ -150,7 +150,7 @@ final class TableBinder {
             environment.requireSelectPrivilege(name, context);
         }
         Table table = catalog.getTable(name);
-        context.recordTableUse(name);
+        context.recordTableUse(name, locking != null && locking.exclusive());
         context.recordDescriptorRead(table.getDescriptorKey());
         StoredRelation relation = new StoredRelation(state, table, IndexHints.findUsableIndexes(table, hints));
         if (locking != null && !table.isTemporary()) {

@@ -69,8 +69,8 @@ public interface PlanningContext extends BindingContext {
     /** Reports that the statement has a locking clause. */
     default void recordLockingRead() {}
 
-    /** Reports that the statement reads or writes {@code table}. */
-    default void recordTableUse(QualifiedName table) {}
+    /** Reports that the statement reads {@code table}, or if {@code exclusive} that it writes it or reads it FOR UPDATE. */
+    default void recordTableUse(QualifiedName table, boolean exclusive) {}
 
     /** Reports the {@code columns} to which {@code wildcard} expands. */
     default void recordWildcard(SelectItem.AllColumns wildcard, List<TableColumn> columns) {}

@@ -6,9 +6,9 @@ import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.parser.tree.WriteStatement;
-import io.blipdb.sql.session.lock.SessionLocks;
+import io.blipdb.sql.session.lock.TableLocks;
 import io.blipdb.sql.session.state.SessionState;
-import io.blipdb.sql.session.variable.SystemVariables;
+import io.blipdb.sql.session.variable.GlobalVariables;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
 public interface CommandContext extends StatementContext {
     SessionState getState();
 
-    SystemVariables getGlobalVariables();
+    GlobalVariables getGlobalVariables();
 
     Account getAccount();
 
     TransactionManager getTransactionManager();
 
-    SessionLocks getTableLocks();
+    TableLocks getTableLocks();
 
     /** Blocks for {@code duration}, or throws if the statement is killed. */
     void sleepInterruptibly(Duration duration);

@@ -47,6 +47,7 @@ public final class SessionCommandPlanner {
     public static SessionCommand planCommand(SessionStatement statement, PlanningContext planning) {
         return switch (statement) {
             case SetVariables set -> SetPlanner.planAssignments(set.items(), planning);
+            case SessionStatement.ResetPersist reset -> SetPlanner.planReset(reset, planning);
             case SetTransaction set -> TransactionCommands.planSetTransaction(set, planning);
             case Begin begin -> TransactionCommands.planBegin(begin);
             case Commit commit -> TransactionCommands.planCommit(commit);

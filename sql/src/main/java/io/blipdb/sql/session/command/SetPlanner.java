@@ -7,6 +7,7 @@ import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.SetItem;
 import io.blipdb.sql.parser.tree.SetItem.SetCharacterSet;
 import io.blipdb.sql.parser.tree.SetItem.SetNames;
@@ -14,6 +15,9 @@ import io.blipdb.sql.parser.tree.SetItem.SetSystemVariable;
 import io.blipdb.sql.parser.tree.SetItem.SetUserVariable;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
+import io.blipdb.sql.session.state.SessionState;
+import io.blipdb.sql.session.state.SessionTransaction;
+import io.blipdb.sql.session.variable.GlobalVariables;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
 import io.blipdb.sql.type.CharacterSet;
@@ -25,10 +29,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans SET. As in MySQL, all values are evaluated and validated before the first variable changes. */
 final class SetPlanner {
-    /** Validates the value of one item, and returns the step that assigns it. */
+    /** Validates the value of one item, and adds what assigns it to {@code changes}. */
     private interface Assignment {
-        Runnable prepareChange(TypedValue value, CommandContext context);
+        void prepareChange(TypedValue value, CommandContext context, Changes changes);
     }
+
+    private record Changes(List<GlobalVariables.Assignment> global, List<Runnable> session) {}
 
     private SetPlanner() {}
 
@@ -39,12 +45,16 @@ final class SetPlanner {
                 items.stream().map(SetPlanner::getValueExpression).toList(), planning);
         return new SessionCommand(valueList.getKind(), false, context -> {
             List<TypedValue> values = valueList.evaluate(context);
-            List<Runnable> changes = new ArrayList<>();
+            Changes changes = new Changes(new ArrayList<>(0), new ArrayList<>());
             for (int i = 0; i < values.size(); i++) {
-                changes.add(assignments.get(i).prepareChange(values.get(i), context));
+                assignments.get(i).prepareChange(values.get(i), context, changes);
+            }
+            if (!changes.global().isEmpty()) {
+                context.requireWorkerThread();
+                context.getGlobalVariables().assignValues(changes.global());
             }
             context.getState().invalidatePlanningSettings();
-            changes.forEach(Runnable::run);
+            changes.session().forEach(Runnable::run);
         });
     }
 
@@ -59,48 +69,92 @@ final class SetPlanner {
     private static Assignment planItem(SetItem item, PlanningContext planning) {
         return switch (item) {
             case SetUserVariable set ->
-                (value, context) -> () -> context.getSession().setUserVariable(set.name(), value);
+                (value, context, changes) ->
+                        changes.session().add(() -> context.getSession().setUserVariable(set.name(), value));
             case SetSystemVariable set -> planSystemVariable(set, planning);
             case SetNames set -> {
                 Collation collation = resolveCollation(set.characterSet(), set.collation());
-                yield (_, context) -> () -> context.getState().getVariables().setNames(collation);
+                yield (_, context, changes) -> changes.session()
+                        .add(() -> context.getState().getVariables().setNames(collation));
             }
             case SetCharacterSet set -> {
                 Collation collation = resolveCollation(set.characterSet(), null);
-                yield (_, context) -> () -> {
+                yield (_, context, changes) -> changes.session().add(() -> {
                     SystemVariables variables = context.getState().getVariables();
                     variables.setNames(collation);
                     variables.setValue(
                             SystemVariable.COLLATION_CONNECTION,
                             variables.getCollation(SystemVariable.COLLATION_DATABASE));
-                };
+                });
             }
         };
     }
 
+    static SessionCommand planReset(SessionStatement.ResetPersist reset, PlanningContext planning) {
+        planning.requirePrivilege(RequiredPrivilege.ofGlobal(Privilege.SUPER));
+        return SessionCommand.ofLocal(context -> {
+            context.requireWorkerThread();
+            if (!context.getGlobalVariables().resetValues(reset.name()) && reset.name() != null) {
+                if (!reset.ifExists()) {
+                    throw new SqlException(ErrorCode.VAR_DOES_NOT_EXIST, reset.name());
+                }
+                context.addWarning(
+                        ErrorCode.VAR_DOES_NOT_EXIST, ErrorCode.VAR_DOES_NOT_EXIST.formatMessage(reset.name()));
+            }
+        });
+    }
+
     private static Assignment planSystemVariable(SetSystemVariable set, PlanningContext planning) {
         SystemVariable variable = SystemVariable.forName(set.name());
-        boolean isGlobal = set.scope() == VariableScope.GLOBAL;
+        boolean isGlobal = set.scope() == VariableScope.GLOBAL || set.scope() == VariableScope.PERSIST;
         variable.checkAssignable(isGlobal);
         if (isGlobal) {
             planning.requirePrivilege(RequiredPrivilege.ofGlobal(Privilege.SUPER));
         }
-        return (value, context) -> {
-            SystemVariables scope =
-                    isGlobal ? context.getGlobalVariables() : context.getState().getVariables();
-            Object newValue = set.value() == null
-                    ? scope.getDefaultValue(variable)
-                    : variable.parseValue(ValueList.toNumberOrText(value, context));
-            return () -> {
-                boolean enablesAutocommit = variable == SystemVariable.AUTOCOMMIT
-                        && !scope.isEnabled(variable)
-                        && Boolean.TRUE.equals(newValue);
-                if (enablesAutocommit && !isGlobal) {
-                    context.getState().getTransaction().endWithStatement();
-                }
-                scope.setValue(variable, newValue);
-            };
+        boolean isForNextTransaction = set.scope() == VariableScope.UNSPECIFIED
+                && (variable == SystemVariable.TRANSACTION_ISOLATION
+                        || variable == SystemVariable.TRANSACTION_READ_ONLY);
+        return (value, context, changes) -> {
+            SessionState state = context.getState();
+            Object newValue = set.value() != null
+                    ? variable.parseValue(ValueList.toNumberOrText(value, context))
+                    : isGlobal
+                            ? variable.getDefaultValue()
+                            : state.getVariables().getDefaultValue(variable);
+            if (isGlobal) {
+                checkGlobalAssignment(variable, context);
+                changes.global()
+                        .add(new GlobalVariables.Assignment(
+                                variable, newValue, set.value() == null, set.scope() == VariableScope.PERSIST));
+            } else if (isForNextTransaction) {
+                changes.session()
+                        .add(() -> TransactionCommands.setNextCharacteristics(
+                                state.getTransaction(),
+                                newValue instanceof String level ? level : null,
+                                newValue instanceof Boolean readOnly ? readOnly : null));
+            } else {
+                changes.session().add(() -> assignSessionValue(state, variable, newValue));
+            }
         };
+    }
+
+    /** Enabling {@code read_only} fails the writers that are in progress, which would include the session itself. */
+    private static void checkGlobalAssignment(SystemVariable variable, CommandContext context) {
+        SessionTransaction transaction = context.getState().getTransaction();
+        if ((variable == SystemVariable.READ_ONLY || variable == SystemVariable.SUPER_READ_ONLY)
+                && ((transaction.isOpen() && !transaction.isAutocommitted())
+                        || context.getTableLocks().hasLocks())) {
+            throw new SqlException(ErrorCode.LOCK_OR_ACTIVE_TRANSACTION);
+        }
+    }
+
+    private static void assignSessionValue(SessionState state, SystemVariable variable, @Nullable Object value) {
+        if (variable == SystemVariable.AUTOCOMMIT
+                && !state.getVariables().isEnabled(variable)
+                && Boolean.TRUE.equals(value)) {
+            state.getTransaction().endWithStatement();
+        }
+        state.getVariables().setValue(variable, value);
     }
 
     private static Collation resolveCollation(@Nullable String characterSetName, @Nullable String collationName) {

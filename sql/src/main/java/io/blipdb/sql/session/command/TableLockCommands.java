@@ -1,51 +1,53 @@
 package io.blipdb.sql.session.command;
 
+import com.google.common.base.Stopwatch;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.BlockingTransactions;
-import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.IsolationLevel;
-import io.blipdb.replication.LockMode;
-import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
-import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.metadata.ViewDescriber;
+import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.SessionStatement.TableLock;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
-import io.blipdb.sql.session.lock.SessionLocks;
+import io.blipdb.sql.session.lock.TableUse;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.state.SessionTransaction;
 import io.blipdb.sql.session.state.SessionTransaction.Characteristics;
 import io.blipdb.sql.session.variable.SystemVariable;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
 
-/**
- * LOCK TABLES. READ locks alone give the session a single snapshot, so that a dump stops no writes. With a WRITE lock,
- * each listed table gets an exclusive lock. It is a catalog record, so statements on other tables check nothing.
- */
+/** LOCK TABLES and UNLOCK TABLES. */
 final class TableLockCommands {
+    private static final Duration SNAPSHOT_RETRY_INTERVAL = Duration.ofMillis(25);
+
     private TableLockCommands() {}
 
+    /**
+     * The dump programs ask for READ LOCAL, the form that permits concurrent inserts. It gets a snapshot instead of locks,
+     * so that a dump stops no writes. So does READ until every member honours shared locks.
+     */
     static SessionCommand planLock(List<TableLock> locks, PlanningContext planning) {
-        // Acquiring in one order rules out deadlocks.
-        List<QualifiedName> names = locks.stream()
-                .map(lock -> resolveTable(lock.table(), planning))
-                .sorted(Comparator.comparing(QualifiedName::toString, String.CASE_INSENSITIVE_ORDER))
+        boolean hasSharedLocks = planning.getTransactionManager().getClusterVersion() >= VersionRange.VERSION_3;
+        if (locks.stream().allMatch(lock -> !lock.write() && (lock.local() || !hasSharedLocks))) {
+            List<TableUse> reads = locks.stream()
+                    .map(lock -> new TableUse(resolveTable(lock.table(), planning), false))
+                    .toList();
+            return SessionCommand.afterCommit(context -> pinSnapshot(reads, context));
+        }
+        List<TableUse> uses = locks.stream()
+                .flatMap(lock -> findBaseTables(resolveTable(lock.table(), planning), planning).stream()
+                        .map(table -> new TableUse(table, lock.write() || !hasSharedLocks)))
                 .toList();
-        if (locks.stream().noneMatch(TableLock::write)) {
-            names.forEach(planning::recordTableUse);
-            return new SessionCommand(ExecutableStatement.Kind.READ, true, TableLockCommands::pinSnapshot);
-        }
-        if (names.stream().anyMatch(name -> planning.getCatalog().findView(name) != null)) {
-            throw SqlException.unsupported("a view in LOCK TABLES with a WRITE lock");
-        }
-        return SessionCommand.afterCommit(context -> acquireWriteLocks(names, context));
+        return SessionCommand.afterCommit(context -> acquireLocks(uses, context));
     }
 
     static void unlockTables(CommandContext context) {
@@ -62,45 +64,61 @@ final class TableLockCommands {
         }
     }
 
-    private static void pinSnapshot(CommandContext context) {
+    private static void pinSnapshot(List<TableUse> reads, CommandContext context) {
+        context.requireWorkerThread();
         context.getTableLocks().abandonLocks();
-        SessionTransaction transaction = context.getState().getTransaction();
-        if (transaction.getCharacteristics().isolationLevel() == IsolationLevel.READ_COMMITTED) {
-            throw SqlException.unsupported("LOCK TABLES ... READ at READ COMMITTED");
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (!tryBeginSnapshot(reads, context)) {
+            if (stopwatch.elapsed().compareTo(getTimeout(context)) >= 0) {
+                throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
+            }
+            context.sleepInterruptibly(SNAPSHOT_RETRY_INTERVAL);
         }
-        transaction.begin(new Characteristics(transaction.getCharacteristics().isolationLevel(), true));
         context.getState().markTableLockSnapshot();
     }
 
-    private static void acquireWriteLocks(List<QualifiedName> tableNames, CommandContext context) {
-        context.requireWorkerThread();
-        SessionLocks locks = context.getTableLocks();
-        locks.abandonLocks();
-        Duration timeout =
-                Duration.ofSeconds(context.getState().getVariables().getInteger(SystemVariable.LOCK_WAIT_TIMEOUT));
+    /** Returns false, and leaves no transaction open, if the snapshot has a WRITE lock on one of the tables. */
+    private static boolean tryBeginSnapshot(List<TableUse> reads, CommandContext context) {
+        SessionTransaction transaction = context.getState().getTransaction();
+        boolean isUsable = false;
         try {
-            for (QualifiedName tableName : tableNames) {
-                if (!locks.acquireLock(tableName.toString(), timeout, context::sleepInterruptibly)) {
-                    throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
-                }
+            transaction.begin(new Characteristics(IsolationLevel.REPEATABLE_READ, true));
+            BlockingTransactions.awaitCompletion(transaction.beginStatement(true));
+            transaction.confirmSnapshot();
+            isUsable = !context.getTableLocks().isExcludedAt(transaction.getTransaction(), reads);
+            return isUsable;
+        } finally {
+            if (!isUsable) {
+                transaction.rollback();
             }
-            context.getTransactionManager().executeBlocking(transaction -> rewriteDescriptors(tableNames, transaction));
-        } catch (RuntimeException failure) {
-            locks.abandonLocks();
-            throw failure;
         }
     }
 
-    /** Fails the commits of transactions that wrote the tables on a snapshot from before the locks. */
-    private static boolean rewriteDescriptors(List<QualifiedName> tableNames, Transaction transaction) {
-        for (QualifiedName name : tableNames) {
-            byte[] key = CatalogKeys.encodeTableKey(name);
-            byte[] descriptor = transaction.get(key, ColumnMask.ALL, LockMode.EXCLUSIVE);
-            if (descriptor != null) {
-                transaction.put(key, descriptor, ColumnMask.ALL);
-            }
+    private static void acquireLocks(List<TableUse> uses, CommandContext context) {
+        context.requireWorkerThread();
+        context.getTableLocks().abandonLocks();
+        if (!context.getTableLocks().acquireLocks(uses, getTimeout(context), context::sleepInterruptibly)) {
+            throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
         }
-        return transaction.hasWrites();
+    }
+
+    private static Duration getTimeout(CommandContext context) {
+        return Duration.ofSeconds(context.getState().getVariables().getInteger(SystemVariable.LOCK_WAIT_TIMEOUT));
+    }
+
+    /** Returns the replicated tables that a query of the table or view {@code name} reads. */
+    private static List<QualifiedName> findBaseTables(QualifiedName name, PlanningContext planning) {
+        List<QualifiedName> tables = new ArrayList<>();
+        if (planning.getCatalog().findTemporaryTable(name) == null) {
+            new ViewDescriber(
+                    planning.getCatalog(), planning.getTransactionManager(), null, planning::requirePrivilege) {
+                @Override
+                public void recordTableUse(QualifiedName table, boolean exclusive) {
+                    tables.add(table);
+                }
+            }.describeQuery(SqlParser.parseQuery("SELECT 1 FROM " + SqlQuoting.quoteName(name, null)));
+        }
+        return tables;
     }
 
     private static QualifiedName resolveTable(TableName table, PlanningContext planning) {

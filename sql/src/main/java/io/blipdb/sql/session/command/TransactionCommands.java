@@ -41,16 +41,19 @@ final class TransactionCommands {
 
     static SessionCommand planSetTransaction(SetTransaction set, PlanningContext planning) {
         if (set.scope() == VariableScope.UNSPECIFIED) {
-            return SessionCommand.ofLocal(context -> {
-                SessionTransaction transaction = context.getState().getTransaction();
-                transaction.setNextCharacteristics(overrideCharacteristics(
-                        transaction.getCharacteristics(), set.isolationLevel(), set.readOnly()));
-            });
+            return SessionCommand.ofLocal(context ->
+                    setNextCharacteristics(context.getState().getTransaction(), set.isolationLevel(), set.readOnly()));
         }
         List<SetItem> items = new ArrayList<>();
         addAssignment(items, set.scope(), SystemVariable.TRANSACTION_ISOLATION, set.isolationLevel());
         addAssignment(items, set.scope(), SystemVariable.TRANSACTION_READ_ONLY, set.readOnly());
         return SetPlanner.planAssignments(items, planning);
+    }
+
+    static void setNextCharacteristics(
+            SessionTransaction transaction, @Nullable String isolationLevel, @Nullable Boolean readOnly) {
+        transaction.setNextCharacteristics(
+                overrideCharacteristics(transaction.getCharacteristics(), isolationLevel, readOnly));
     }
 
     private static void addAssignment(

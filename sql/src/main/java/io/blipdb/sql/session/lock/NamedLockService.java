@@ -11,6 +11,7 @@ import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
+import io.blipdb.sql.catalog.LockRecord;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,11 +19,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +39,9 @@ public final class NamedLockService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NamedLockService.class);
     private static final int RECONCILE_INTERVAL_MILLIS = 250;
 
+    /** How long the rows of a session that has left this node remain for another node to take over. */
+    private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(10);
+
     /** A local session's right to a name. Its {@code acquisitionNumber} is 0 until the row is written. */
     private record Claim(SessionLocks owner, long acquisitionNumber) {}
 
@@ -43,19 +49,23 @@ public final class NamedLockService implements AutoCloseable {
     private final byte[] keyPrefix;
     private final AtomicLong acquisitionCount = new AtomicLong();
     private final Map<String, Claim> claims = new ConcurrentHashMap<>();
-    private final ScheduledExecutorService reconciler = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("named-lock-reconciler").daemon().factory());
+    private final ScheduledThreadPoolExecutor reconciler = new ScheduledThreadPoolExecutor(
+            1,
+            Thread.ofPlatform().name("named-lock-reconciler").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
 
     /** The key of each lock is {@code keyPrefix} followed by its name. */
     public NamedLockService(TransactionManager transactionManager, byte[] keyPrefix) {
         this.keyPrefix = keyPrefix;
         this.transactionManager = transactionManager;
+        reconciler.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         reconciler.scheduleWithFixedDelay(
                 this::reconcileLocks, RECONCILE_INTERVAL_MILLIS, RECONCILE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Returns the connection id of the holder of {@code name} on any node, or null. Blocks for a read barrier. */
-    public @Nullable Long findOwner(String name) {
+    @Nullable
+    Long findOwner(String name) {
         return transactionManager
                 .executeBlocking(transaction -> readValidRecord(transaction, name))
                 .filter(lock -> !isLocal(lock) || claims.containsKey(name))
@@ -63,29 +73,42 @@ public final class NamedLockService implements AutoCloseable {
                 .orElse(null);
     }
 
-    /** Makes one attempt, blocking for its commit. */
-    boolean tryAcquireLock(String name, SessionLocks owner) {
-        if (claims.putIfAbsent(name, new Claim(owner, 0)) != null) {
-            return false;
-        }
-        boolean isAcquired = false;
+    /**
+     * Makes one attempt, blocking for its commit.
+     *
+     * @param committer executes and commits a transaction that checks whether the locks are available, and if so passes
+     *     itself to the given writer of their rows; it returns whether they were
+     */
+    boolean tryAcquireLocks(Collection<String> names, SessionLocks owner, Predicate<Consumer<Transaction>> committer) {
+        Claim pendingClaim = new Claim(owner, 0);
+        LockRecord lock = createRecord(owner.getConnectionId());
         try {
-            isAcquired = transactionManager.executeBlocking(transaction -> {
-                if (isHeldByOtherMember(transaction, name)) {
-                    return false;
-                }
-                LockRecord lock = new LockRecord(transactionManager.getLocalMemberId(), owner.getConnectionId());
-                transaction.put(encodeKey(name), lock.encode(), ColumnMask.ALL);
-                return true;
-            });
+            boolean isAcquired = names.stream().allMatch(name -> addClaim(name, pendingClaim))
+                    && committer.test(transaction ->
+                            names.forEach(name -> transaction.put(encodeKey(name), lock.encode(), ColumnMask.ALL)));
+            if (isAcquired) {
+                names.forEach(name ->
+                        claims.replace(name, pendingClaim, new Claim(owner, acquisitionCount.incrementAndGet())));
+            }
             return isAcquired;
         } finally {
-            if (isAcquired) {
-                claims.put(name, new Claim(owner, acquisitionCount.incrementAndGet()));
-            } else {
-                claims.remove(name);
-            }
+            names.forEach(name -> claims.remove(name, pendingClaim));
         }
+    }
+
+    /** Acquires the locks {@code names} if each row, or its absence, satisfies {@code isAvailable}. */
+    boolean tryAcquireLocksIf(
+            Collection<String> names, SessionLocks owner, BiPredicate<Transaction, String> isAvailable) {
+        return tryAcquireLocks(
+                names,
+                owner,
+                rowWriter -> transactionManager.executeBlocking(transaction -> {
+                    boolean areAvailable = names.stream().allMatch(name -> isAvailable.test(transaction, name));
+                    if (areAvailable) {
+                        rowWriter.accept(transaction);
+                    }
+                    return areAvailable;
+                }));
     }
 
     /** Returns whether an attempt is worthwhile, judging by the local snapshot. It sends no message. */
@@ -95,10 +118,19 @@ public final class NamedLockService implements AutoCloseable {
         }
     }
 
-    /** Returns whether {@code lock} is valid and belongs to a session other than this node's {@code connectionId}. */
-    boolean excludesConnection(LockRecord lock, long connectionId) {
-        return transactionManager.isMemberInView(lock.memberId())
-                && !(isLocal(lock) && lock.connectionId() == connectionId);
+    boolean isHeldByOtherMember(Transaction transaction, String name) {
+        return readValidRecord(transaction, name).filter(lock -> !isLocal(lock)).isPresent();
+    }
+
+    /** The member of the row may have left the view: any later holder would have replaced the row. */
+    boolean wasLastAcquiredBy(Transaction transaction, String name, long connectionId) {
+        return readRecord(transaction, name)
+                .filter(lock -> lock.connectionId() == connectionId)
+                .isPresent();
+    }
+
+    LockRecord createRecord(long connectionId) {
+        return new LockRecord(transactionManager.getLocalMemberId(), connectionId);
     }
 
     /** Restarts the statement of {@code transaction} on a newer snapshot if the lock {@code name} has changed. */
@@ -112,22 +144,24 @@ public final class NamedLockService implements AutoCloseable {
         }
     }
 
-    boolean isServing() {
-        return transactionManager.getStatus().isReady();
+    TransactionManager getTransactionManager() {
+        return transactionManager;
     }
 
-    /** Blocks until every node can acquire {@code name}. */
-    void releaseLock(String name) {
-        claims.remove(name);
-        deleteUnclaimedRecord(name);
+    /** Blocks until every node can acquire {@code names}. */
+    void releaseLocks(List<String> names, SessionLocks owner) {
+        removeClaims(names, owner);
+        deleteUnclaimedRecords(names);
     }
 
     /** Releases {@code names} without blocking. */
-    void abandonLocks(Collection<String> names) {
-        names.forEach(claims::remove);
-        if (!reconciler.isShutdown()) {
-            reconciler.execute(this::reconcileLocks);
-        }
+    void abandonLocks(List<String> names, SessionLocks owner) {
+        removeClaims(names, owner);
+        reconciler.execute(this::reconcileLocks);
+    }
+
+    void abandonLocksUnlessTakenOver(List<String> names, SessionLocks owner) {
+        reconciler.schedule(() -> removeClaims(names, owner), TAKEOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -135,15 +169,32 @@ public final class NamedLockService implements AutoCloseable {
         MoreExecutors.shutdownAndAwaitTermination(reconciler, Duration.ofSeconds(2));
     }
 
+    /** A session that returns to this node replaces the claims that it left here. */
+    private boolean addClaim(String name, Claim claim) {
+        return claim.equals(claims.merge(
+                name,
+                claim,
+                (existing, _) ->
+                        existing.owner().getConnectionId() == claim.owner().getConnectionId() ? claim : existing));
+    }
+
+    private void removeClaims(List<String> names, SessionLocks owner) {
+        names.forEach(name ->
+                claims.computeIfPresent(name, (_, claim) -> claim.owner().equals(owner) ? null : claim));
+    }
+
     private void reconcileLocks() {
         try {
             claims.forEach((name, claim) -> {
-                if (claim.acquisitionNumber() > 0 && isLost(name) && claim.equals(claims.get(name))) {
+                if (claim.acquisitionNumber() > 0
+                        && (claim.owner().hasLeftPrimary() || isTakenOver(name))
+                        && claims.remove(name, claim)) {
                     claim.owner().reportLockLoss();
                 }
             });
-            if (isServing()) {
-                listUnclaimedNames().forEach(this::deleteUnclaimedRecord);
+            List<String> unclaimedNames = transactionManager.isPrimary() ? listUnclaimedNames() : List.of();
+            if (!unclaimedNames.isEmpty()) {
+                deleteUnclaimedRecords(unclaimedNames);
             }
         } catch (TransactionException failure) {
             LOG.debug("Reconciliation of named locks is postponed: {}", failure.getMessage());
@@ -152,14 +203,10 @@ public final class NamedLockService implements AutoCloseable {
         }
     }
 
-    private boolean isLost(String name) {
-        if (!isServing()) {
-            return true;
-        }
-        Function<Transaction, Boolean> isMissing = transaction ->
-                readValidRecord(transaction, name).filter(this::isLocal).isEmpty();
+    /** The local snapshot suffices, because it has contained the row since its acquisition. */
+    private boolean isTakenOver(String name) {
         try (Transaction snapshot = transactionManager.beginLocalRead()) {
-            return isMissing.apply(snapshot) && transactionManager.executeBlocking(isMissing);
+            return readRecord(snapshot, name).filter(this::isLocal).isEmpty();
         }
     }
 
@@ -179,26 +226,25 @@ public final class NamedLockService implements AutoCloseable {
         return names;
     }
 
-    /** A session that claims the name after the check writes the row too, so certification orders the two. */
-    private void deleteUnclaimedRecord(String name) {
+    /** A session that claims a name after the check writes the row too, so certification orders the two. */
+    private void deleteUnclaimedRecords(List<String> names) {
         transactionManager.executeBlocking(transaction -> {
-            boolean isUnclaimed =
-                    readValidRecord(transaction, name).filter(this::isLocal).isPresent() && !claims.containsKey(name);
-            if (isUnclaimed) {
-                transaction.delete(encodeKey(name));
+            for (String name : names) {
+                if (readRecord(transaction, name).filter(this::isLocal).isPresent() && !claims.containsKey(name)) {
+                    transaction.delete(encodeKey(name));
+                }
             }
-            return isUnclaimed;
+            return transaction.hasWrites();
         });
     }
 
-    private boolean isHeldByOtherMember(Transaction transaction, String name) {
-        return readValidRecord(transaction, name).filter(lock -> !isLocal(lock)).isPresent();
+    private Optional<LockRecord> readValidRecord(Transaction transaction, String name) {
+        return readRecord(transaction, name).filter(lock -> transactionManager.isMemberInView(lock.memberId()));
     }
 
-    private Optional<LockRecord> readValidRecord(Transaction transaction, String name) {
+    private Optional<LockRecord> readRecord(Transaction transaction, String name) {
         return Optional.ofNullable(transaction.get(encodeKey(name), ColumnMask.ALL, LockMode.PLAIN))
-                .map(LockRecord::decode)
-                .filter(lock -> transactionManager.isMemberInView(lock.memberId()));
+                .map(LockRecord::decode);
     }
 
     private boolean isLocal(LockRecord lock) {

@@ -2,17 +2,15 @@ package io.blipdb.sql.session.lock;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
-import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
-import io.blipdb.sql.catalog.Catalog;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,18 +19,19 @@ public final class SessionLocks {
     private static final int MIN_POLL_INTERVAL_MILLIS = 5;
     private static final int MAX_POLL_INTERVAL_MILLIS = 25;
 
-    private final NamedLockService service;
+    private static final int MAX_ENTRY_BYTES = 256;
 
+    private final NamedLockService service;
     private final long connectionId;
     private final Runnable lockLossHandler;
     private final Multiset<String> heldNames = HashMultiset.create();
+    private volatile long initialPrimaryLossCount;
+    private volatile boolean isMoving;
+    private long changeCount;
 
-    /**
-     * {@code lockLossHandler} runs on another thread when the node has lost a lock of the session by leaving the view.
-     */
+    /** {@code lockLossHandler} runs on another thread when the node has lost a lock of the session. */
     public SessionLocks(NamedLockService service, long connectionId, Runnable lockLossHandler) {
         this.service = service;
-
         this.connectionId = connectionId;
         this.lockLossHandler = lockLossHandler;
     }
@@ -43,26 +42,73 @@ public final class SessionLocks {
      * @param sleeper waits between attempts, and throws if the statement is killed
      */
     public boolean acquireLock(String name, Duration timeout, Consumer<Duration> sleeper) {
-        String normalizedName = normalizeName(name);
+        if (heldNames.contains(name)) {
+            confirmLocks();
+            addNames(List.of(name));
+            return true;
+        }
+        List<String> names = List.of(name);
+        return acquireLocks(
+                names,
+                () -> service.tryAcquireLocksIf(
+                        names, this, (transaction, _) -> !service.isHeldByOtherMember(transaction, name)),
+                () -> service.isProbablyFree(name),
+                timeout,
+                sleeper);
+    }
+
+    /** Repeats {@code attempt} whenever {@code isWorthwhile}, which must send no message, until {@code timeout}. */
+    boolean acquireLocks(
+            List<String> names,
+            BooleanSupplier attempt,
+            BooleanSupplier isWorthwhile,
+            Duration timeout,
+            Consumer<Duration> sleeper) {
         Stopwatch stopwatch = Stopwatch.createStarted();
-        while (!heldNames.contains(normalizedName) && !service.tryAcquireLock(normalizedName, this)) {
+        while (!tryAcquireLocks(names, attempt)) {
             do {
                 if (!timeout.isNegative() && stopwatch.elapsed().compareTo(timeout) >= 0) {
                     return false;
                 }
                 sleeper.accept(Duration.ofMillis(choosePollIntervalMillis()));
-            } while (service.isServing() && !service.isProbablyFree(normalizedName));
+            } while (service.getTransactionManager().isPrimary() && !isWorthwhile.getAsBoolean());
         }
-        heldNames.add(normalizedName);
         return true;
+    }
+
+    /**
+     * Replaces the locks with those that the connection held on another node. Returns false, and takes none, if one of them
+     * has been released or has had another holder since.
+     */
+    public boolean takeOverLocks(Map<String, Integer> acquisitionCounts) {
+        List<String> names = List.copyOf(acquisitionCounts.keySet());
+        service.abandonLocks(
+                takeNames().stream()
+                        .filter(name -> !acquisitionCounts.containsKey(name))
+                        .toList(),
+                this);
+        boolean isTakenOver = tryAcquireLocks(
+                names,
+                () -> service.tryAcquireLocksIf(
+                        names,
+                        this,
+                        (transaction, name) -> service.wasLastAcquiredBy(transaction, name, connectionId)));
+        if (isTakenOver) {
+            acquisitionCounts.forEach(heldNames::setCount);
+        }
+        return isTakenOver;
     }
 
     /** Returns false if the session does not hold the lock. */
     public boolean releaseLock(String name) {
-        String normalizedName = normalizeName(name);
-        int previousCount = heldNames.remove(normalizedName, 1);
+        int previousCount = heldNames.count(name);
+        if (previousCount > 0) {
+            confirmLocks();
+            heldNames.remove(name);
+            changeCount++;
+        }
         if (previousCount == 1) {
-            service.releaseLock(normalizedName);
+            service.releaseLocks(List.of(name), this);
         }
         return previousCount > 0;
     }
@@ -70,60 +116,109 @@ public final class SessionLocks {
     /** Returns the number of acquisitions that were released. */
     public int releaseAllLocks() {
         int acquisitionCount = heldNames.size();
-        for (String normalizedName : List.copyOf(heldNames.elementSet())) {
-            heldNames.setCount(normalizedName, 0);
-            service.releaseLock(normalizedName);
+        if (acquisitionCount > 0) {
+            confirmLocks();
+            service.releaseLocks(takeNames(), this);
         }
         return acquisitionCount;
     }
 
     /** Releases all locks in the background. */
     public void abandonLocks() {
-        if (hasLocks()) {
-            service.abandonLocks(heldNames.elementSet());
-            heldNames.clear();
+        if (hasLocks() && isMoving) {
+            service.abandonLocksUnlessTakenOver(takeNames(), this);
+        } else if (hasLocks()) {
+            service.abandonLocks(takeNames(), this);
         }
+    }
+
+    /** Makes {@link #abandonLocks} leave another node the time for {@link #takeOverLocks}. */
+    public void prepareMove() {
+        isMoving = true;
     }
 
     public boolean hasLocks() {
         return !heldNames.isEmpty();
     }
 
-    public @Nullable Long findOwner(String name) {
-        return service.findOwner(normalizeName(name));
-    }
-
-    /** Returns whether another session holds the table lock {@code normalizedName} in {@code catalog}. */
-    public boolean isExcludedBy(Catalog catalog, String normalizedName) {
-        byte[] holder = catalog.getTableLocks().get(normalizedName);
-        return holder != null && service.excludesConnection(LockRecord.decode(holder), connectionId);
-    }
-
-    /** Returns the exception that repeats a statement in whose snapshot another session holds a table lock. */
-    public RuntimeException createWait(Transaction transaction, Catalog latestCatalog, String normalizedName) {
-        if (service.isServing() && isExcludedBy(latestCatalog, normalizedName)) {
-            return new RestartStatementException(new CompletableFuture<Boolean>()
-                    .completeOnTimeout(true, choosePollIntervalMillis(), TimeUnit.MILLISECONDS));
+    /** Ends the session if others may have taken its locks. That is certain to be noticed only after a read barrier. */
+    public void checkLocksHeld() {
+        if (hasLocks() && hasLeftPrimary()) {
+            reportLockLoss();
+            throw new TransactionException(
+                    TransactionException.Reason.NOT_PRIMARY,
+                    "The session lost its locks when its node left the primary component");
         }
-        service.refreshSnapshot(transaction, normalizedName);
-        return new TransactionException(
-                TransactionException.Reason.CONFLICT,
-                "The snapshot cannot move past the lock of table " + normalizedName);
+    }
+
+    /** Returns how often each lock is held. */
+    public Map<String, Integer> getAcquisitionCounts() {
+        return Maps.toMap(heldNames.elementSet(), heldNames::count);
+    }
+
+    /** Returns a number that increases whenever the result of {@link #getAcquisitionCounts} changes. */
+    public long getChangeCount() {
+        return changeCount;
+    }
+
+    public long estimateSizeBytes() {
+        return (long) heldNames.elementSet().size() * MAX_ENTRY_BYTES;
+    }
+
+    public @Nullable Long findOwner(String name) {
+        return service.findOwner(name);
+    }
+
+    boolean holdsLock(String name) {
+        return heldNames.contains(name);
     }
 
     long getConnectionId() {
         return connectionId;
     }
 
+    /** Any thread may call it. */
+    boolean hasLeftPrimary() {
+        return initialPrimaryLossCount != service.getTransactionManager().getPrimaryLossCount();
+    }
+
     void reportLockLoss() {
-        lockLossHandler.run();
+        if (!isMoving) {
+            lockLossHandler.run();
+        }
     }
 
-    public static String normalizeName(String name) {
-        return name.toLowerCase(Locale.ROOT);
-    }
-
-    private static int choosePollIntervalMillis() {
+    static int choosePollIntervalMillis() {
         return ThreadLocalRandom.current().nextInt(MIN_POLL_INTERVAL_MILLIS, MAX_POLL_INTERVAL_MILLIS);
+    }
+
+    private boolean tryAcquireLocks(List<String> names, BooleanSupplier attempt) {
+        if (!hasLocks()) {
+            initialPrimaryLossCount = service.getTransactionManager().getPrimaryLossCount();
+        }
+        if (!attempt.getAsBoolean()) {
+            return false;
+        }
+        addNames(names);
+        checkLocksHeld();
+        return true;
+    }
+
+    /** A node that was paused learns only from a read barrier that it has been evicted. */
+    private void confirmLocks() {
+        service.getTransactionManager().executeBlocking(Transaction::getSnapshotSeqno);
+        checkLocksHeld();
+    }
+
+    private void addNames(List<String> names) {
+        heldNames.addAll(names);
+        changeCount++;
+    }
+
+    private List<String> takeNames() {
+        List<String> names = List.copyOf(heldNames.elementSet());
+        heldNames.clear();
+        changeCount++;
+        return names;
     }
 }

@@ -4,10 +4,12 @@ import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.parser.ParserOptions;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.ShowStatement;
 import io.blipdb.sql.parser.tree.Statement;
+import io.blipdb.sql.session.lock.TableUse;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,19 +17,20 @@ import org.jspecify.annotations.Nullable;
  * An executable statement with the conditions under which it may be reused. Sessions share it.
  *
  * @param descriptorKeys the catalog keys of the tables and views that the statement reads
- * @param tableLockNames the locks that LOCK TABLES holds on the tables of the statement at {@code catalogVersion}
+ * @param tableUses the replicated tables of the statement, which LOCK TABLES can exclude it from
  * @param strict whether invalid data is an error rather than a warning
  * @param expiryNanos the {@link System#nanoTime} from which the statement is planned again, with current table sizes
  * @param dependencies null if the plan may depend on anything in its catalog
  */
 public record Plan(
         Statement syntax,
+        ParserOptions parserOptions,
         ExecutableStatement executable,
         ResultDescription description,
         List<RequiredPrivilege> requiredPrivileges,
         List<byte[]> descriptorKeys,
         boolean hasLockingRead,
-        List<String> tableLockNames,
+        List<TableUse> tableUses,
         boolean strict,
         long timeoutHintMillis,
         long catalogVersion,
@@ -43,12 +46,13 @@ public record Plan(
         }
         return new Plan(
                 syntax,
+                parserOptions,
                 executable,
                 description,
                 requiredPrivileges,
                 descriptorKeys,
                 hasLockingRead,
-                tableLockNames,
+                tableUses,
                 strict,
                 timeoutHintMillis,
                 catalog.getVersion(),
@@ -95,6 +99,7 @@ public record Plan(
                 && (isDefinition()
                         || !requiredPrivileges.isEmpty()
                         || syntax instanceof SessionStatement.SetRole
+                        || syntax instanceof SessionStatement.Prepare
                         || (syntax instanceof SessionStatement.Use(String database)
                                 && !Database.isPublicName(database)));
     }

@@ -4,7 +4,6 @@ import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.session.lock.SessionLocks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -42,7 +41,6 @@ final class PlanDependencies {
             definitions.add(Optional.ofNullable(catalog.findDatabase(table.getDatabaseName())));
             definitions.add(catalog.getOutgoingForeignKeys(table));
             definitions.add(catalog.getIncomingForeignKeys(table));
-            definitions.add(catalog.getTableLocks().containsKey(SessionLocks.normalizeName(name.toString())));
         }
         return definitions;
     }

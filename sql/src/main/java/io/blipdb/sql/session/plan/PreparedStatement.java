@@ -78,6 +78,10 @@ public final class PreparedStatement implements AutoCloseable {
         return parameterTypes.size();
     }
 
+    public Plan getLatestPlan() {
+        return requireNonNull(latestPlan);
+    }
+
     public ResultDescription getResultDescription() {
         return requireNonNull(latestPlan, "a restored statement has no plan before its execution")
                 .description();

@@ -12,7 +12,7 @@ import io.blipdb.sql.executor.VirtualTable;
 import io.blipdb.sql.metadata.SystemTables;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
-import io.blipdb.sql.session.lock.SessionLocks;
+import io.blipdb.sql.session.lock.TableUse;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.type.Collation;
@@ -31,7 +31,7 @@ final class SessionPlanningContext implements PlanningContext {
     private final PlanRequest request;
     private final Set<RequiredPrivilege> requiredPrivileges = new LinkedHashSet<>();
     private final List<byte[]> descriptorKeys = new ArrayList<>();
-    private final Set<String> tableLockNames = new LinkedHashSet<>();
+    private final Set<TableUse> tableUses = new LinkedHashSet<>();
     private final Set<QualifiedName> tableNames = new LinkedHashSet<>();
     private boolean hasLockingRead;
     private boolean usesOnlyBaseTables = true;
@@ -60,8 +60,8 @@ final class SessionPlanningContext implements PlanningContext {
         return List.copyOf(descriptorKeys);
     }
 
-    List<String> getTableLockNames() {
-        return List.copyOf(tableLockNames);
+    List<TableUse> getTableUses() {
+        return List.copyOf(tableUses);
     }
 
     /** Returns null for a statement on a view or a system table. */
@@ -146,11 +146,10 @@ final class SessionPlanningContext implements PlanningContext {
     }
 
     @Override
-    public void recordTableUse(QualifiedName table) {
+    public void recordTableUse(QualifiedName table, boolean exclusive) {
         tableNames.add(table);
-        String lockName = SessionLocks.normalizeName(table.toString());
-        if (getCatalog().getTableLocks().containsKey(lockName)) {
-            tableLockNames.add(lockName);
+        if (getCatalog().findTemporaryTable(table) == null) {
+            tableUses.add(new TableUse(table, exclusive));
         }
     }
 }

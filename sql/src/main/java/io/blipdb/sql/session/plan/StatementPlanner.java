@@ -62,12 +62,13 @@ public final class StatementPlanner {
         boolean isReusable = !isDefinition && !context.dependsOnUserVariables();
         return new Plan(
                 syntax,
+                settings.parserOptions(),
                 executable,
                 new ResultDescription(executable.getResultColumns()),
                 context.getRequiredPrivileges(),
                 context.getDescriptorKeys(),
                 context.hasLockingRead(),
-                context.getTableLockNames(),
+                context.getTableUses(),
                 settings.sqlMode().isStrict()
                         && (isDefinition
                                 || syntax instanceof SchemaStatement

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param selectedRoles the roles that SET ROLE has activated, or null for the default roles
  * @param variables see {@link SystemVariables#copySettings}
+ * @param namedLocks how often the session holds each lock of GET_LOCK
  * @param version the session's settings version at the time of the copy; it is not exported
  * @param sizeBytes the size of the user variables and named statements; it is not exported
  */
@@ -33,6 +34,7 @@ public record SessionSettings(
         Map<SystemVariable, @Nullable Object> variables,
         Map<String, TypedValue> userVariables,
         Map<String, PreparedStatement.Definition> namedStatements,
+        Map<String, Integer> namedLocks,
         long version,
         long sizeBytes) {
     /** A session whose user variables and named statements need more is neither replayed nor moved. */
@@ -50,7 +52,8 @@ public record SessionSettings(
             @Nullable String database,
             byte[] variables,
             Map<String, EncodedValue> userVariables,
-            Map<String, PreparedStatement.Definition> namedStatements) {}
+            Map<String, PreparedStatement.Definition> namedStatements,
+            Map<String, Integer> namedLocks) {}
 
     public byte[] encode() {
         return CatalogCodec.encodeRecord(new Encoded(
@@ -61,7 +64,8 @@ public record SessionSettings(
                 database,
                 SystemVariables.encodeSettings(variables),
                 Maps.transformValues(userVariables, SessionSettings::encodeValue),
-                namedStatements));
+                namedStatements,
+                namedLocks));
     }
 
     public static SessionSettings decode(byte[] bytes) {
@@ -75,6 +79,7 @@ public record SessionSettings(
                 SystemVariables.decodeSettings(encoded.variables()),
                 Map.copyOf(Maps.transformValues(encoded.userVariables(), SessionSettings::decodeValue)),
                 encoded.namedStatements(),
+                encoded.namedLocks(),
                 0,
                 0);
     }

@@ -43,6 +43,7 @@ public final class SessionTransaction {
 
     private @Nullable Transaction transaction;
     private boolean hasSnapshot;
+    private boolean isInFirstStatement;
     private boolean isExplicit;
     private boolean isAborted;
     private int number;
@@ -125,6 +126,11 @@ public final class SessionTransaction {
         return hasSnapshot;
     }
 
+    /** Returns whether the current statement is the one that has taken the snapshot. */
+    public boolean isInFirstStatement() {
+        return isInFirstStatement;
+    }
+
     /** Returns whether the transaction ends with the current statement. */
     public boolean isAutocommitted() {
         return !isExplicit && variables.isEnabled(SystemVariable.AUTOCOMMIT);
@@ -179,6 +185,7 @@ public final class SessionTransaction {
     }
 
     private Transaction prepareTransaction(boolean isQuery) {
+        isInFirstStatement = !hasSnapshot;
         if (transaction == null) {
             characteristics = getCharacteristics();
             transaction = transactionManager.begin(characteristics.isolationLevel(), eventLoop);

@@ -16,6 +16,7 @@ import static io.blipdb.sql.session.variable.VariableType.ofTimeoutSeconds;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import io.blipdb.sql.catalog.StorageEngines;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.function.string.EncryptionMode;
@@ -98,6 +99,7 @@ public enum SystemVariable {
     SQL_REQUIRE_PRIMARY_KEY(FIXED, ofFlag(false)),
     WSREP_DESYNC(FIXED, ofFlag(false)),
     WSREP_ON(FIXED, ofFlag(true)),
+    WSREP_OSU_METHOD(FIXED, ofChoice("TOI", "TOI", "RSU", "NBO")),
     WSREP_REJECT_QUERIES(FIXED, ofChoice("NONE", "NONE", "ALL", "ALL_KILL")),
     WSREP_SST_DONOR_REJECTS_QUERIES(FIXED, ofFlag(false)),
 
@@ -106,8 +108,8 @@ public enum SystemVariable {
     BINLOG_FORMAT(BOTH, ofChoice("ROW", "MIXED", "STATEMENT", "ROW")),
     BINLOG_ROW_IMAGE(BOTH, ofChoice("FULL", "MINIMAL", "NOBLOB", "FULL")),
     BULK_INSERT_BUFFER_SIZE(BOTH, ofInteger(8 << 20)),
-    DEFAULT_STORAGE_ENGINE(BOTH, ofText("InnoDB")),
-    DEFAULT_TMP_STORAGE_ENGINE(BOTH, ofText("InnoDB")),
+    DEFAULT_STORAGE_ENGINE(BOTH, ofText("InnoDB", StorageEngines::checkName)),
+    DEFAULT_TMP_STORAGE_ENGINE(BOTH, ofText("InnoDB", StorageEngines::checkName)),
     EQ_RANGE_INDEX_DIVE_LIMIT(BOTH, ofInteger(200)),
     GTID_PURGED(GLOBAL, ofText("")),
     INFORMATION_SCHEMA_STATS_EXPIRY(BOTH, ofInteger(0)),
@@ -145,7 +147,7 @@ public enum SystemVariable {
     TMP_TABLE_SIZE(BOTH, ofInteger(16 << 20)),
     UNIQUE_CHECKS(BOTH, ofFlag(true)),
     WSREP_CAUSAL_READS(BOTH, ofFlag(true)),
-    WSREP_OSU_METHOD(BOTH, ofText("TOI")),
+
     WSREP_SYNC_WAIT(BOTH, ofInteger(15, 0, 15)),
 
     // Descriptions of the server.
@@ -257,5 +259,16 @@ public enum SystemVariable {
             throw SqlException.unsupported(getName() + " = " + value);
         }
         return parsedValue;
+    }
+
+    /** Reverses {@link SystemVariables#getText}. */
+    @Nullable
+    Object parseText(String text) {
+        return parseValue(
+                switch (getDefaultValue()) {
+                    case Long _ -> Long.valueOf(text);
+                    case Double _ -> Double.valueOf(text);
+                    default -> this == CHARACTER_SET_RESULTS && text.isEmpty() ? null : text;
+                });
     }
 }

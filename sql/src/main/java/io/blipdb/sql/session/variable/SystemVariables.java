@@ -1,6 +1,7 @@
 package io.blipdb.sql.session.variable;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableBiMap;
 import com.google.common.collect.Sets;
@@ -99,6 +100,12 @@ public final class SystemVariables {
                         requireNonNull(COLLATION_VARIABLES.inverse().get(variable)),
                         getCollation(variable).getCharacterSet());
             case LAST_INSERT_ID -> storeValue(SystemVariable.IDENTITY, value);
+            case READ_ONLY ->
+                storeValue(
+                        SystemVariable.SUPER_READ_ONLY,
+                        isEnabled(variable) && isEnabled(SystemVariable.SUPER_READ_ONLY));
+            case SUPER_READ_ONLY ->
+                storeValue(SystemVariable.READ_ONLY, isEnabled(variable) || isEnabled(SystemVariable.READ_ONLY));
             case IDENTITY -> storeValue(SystemVariable.LAST_INSERT_ID, value);
             default -> {}
         }
@@ -143,6 +150,11 @@ public final class SystemVariables {
             settings.put(variable, variable.parseValue(fields[i + 1]));
         }
         return settings;
+    }
+
+    /** Returns the collation variable of a character set variable that has one, and otherwise {@code variable}. */
+    static SystemVariable getDeterminingVariable(SystemVariable variable) {
+        return requireNonNullElse(COLLATION_VARIABLES.get(variable), variable);
     }
 
     /** Executes SET NAMES. */

@@ -26,7 +26,7 @@ public final class TableWriters {
         while (!pendingTables.isEmpty()) {
             Table table = pendingTables.remove();
             if (!reachable.writers.containsKey(table.getQualifiedName())) {
-                context.recordTableUse(table.getQualifiedName());
+                context.recordTableUse(table.getQualifiedName(), true);
                 reachable.writers.put(table.getQualifiedName(), new TableWriter(table, context, reachable));
                 context.getCatalog().getIncomingForeignKeys(table).stream()
                         .filter(key -> ChildAction.writesChildren(

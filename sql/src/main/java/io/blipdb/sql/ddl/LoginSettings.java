@@ -1,0 +1,91 @@
+package io.blipdb.sql.ddl;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.blipdb.group.VersionRange;
+import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.AuthenticationPlugin;
+import io.blipdb.sql.account.Credential;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.AccountStatement.AccountOptions;
+import io.blipdb.sql.parser.tree.AccountStatement.OldPassword;
+import io.blipdb.sql.parser.tree.AccountStatement.UserSpecification;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the passwords and options of an account statement to an account. */
+final class LoginSettings {
+    private static final Pattern NATIVE_PASSWORD_HASH = Pattern.compile("\\*\\p{XDigit}{40}");
+
+    private LoginSettings() {}
+
+    static Account applySettings(
+            Account account, UserSpecification user, AccountOptions options, DefinitionContext context) {
+        Credential credential = createCredential(user, account);
+        Account changed = account.withCredentials(credential, chooseRetainedCredential(user, account, credential))
+                .withOptions(
+                        requireNonNullElse(options.maxConnectionCount(), account.maxConnectionCount()),
+                        requireNonNullElse(options.locked(), account.locked()),
+                        requireNonNullElse(options.requireTls(), account.tlsRequired()));
+        if ((changed.retainedCredential() != null || changed.maxConnectionCount() != 0)
+                && context.transactions().manager().getClusterVersion() < VersionRange.VERSION_3) {
+            throw SqlException.unsupported(
+                    "RETAIN CURRENT PASSWORD or MAX_USER_CONNECTIONS before every member is upgraded");
+        }
+        return changed;
+    }
+
+    /** As in MySQL, a retained password survives other changes, except to an empty password or another plugin. */
+    private static @Nullable Credential chooseRetainedCredential(
+            UserSpecification user, Account account, Credential newCredential) {
+        boolean changesPlugin = newCredential.plugin() != account.credential().plugin();
+        if (user.oldPassword() != OldPassword.RETAIN) {
+            return user.oldPassword() == OldPassword.DISCARD || changesPlugin || !newCredential.hasPassword()
+                    ? null
+                    : account.retainedCredential();
+        }
+        ErrorCode refusal = changesPlugin
+                ? ErrorCode.PASSWORD_CANNOT_BE_RETAINED_ON_PLUGIN_CHANGE
+                : !account.credential().hasPassword()
+                        ? ErrorCode.SECOND_PASSWORD_CANNOT_BE_EMPTY
+                        : !newCredential.hasPassword() ? ErrorCode.CURRENT_PASSWORD_CANNOT_BE_RETAINED : null;
+        if (refusal != null) {
+            throw new SqlException(refusal, account.name());
+        }
+        return account.credential();
+    }
+
+    private static Credential createCredential(UserSpecification user, Account account) {
+        Credential current = account.credential();
+        AuthenticationPlugin plugin = user.plugin() == null ? current.plugin() : getPlugin(user.plugin());
+        String hash = user.passwordHash();
+        if (user.plugin() != null && user.password() == null && hash == null && current.hasPassword()) {
+            // MySQL empties and expires the password. Without expiry, that would open the account to everyone.
+            throw SqlException.unsupported("changing the plugin of an account without BY 'password'");
+        }
+        if (hash == null || hash.isEmpty()) {
+            if (!user.isIdentified()) {
+                return current;
+            }
+            String password = requireNonNullElse(user.password(), "");
+            return plugin == current.plugin()
+                            && (user.oldPassword() == OldPassword.RETAIN || account.retainedCredential() != null)
+                    ? current.createSuccessor(account.name().user(), password)
+                    : Credential.ofPassword(plugin, account.name().user(), password);
+        }
+        if (plugin != AuthenticationPlugin.MYSQL_NATIVE_PASSWORD) {
+            throw SqlException.unsupported("IDENTIFIED WITH caching_sha2_password AS");
+        }
+        if (!NATIVE_PASSWORD_HASH.matcher(hash).matches()) {
+            throw new SqlException(ErrorCode.PASSWORD_FORMAT);
+        }
+        return Credential.ofDigest(plugin, HexFormat.of().parseHex(hash.substring(1)));
+    }
+
+    private static AuthenticationPlugin getPlugin(String name) {
+        return AuthenticationPlugin.findByName(name)
+                .orElseThrow(() -> new SqlException(ErrorCode.PLUGIN_IS_NOT_LOADED, name));
+    }
+}

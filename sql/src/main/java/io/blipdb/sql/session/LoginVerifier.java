@@ -1,0 +1,82 @@
+package io.blipdb.sql.session;
+
+import io.blipdb.sql.account.AccountIdentity;
+import io.blipdb.sql.error.SqlException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verifies the logins of one session. A node that is cut off cannot know the current accounts, yet monitors must be able
+ * to connect to it. Such a login is <i>unconfirmed</i>: the session can read the node's status, and anything else first
+ * waits for a read barrier and has the login verified again.
+ */
+final class LoginVerifier {
+    private static final int BARRIER_TIMEOUT_MILLIS = 100;
+
+    private final Session session;
+    private final SqlEngine engine;
+    private final Client client;
+    private final AtomicReference<@Nullable Login> unconfirmedLogin = new AtomicReference<>();
+
+    LoginVerifier(Session session, SqlEngine engine, Client client) {
+        this.session = session;
+        this.engine = engine;
+        this.client = client;
+    }
+
+    /** Returns a future that may complete on any thread. */
+    CompletableFuture<Login.Result> verifyLogin(Login login) {
+        CompletableFuture<Boolean> barrier =
+                engine.getLocalCatalog().refresh(client.getEventLoop()).handle((_, failure) -> failure == null);
+        client.getEventLoop().schedule(() -> barrier.complete(false), BARRIER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        return barrier.thenCompose(isCurrent -> {
+            unconfirmedLogin.set(isCurrent ? null : login);
+            return verifyLocally(login);
+        });
+    }
+
+    boolean isConfirmed() {
+        return unconfirmedLogin.get() == null;
+    }
+
+    /**
+     * Returns a future that completes, on any thread, once the local catalog is current and the login is confirmed. A login
+     * that the current accounts refuse ends the session.
+     */
+    CompletableFuture<?> refreshCatalog() {
+        CompletableFuture<?> barrier = engine.getLocalCatalog().refresh(client.getEventLoop());
+        Login login = unconfirmedLogin.get();
+        if (login == null) {
+            return barrier;
+        }
+        AccountIdentity identity = session.getAccountIdentity();
+        return barrier.thenCompose(_ -> verifyLocally(login))
+                .thenAccept(result -> {
+                    if (!(result instanceof Login.Accepted accepted
+                            && accepted.account().equals(identity))) {
+                        throw login.createCheck(client.getAddress().getAddress(), engine.getDigests())
+                                .createAccessError();
+                    }
+                    unconfirmedLogin.compareAndSet(login, null);
+                })
+                .whenComplete((_, failure) -> {
+                    if (failure != null && Failures.unwrap(failure) instanceof SqlException error) {
+                        client.runOnEventLoop(() -> session.closeWithError(error));
+                    }
+                });
+    }
+
+    private CompletableFuture<Login.Result> verifyLocally(Login login) {
+        return new CatalogTask<>(
+                        engine,
+                        client.getEventLoop(),
+                        (catalog, _) ->
+                                login.verify(catalog, client.getAddress().getAddress(), engine.getDigests()))
+                .start()
+                .thenCompose(result -> result instanceof Login.Pending pending
+                        ? pending.decryption().thenCompose(_ -> verifyLocally(login))
+                        : CompletableFuture.completedFuture(result));
+    }
+}

@@ -1,0 +1,66 @@
+package io.blipdb.sql.session;
+
+import com.google.common.base.Stopwatch;
+import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.Transaction;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.TableLock;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.lock.TableLocks;
+import io.blipdb.sql.session.lock.TableUse;
+import io.blipdb.sql.session.plan.Plan;
+import io.blipdb.sql.session.variable.SystemVariable;
+import org.jspecify.annotations.Nullable;
+
+/** Holds back one statement while LOCK TABLES of another session excludes it, for at most {@code lock_wait_timeout}. */
+final class TableLockWait {
+    private final Session session;
+    private @Nullable Stopwatch stopwatch;
+
+    TableLockWait(Session session) {
+        this.session = session;
+    }
+
+    /** Returns if {@code plan} may execute now, and otherwise throws the exception that repeats or fails it. */
+    void checkStatement(Plan plan, Transaction transaction, Catalog latestCatalog) {
+        TableLocks locks = session.getTableLocks();
+        Catalog snapshotCatalog = session.getEngine().getLocalCatalog().getAtSnapshot(transaction);
+        for (TableUse use : plan.tableUses()) {
+            TableLock snapshotLock = locks.findExcludingLock(snapshotCatalog, use);
+            // A writer from before the lock may hold row locks that the holder needs. If so, it cannot commit anyway.
+            boolean mayWait = snapshotLock != null || !transaction.hasWrites();
+            if (mayWait && isExcluded(latestCatalog, use)) {
+                throw TableLocks.createWait();
+            }
+            if (snapshotLock != null && !keepsSnapshot(plan, transaction)) {
+                locks.advanceSnapshot(transaction, snapshotLock);
+            }
+        }
+    }
+
+    /** Returns whether the statement has to wait for a lock in {@code catalog}, or throws if it has waited too long. */
+    boolean isExcluded(Catalog catalog, TableUse use) {
+        if (session.getTableLocks().findExcludingLock(catalog, use) == null) {
+            return false;
+        }
+        if (!session.getEngine().getTransactionManager().isPrimary()) {
+            throw Failures.createNotPrimaryError();
+        }
+        if (stopwatch == null) {
+            stopwatch = Stopwatch.createStarted();
+        }
+        if (stopwatch.elapsed().toSeconds() >= session.getVariables().getInteger(SystemVariable.LOCK_WAIT_TIMEOUT)) {
+            throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
+        }
+        return true;
+    }
+
+    /** As in MySQL, a plain read at REPEATABLE READ uses the snapshot of an earlier statement even after a wait. */
+    private boolean keepsSnapshot(Plan plan, Transaction transaction) {
+        return transaction.getIsolationLevel() == IsolationLevel.REPEATABLE_READ
+                && !plan.changesData()
+                && !plan.hasLockingRead()
+                && !session.getState().getTransaction().isInFirstStatement();
+    }
+}

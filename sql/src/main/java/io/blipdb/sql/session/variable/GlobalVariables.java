@@ -1,0 +1,162 @@
+package io.blipdb.sql.session.variable;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.group.VersionRange;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.ddl.edit.CatalogTransactions;
+import io.blipdb.sql.error.SqlException;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the global values of a node's system variables equal to those in the catalog, where SET GLOBAL and SET PERSIST
+ * store them for the whole cluster. Thread-safe.
+ */
+public final class GlobalVariables {
+    private static final Logger LOG = LoggerFactory.getLogger(GlobalVariables.class);
+
+    /** They decide only what a node logs, so SET GLOBAL changes them on one node until it restarts. */
+    private static final Set<SystemVariable> NODE_VARIABLES =
+            Sets.immutableEnumSet(SystemVariable.LONG_QUERY_TIME, SystemVariable.SLOW_QUERY_LOG);
+
+    private static final Duration PROPAGATION_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration PROPAGATION_POLL_INTERVAL = Duration.ofMillis(2);
+
+    /** One item of SET GLOBAL or SET PERSIST. {@code value} is the default if {@code isReset}. */
+    public record Assignment(
+            SystemVariable variable, @Nullable Object value, boolean isReset, boolean persists) {}
+
+    private final SystemVariables values = SystemVariables.createGlobalScope();
+    private final CatalogTransactions catalogs;
+
+    /** What each variable was before the catalog first set it, which may come from the node's configuration. */
+    private final Map<SystemVariable, @Nullable Object> initialValues = new EnumMap<>(SystemVariable.class);
+
+    private Map<String, String> appliedTexts = Map.of();
+    private long appliedVersion = -1;
+
+    public GlobalVariables(CatalogTransactions catalogs) {
+        this.catalogs = catalogs;
+    }
+
+    public SystemVariables getValues() {
+        return values;
+    }
+
+    /** Takes over the values of {@code catalog}, unless a later one has been applied. */
+    public synchronized void applyCatalog(Catalog catalog) {
+        if (catalog.getVersion() > appliedVersion) {
+            Map<String, String> texts = catalog.getGlobalVariables();
+            for (String name : Sets.union(appliedTexts.keySet(), texts.keySet())) {
+                if (!Objects.equals(appliedTexts.get(name), texts.get(name))) {
+                    applyText(name, texts.get(name));
+                }
+            }
+            appliedTexts = texts;
+            appliedVersion = catalog.getVersion();
+        }
+    }
+
+    /** Executes the {@code assignments} of one statement, blocking for its commit. */
+    public void assignValues(List<Assignment> assignments) {
+        boolean isClusterWide = catalogs.manager().getClusterVersion() >= VersionRange.VERSION_3;
+        Map<String, Optional<String>> texts = new LinkedHashMap<>();
+        for (Assignment assignment : assignments) {
+            if (assignment.persists() && !isClusterWide) {
+                throw SqlException.unsupported("SET PERSIST before every member is upgraded");
+            }
+            if (isClusterWide && (assignment.persists() || !NODE_VARIABLES.contains(assignment.variable()))) {
+                addTexts(assignment, texts);
+            }
+        }
+        if (!texts.isEmpty()) {
+            storeTexts(_ -> texts);
+        }
+        for (Assignment assignment : assignments) {
+            if (!isClusterWide
+                    || (NODE_VARIABLES.contains(assignment.variable())
+                            && !(assignment.persists() && assignment.isReset()))) {
+                assignOnNode(assignment);
+            }
+        }
+    }
+
+    /** Executes RESET PERSIST of the variable {@code name}, or of all if that is null. Returns whether any was stored. */
+    public boolean resetValues(@Nullable String name) {
+        return storeTexts(stored -> Maps.toMap(
+                Sets.filter(stored.keySet(), candidate -> name == null || candidate.equalsIgnoreCase(name)),
+                _ -> Optional.empty()));
+    }
+
+    private synchronized void assignOnNode(Assignment assignment) {
+        values.setValue(assignment.variable(), assignment.value());
+    }
+
+    private void applyText(String name, @Nullable String text) {
+        try {
+            SystemVariable variable = SystemVariable.forName(name);
+            initialValues.putIfAbsent(variable, values.getValue(variable));
+            values.setValue(variable, text == null ? initialValues.get(variable) : variable.parseText(text));
+        } catch (SqlException unknown) {
+            LOG.warn("This release cannot use the cluster's value of the variable {}", name);
+        }
+    }
+
+    /** Of a character set and its collation only the latter is stored, so that the order of applying does not matter. */
+    private static void addTexts(Assignment assignment, Map<String, Optional<String>> texts) {
+        SystemVariables scratch = SystemVariables.createGlobalScope();
+        scratch.setValue(assignment.variable(), assignment.value());
+        SystemVariable variable = SystemVariables.getDeterminingVariable(assignment.variable());
+        texts.put(variable.getName(), assignment.isReset() ? Optional.empty() : Optional.of(scratch.getText(variable)));
+        if (variable == SystemVariable.SUPER_READ_ONLY && scratch.isEnabled(variable)) {
+            texts.put(SystemVariable.READ_ONLY.getName(), Optional.of(scratch.getText(SystemVariable.READ_ONLY)));
+        } else if (variable == SystemVariable.READ_ONLY && !scratch.isEnabled(variable)) {
+            texts.put(SystemVariable.SUPER_READ_ONLY.getName(), Optional.empty());
+        }
+    }
+
+    /** {@code change} maps the stored texts to the new ones, of which an empty one is removed. */
+    @CanIgnoreReturnValue
+    private boolean storeTexts(Function<Map<String, String>, Map<String, Optional<String>>> change) {
+        boolean hasChanges = catalogs.executeEdit(editor -> {
+            Catalog catalog = editor.getOriginalCatalog();
+            Map<String, Optional<String>> texts = change.apply(catalog.getGlobalVariables());
+            texts.forEach((name, text) -> editor.setGlobalVariable(name, text.orElse(null)));
+            if (texts.containsKey(SystemVariable.READ_ONLY.getName())
+                    && texts.get(SystemVariable.READ_ONLY.getName())
+                            .filter("ON"::equals)
+                            .isPresent()) {
+                // A node that has not applied this edit yet still admits commits.
+                catalog.getTables().forEach(editor::fenceWriters);
+            }
+            return !texts.isEmpty();
+        });
+        Catalog catalog = catalogs.cache().getLocalCatalog();
+        applyCatalog(catalog);
+        awaitPropagation(catalog.getVersion());
+        return hasChanges;
+    }
+
+    /** Reading a variable takes no read barrier, so that monitors never wait. The writer waits instead. */
+    private void awaitPropagation(long seqno) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (catalogs.manager().getSlowestAppliedSeqno() < seqno
+                && stopwatch.elapsed().compareTo(PROPAGATION_TIMEOUT) < 0) {
+            Uninterruptibles.sleepUninterruptibly(PROPAGATION_POLL_INTERVAL);
+        }
+    }
+}
