@@ -43,9 +43,9 @@ class StaleSnapshotTest {
             throws SQLException {
         try (JdbcClient root = server.connect("");
                 JdbcClient guest = new JdbcClient(server.getPort(), "test", "guest", "")) {
-            root.execute("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, v INT UNIQUE)");
+            root.execute("CREATE TABLE t (id INT DEFAULT 2 PRIMARY KEY, v INT UNIQUE)");
             root.execute("CREATE TABLE filler (id INT)");
-            root.execute("INSERT INTO t (v) VALUES (5)");
+            root.execute("INSERT INTO t VALUES (1, 5)");
             guest.execute("SET lock_wait_timeout = 1");
             Transaction stale = manager.begin(IsolationLevel.SERIALIZABLE, Runnable::run);
             while (!stale.tryBeginSpeculativeStatement()) {

@@ -11,6 +11,12 @@ public final class Keys {
     /** A write to this keyspace changes {@link Transaction#getCatalogVersion()}. */
     public static final int CATALOG_KEYSPACE_ID = 0;
 
+    /**
+     * A write to this keyspace takes effect only if its value is greater, as unsigned bytes, than the stored one. It is
+     * unused before cluster version 3.
+     */
+    public static final int MAXIMUM_KEYSPACE_ID = 15;
+
     private Keys() {}
 
     public static int getKeyspaceId(byte[] key) {

@@ -1,5 +1,6 @@
 package io.blipdb.replication;
 
+import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -139,6 +140,16 @@ public interface Transaction extends AutoCloseable {
      * statement reads yet; the caller certifies the source of the value with {@link #requireUnchanged}.
      */
     void putUncertified(byte[] key, byte[] value);
+
+    /** Reads an unsigned number of {@link Keys#MAXIMUM_KEYSPACE_ID}, or 0 if it is absent. It is not certified. */
+    long getMaximum(byte[] key);
+
+    /** Raises an unsigned number of {@link Keys#MAXIMUM_KEYSPACE_ID} to at least {@code value}, without conflicts. */
+    default void raiseMaximum(byte[] key, long value) {
+        if (Long.compareUnsigned(value, getMaximum(key)) > 0) {
+            putUncertified(key, Longs.toByteArray(value));
+        }
+    }
 
     /**
      * Locks {@code key} and writes its complete value, in conflict with every concurrent write of the key.

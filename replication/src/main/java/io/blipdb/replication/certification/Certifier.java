@@ -148,8 +148,13 @@ public final class Certifier {
 
     private void addMutations(long seqno, List<Mutation> mutations, MutationBatch batch) {
         for (Mutation mutation : mutations) {
-            batch.addMutation(mutation);
-            if (Keys.getKeyspaceId(mutation.key()) == Keys.CATALOG_KEYSPACE_ID) {
+            int keyspaceId = Keys.getKeyspaceId(mutation.key());
+            if (keyspaceId == Keys.MAXIMUM_KEYSPACE_ID) {
+                batch.addMaximumMutation(mutation);
+            } else {
+                batch.addMutation(mutation);
+            }
+            if (keyspaceId == Keys.CATALOG_KEYSPACE_ID) {
                 catalogVersion = seqno;
             }
         }

@@ -1,11 +1,14 @@
 package io.blipdb.replication.certification;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.blipdb.replication.Keys;
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.Store;
 import io.blipdb.storage.StoreSnapshot;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +23,8 @@ public final class MutationBatch {
      */
     private static final int PART_MUTATION_COUNT = 512;
 
+    private static final byte[] ABSENT = {};
+
     private final Store store;
     private final Supplier<StoreSnapshot> base;
     private final List<Mutation> mutations = new ArrayList<>();
@@ -28,6 +33,10 @@ public final class MutationBatch {
     private final Map<ByteBuffer, Integer> lastIndexByKey = new HashMap<>();
 
     private final List<Integer> rangeDeletionIndexes = new ArrayList<>();
+
+    /** Most batches raise a maximum, which must not cost them {@link #lastIndexByKey}. */
+    private final Map<ByteBuffer, byte[]> maxima = new HashMap<>();
+
     private int indexedCount;
     private int startedCount;
 
@@ -47,6 +56,22 @@ public final class MutationBatch {
         if (mutations.size() - startedCount == PART_MUTATION_COUNT) {
             store.startWrite(takeUnwrittenMutations());
         }
+    }
+
+    /** Adds a write or deletion of one key of {@link Keys#MAXIMUM_KEYSPACE_ID}, unless it would lower the value. */
+    void addMaximumMutation(Mutation mutation) {
+        ByteBuffer key = ByteBuffer.wrap(mutation.key());
+        byte[] value = ABSENT;
+        if (mutation instanceof Mutation.Put put) {
+            value = put.copyValue();
+            byte[] current = maxima.computeIfAbsent(
+                    key, _ -> requireNonNullElse(base.get().get(put.key(), false), ABSENT));
+            if (Arrays.compareUnsigned(value, current) <= 0) {
+                return;
+            }
+        }
+        maxima.put(key, value);
+        addMutation(mutation);
     }
 
     byte @Nullable [] readCurrentValue(byte[] key) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Cursor;
@@ -236,6 +237,16 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     @Override
     public void put(byte[] key, byte[] value, long changedColumnMask) {
         getData().addWrite(lockForWrite(key, changedColumnMask), value, null);
+    }
+
+    /** The snapshot may have advanced past the transaction's own write. */
+    @Override
+    public long getMaximum(byte[] key) {
+        byte[] committed = snapshot.readValue(key);
+        Write write = getData().getWrites().findWrite(key);
+        byte[] maximum =
+                write != null && Arrays.compareUnsigned(write.value(), committed) > 0 ? write.value() : committed;
+        return maximum == null ? 0 : Longs.fromByteArray(maximum);
     }
 
     @Override

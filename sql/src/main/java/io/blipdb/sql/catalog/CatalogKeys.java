@@ -70,6 +70,16 @@ public final class CatalogKeys {
         return Bytes.concat(Keys.getKeyspaceStart(AUTO_INCREMENT_KEYSPACE_ID), Ints.toByteArray(autoIncrementId));
     }
 
+    /** Returns the key of the ranges that nodes have reserved from a counter. */
+    public static byte[] encodeReservationsKey(int autoIncrementId) {
+        return Keys.getSuccessor(encodeAutoIncrementKey(autoIncrementId));
+    }
+
+    /** Returns the key of the highest value that a committed row of a counter's table has had. */
+    public static byte[] encodeHighestValueKey(int autoIncrementId) {
+        return Bytes.concat(Keys.getKeyspaceStart(Keys.MAXIMUM_KEYSPACE_ID), Ints.toByteArray(autoIncrementId));
+    }
+
     public static byte[] encodeProgressKey(int schemaChangeId) {
         return Bytes.concat(
                 Keys.getKeyspaceStart(SCHEMA_CHANGE_PROGRESS_KEYSPACE_ID), Ints.toByteArray(schemaChangeId));

@@ -31,5 +31,10 @@ public interface ExecutableStatement {
         return getKind() == Kind.DEFINITION;
     }
 
+    /** Returns whether a write needs a current snapshot even if all its reads are certified. */
+    default boolean needsReadBarrier() {
+        return false;
+    }
+
     void execute(StatementContext context, ResultSink sink);
 }

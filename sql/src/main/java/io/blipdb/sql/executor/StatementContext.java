@@ -7,6 +7,7 @@ import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
+import io.blipdb.sql.executor.write.sequence.ValueClaim;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import java.io.InputStream;
@@ -50,8 +51,8 @@ public interface StatementContext extends EvaluationContext {
 
     AutoIncrementSequence getAutoIncrementSequence(Table table);
 
-    /** Runs {@code action} before the statement's next execution, if there is one. */
-    void setRepetitionAction(Runnable action);
+    /** Returns the same claim to each execution of the statement that needs {@code valueCount} values. */
+    ValueClaim getValueClaim(AutoIncrementSequence sequence, long valueCount);
 
     /** Returns {@code auto_increment_increment}. */
     long getAutoIncrementStep();

@@ -21,6 +21,7 @@ import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.SessionMetadata;
 import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
+import io.blipdb.sql.executor.write.sequence.ValueClaim;
 import io.blipdb.sql.expression.SessionAccess;
 import io.blipdb.sql.expression.StatementInputs;
 import io.blipdb.sql.parser.tree.WriteStatement;
@@ -70,7 +71,7 @@ final class ExecutionContext implements CommandContext {
     private @Nullable IdentityHashMap<Object, Object> executionCache;
     private @Nullable TableLockWait tableLockWait;
     private @Nullable List<SpillFile> spillFiles;
-    private @Nullable Runnable repetitionAction;
+    private @Nullable ValueClaim valueClaim;
     private @Nullable StatementTrace originalTrace;
     private @Nullable StatementInputs inputs;
     private @Nullable CompletableFuture<?> pinning;
@@ -89,10 +90,6 @@ final class ExecutionContext implements CommandContext {
     /** Checks that the session may execute {@code plan}, and executes it. */
     void executePlan(
             Plan plan, @Nullable Object[] planParameters, @Nullable Transaction planTransaction, ResultSink sink) {
-        if (repetitionAction != null) {
-            repetitionAction.run();
-            repetitionAction = null;
-        }
         // Privileges come from the latest catalog, so a REVOKE also reaches transactions with an older snapshot.
         Catalog latestCatalog = session.getEngine().getLocalCatalog().getLatest(control.canBlock());
         account = session.getAccount(latestCatalog);
@@ -308,8 +305,11 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
-    public void setRepetitionAction(Runnable action) {
-        repetitionAction = action;
+    public ValueClaim getValueClaim(AutoIncrementSequence sequence, long valueCount) {
+        if (valueClaim == null || !valueClaim.matches(sequence, valueCount)) {
+            valueClaim = new ValueClaim(sequence, valueCount);
+        }
+        return valueClaim;
     }
 
     @Override

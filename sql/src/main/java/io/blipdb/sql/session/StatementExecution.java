@@ -245,7 +245,11 @@ final class StatementExecution {
     }
 
     private boolean shouldSpeculate(Plan plan) {
-        return canSpeculate && plan.syntax() instanceof WriteStatement && !request.isLarge() && canRetry();
+        return canSpeculate
+                && plan.syntax() instanceof WriteStatement
+                && !plan.executable().needsReadBarrier()
+                && !request.isLarge()
+                && canRetry();
     }
 
     private Phase execute() {

@@ -70,6 +70,30 @@ class JdbcDriverTest {
     }
 
     @Test
+    void generatedKeysAreRightAndIncreaseWhileNodesTakeTurns() throws SQLException {
+        database.execute("CREATE TABLE outbox (id INT AUTO_INCREMENT PRIMARY KEY, position INT)");
+        List<String> keys = new ArrayList<>();
+        try (Connection connection = pool.getConnection();
+                Connection otherNode = database.connect(1);
+                PreparedStatement insert = connection.prepareStatement(
+                        "INSERT INTO outbox (position) VALUES (?)", PreparedStatement.RETURN_GENERATED_KEYS)) {
+            for (int round = 0; round < 30; round++) {
+                for (int row = 0; row <= round % 3; row++) {
+                    insert.setInt(1, keys.size() + row);
+                    insert.addBatch();
+                }
+                insert.executeBatch();
+                keys.addAll(readColumn(insert.getGeneratedKeys(), 1));
+                connection.commit();
+                ClientDatabase.execute(otherNode, "INSERT INTO outbox (position) VALUES (" + keys.size() + ")");
+                keys.addAll(ClientDatabase.execute(otherNode, "SELECT LAST_INSERT_ID()"));
+            }
+        }
+        assertThat(database.execute("SELECT id FROM outbox ORDER BY position")).isEqualTo(keys);
+        assertThat(database.execute("SELECT id FROM outbox ORDER BY id")).isEqualTo(keys);
+    }
+
+    @Test
     void conflictWithAnotherNodeIsARollbackExceptionOnAUsableConnection() throws SQLException {
         try (Connection connection = pool.getConnection()) {
             assertThat(connection.getTransactionIsolation()).isEqualTo(Connection.TRANSACTION_SERIALIZABLE);

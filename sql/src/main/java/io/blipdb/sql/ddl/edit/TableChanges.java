@@ -60,6 +60,8 @@ final class TableChanges {
         for (int counterId : findReleasedIds(table ->
                 getDefinitions(table).map(TableDefinition::autoIncrementId).toList())) {
             transaction.delete(CatalogKeys.encodeAutoIncrementKey(counterId));
+            transaction.delete(CatalogKeys.encodeReservationsKey(counterId));
+            transaction.delete(CatalogKeys.encodeHighestValueKey(counterId));
         }
     }
 

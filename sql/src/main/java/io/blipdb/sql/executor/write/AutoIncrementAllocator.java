@@ -6,24 +6,21 @@ import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
 import io.blipdb.sql.executor.write.sequence.StoredCounter;
-import java.nio.ByteBuffer;
 
 /** The AUTO_INCREMENT sequences of one node. Thread-safe. */
 public final class AutoIncrementAllocator {
     /** Evicting a sequence only leaves a gap, and it discards those of dropped tables. */
     private static final int MAX_SEQUENCE_COUNT = 10_000;
 
-    private final LoadingCache<ByteBuffer, AutoIncrementSequence> sequences;
+    private final LoadingCache<Integer, AutoIncrementSequence> sequences;
 
     public AutoIncrementAllocator(TransactionManager transactionManager) {
-        sequences = Caffeine.newBuilder().maximumSize(MAX_SEQUENCE_COUNT).build(key -> {
-            byte[] counterKey = new byte[key.remaining()];
-            key.get(0, counterKey);
-            return new AutoIncrementSequence(new StoredCounter(transactionManager, counterKey));
-        });
+        sequences = Caffeine.newBuilder()
+                .maximumSize(MAX_SEQUENCE_COUNT)
+                .build(id -> new AutoIncrementSequence(new StoredCounter(transactionManager, id)));
     }
 
     public AutoIncrementSequence getSequence(Table table) {
-        return sequences.get(ByteBuffer.wrap(table.getAutoIncrementKey()));
+        return sequences.get(table.getDefinition().autoIncrementId());
     }
 }

@@ -1,5 +1,8 @@
 package io.blipdb.sql.executor.write;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.UnsignedLongs;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.sql.error.ErrorCode;
@@ -8,6 +11,7 @@ import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.write.constraint.KeyConflict;
 import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
 import io.blipdb.sql.executor.write.sequence.ValueBlock;
+import io.blipdb.sql.executor.write.sequence.ValueClaim;
 import io.blipdb.sql.expression.StatementInputs.Kind;
 import io.blipdb.sql.expression.StatementInputs.Source;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +24,7 @@ final class IdGenerator {
     private final AutoIncrementColumn column;
     private final StatementContext context;
     private final AutoIncrementSequence sequence;
+    private @Nullable ValueClaim claim;
     private ValueBlock allocated = ValueBlock.EMPTY;
     private ValueBlock unused = ValueBlock.EMPTY;
 
@@ -28,6 +33,8 @@ final class IdGenerator {
 
     /** The highest explicit value that the sequence has not been told of, or 0. */
     private long pendingExplicitValue;
+
+    private long highestValue;
 
     IdGenerator(AutoIncrementColumn column, StatementContext context) {
         this.column = column;
@@ -64,8 +71,8 @@ final class IdGenerator {
     }
 
     /**
-     * Restarts the statement if a generated value caused {@code conflict}. Another node can insert an explicit value
-     * inside this node's block, and its row must not be mistaken for a duplicate and replaced or updated.
+     * Restarts the statement if a generated value caused {@code conflict}. Before cluster version 3, this node does
+     * not learn of another's explicit value inside its share, and its row must not be mistaken for a duplicate and replaced or updated.
      */
     void checkGeneratedValue(KeyConflict conflict) {
         if (column.isUniqueAlone()
@@ -80,6 +87,7 @@ final class IdGenerator {
         if (Long.compareUnsigned(value, column.maxValue()) > 0) {
             return; // A negative value does not move the sequence.
         }
+        highestValue = UnsignedLongs.max(highestValue, value);
         unused = unused.skipTo(ValueBlock.ofSize(value, 1).end());
         if (Long.compareUnsigned(value, allocated.end()) >= 0
                 && Long.compareUnsigned(value, pendingExplicitValue) > 0) {
@@ -87,8 +95,13 @@ final class IdGenerator {
         }
     }
 
-    /** Moves the sequence past the recorded rows. Doing so once per statement keeps restoring a dump cheap. */
-    void publishExplicitValues() {
+    /** Ends the execution. Publishing once per statement keeps restoring a dump cheap. */
+    void publishValues() {
+        publishExplicitValues();
+        sequence.recordStoredValue(context.getTransaction(), highestValue);
+    }
+
+    private void publishExplicitValues() {
         if (pendingExplicitValue == 0) {
             return;
         }
@@ -100,11 +113,19 @@ final class IdGenerator {
         pendingExplicitValue = 0;
     }
 
-    /** Returns the values of an execution that is about to be repeated, so that the repetition leaves no gap. */
-    void releaseValues() {
-        if (allocated.getSize() != 0 && !isReplayed) {
-            sequence.releaseValues(allocated);
+    private ValueBlock claimValues(long valueCount) {
+        if (claim != null) {
+            // Only the first claim outlives a restart, so a later one has to be awaited in place.
+            context.requireWorkerThread();
         }
+        ValueClaim newClaim =
+                claim == null ? context.getValueClaim(sequence, valueCount) : new ValueClaim(sequence, valueCount);
+        claim = newClaim;
+        awaitSequence(() -> allocated = sequence.allocateValues(newClaim, context.getTransaction(), column.maxValue()));
+        if (allocated.getSize() == 0) {
+            throw new SqlException(ErrorCode.AUTOINC_READ_FAILED);
+        }
+        return allocated;
     }
 
     private void allocateValues(long valueCount) {
@@ -113,8 +134,7 @@ final class IdGenerator {
                 new Source(Kind.GENERATED_IDS, column.table().getDefinition().autoIncrementId(), valueCount);
         long start = context.getInputs().getValue(source, Long.class, () -> {
             isReplayed = false;
-            awaitSequence(() -> allocated = sequence.allocateValues(valueCount, column.maxValue()));
-            return allocated.start();
+            return claimValues(valueCount).start();
         });
         allocated = ValueBlock.ofSize(start, valueCount);
     }
@@ -124,8 +144,7 @@ final class IdGenerator {
             // The client knows the value, so the replay cannot choose another.
             return new SqlException(ErrorCode.LOCK_DEADLOCK);
         }
-        allocated = ValueBlock.EMPTY;
-        sequence.discardBlock();
+        sequence.discardValues(requireNonNull(claim));
         return new RestartStatementException(READY);
     }
 

@@ -49,7 +49,7 @@ final class InsertExecution {
             context.tryWrite(() -> insertNextRow(rows));
         }
         if (ids != null) {
-            ids.publishExplicitValues();
+            ids.publishValues();
         }
         if (firstGeneratedId != 0) {
             statement.setGeneratedId(firstGeneratedId);

@@ -22,12 +22,15 @@ record InsertStatement(
         return Kind.WRITE;
     }
 
+    /** A generated id must exceed those of all acknowledged commits, which certification does not check. */
+    @Override
+    public boolean needsReadBarrier() {
+        return autoIncrement != null;
+    }
+
     @Override
     public void execute(StatementContext context, ResultSink sink) {
         IdGenerator ids = autoIncrement == null ? null : new IdGenerator(autoIncrement, context);
-        if (ids != null) {
-            context.setRepetitionAction(ids::releaseValues);
-        }
         new InsertExecution(this, ids, context).insertRows(sink);
     }
 }

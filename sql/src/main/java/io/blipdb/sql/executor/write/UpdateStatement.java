@@ -104,7 +104,7 @@ record UpdateStatement(PlannedRows rows, List<Target> targets, boolean joined, b
             }
         }
         if (ids != null) {
-            ids.publishExplicitValues();
+            ids.publishValues();
         }
         return changedCount;
     }

@@ -128,6 +128,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public long getMaximum(byte[] key) {
+        return replicated.getMaximum(key);
+    }
+
+    @Override
     public void putUncertified(byte[] key, byte[] value) {
         replicated.putUncertified(key, value);
     }

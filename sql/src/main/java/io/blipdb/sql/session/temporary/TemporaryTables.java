@@ -2,7 +2,6 @@ package io.blipdb.sql.session.temporary;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.UnsignedLongs;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.CatalogKeys;
@@ -11,11 +10,9 @@ import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
-import io.blipdb.sql.executor.write.sequence.ValueBlock;
+import io.blipdb.sql.executor.write.sequence.MemoryCounter;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The temporary tables of one session. They live in its node's heap, and nothing about them is replicated. */
@@ -87,16 +84,9 @@ public final class TemporaryTables {
         }
     }
 
-    /**
-     * Creates a sequence that takes consecutive blocks from a counter in memory, which starts at {@code firstValue}.
-     */
+    /** Creates a sequence over a counter in memory, which starts at {@code firstValue}. */
     public static AutoIncrementSequence createSequence(@Nullable Long firstValue) {
-        AtomicLong counter = new AtomicLong(firstValue == null || firstValue == 0 ? 1 : firstValue);
-        return new AutoIncrementSequence((minimum, valueCount) -> {
-            ValueBlock block = ValueBlock.ofSize(UnsignedLongs.max(counter.get(), minimum), valueCount);
-            counter.set(block.end());
-            return CompletableFuture.completedFuture(block);
-        });
+        return new AutoIncrementSequence(new MemoryCounter(firstValue == null || firstValue == 0 ? 1 : firstValue));
     }
 
     private void setSchema(TemporarySchema newSchema) {

@@ -8,11 +8,14 @@ import io.blipdb.testkit.history.client.Session;
 import io.blipdb.testkit.history.client.SqlConnection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** Inserts rows with generated keys. A key that is generated twice shows as error 1062 or as a lost write. */
 final class AutoIncrementWorkload implements Workload {
+    private final AtomicLong highestAcknowledgedId = new AtomicLong();
+
     @Override
     public List<String> getSchema() {
         return List.of(
@@ -40,6 +43,7 @@ final class AutoIncrementWorkload implements Workload {
             session.executeSql(insert);
             return;
         }
+        long earlierId = highestAcknowledgedId.get();
         session.beginTransaction(Isolation.chooseLevel(random));
         session.executeSql(insert);
         long id = session.executeSql("SELECT LAST_INSERT_ID()").getNumber();
@@ -48,7 +52,9 @@ final class AutoIncrementWorkload implements Workload {
                                 .getNumber()
                         == writer,
                 "LAST_INSERT_ID() is not the first inserted row");
+        session.checkAnswer(id > earlierId, "The generated id is not above that of an acknowledged transaction");
         session.commitTransaction();
+        highestAcknowledgedId.accumulateAndGet(id + lineCount - 1, Math::max);
     }
 
     @Override

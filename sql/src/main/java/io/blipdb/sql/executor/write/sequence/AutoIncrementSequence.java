@@ -1,116 +1,159 @@
 package io.blipdb.sql.executor.write.sequence;
 
+import com.google.common.primitives.UnsignedLongs;
 import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.Transaction;
+import java.security.SecureRandom;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node's supply of AUTO_INCREMENT values for one table. Blocks double in size as they are used, and the next one is
- * reserved when half of the current one is left, so a busy table does not wait. Thread-safe.
+ * One node's supply of AUTO_INCREMENT values for one table. It takes them from its share of the {@link Reservations},
+ * above the highest value in the statement's snapshot, so ids follow real time without a message to another node. More
+ * values are reserved before the share runs out. A statement waits only if the node has no share, or if it needs more
+ * consecutive values than a chunk has. All values are unsigned. Thread-safe.
  */
 public final class AutoIncrementSequence {
-    private static final long INITIAL_BLOCK_SIZE = 16;
-    private static final long MAX_BLOCK_SIZE = 16_384;
+    private static final SecureRandom TOKEN_GENERATOR = new SecureRandom();
+    private static final double MEAN_SMOOTHING_FACTOR = 1.0 / 16;
 
-    /** A block is lost when its node stops, so it may be at most this fraction of the column's range. */
-    private static final long MIN_BLOCKS_PER_RANGE = 4096;
+    /** A statement that moves past another node skips up to a chunk for each owner, so a rare size widens no chunk. */
+    private static final double MAX_CHUNK_TO_MEAN_RATIO = 4;
 
-    private final BlockSource source;
-    private ValueBlock current = ValueBlock.EMPTY;
-    private @Nullable ValueBlock prefetched;
-    private @Nullable CompletableFuture<?> reservation;
-    private long nextBlockSize = INITIAL_BLOCK_SIZE;
-    private long prefetchThreshold;
+    private final SequenceSource source;
+    private final long token = TOKEN_GENERATOR.nextLong();
+    private final Set<ValueClaim> waitingClaims = new LinkedHashSet<>();
+    private Reservations reservations = Reservations.EMPTY;
+    private CompletableFuture<?> pendingReservation = CompletableFuture.allOf();
 
-    /** The successor of the highest explicit value. It also applies to a block that is still being reserved. */
-    private long minimum;
+    /** The successor of the highest value that this node has generated or seen. */
+    private long minimum = 1;
 
-    public AutoIncrementSequence(BlockSource source) {
+    private double meanValueCount = 1;
+
+    /** The largest usual value count since the last reservation. */
+    private long chunkSize = 1;
+
+    public AutoIncrementSequence(SequenceSource source) {
         this.source = source;
     }
 
     /**
-     * Takes {@code valueCount} consecutive values, or fewer at the end of the unsigned range.
+     * Returns the values of {@code claim}, or none at the end of the unsigned range.
      *
-     * @param maxValue the unsigned maximum of the column
-     * @throws RestartStatementException if a block has to be reserved first
+     * @param maxValue the maximum of the column
+     * @throws RestartStatementException if values have to be reserved first
      */
-    public synchronized ValueBlock allocateValues(long valueCount, long maxValue) {
-        if (current.getSize() < valueCount) {
-            switchToPrefetched();
+    public ValueBlock allocateValues(ValueClaim claim, Transaction transaction, long maxValue) {
+        ValueBlock values = findValues(claim, source.readHighestValue(transaction), maxValue);
+        return values != null ? values : findOrAwaitValues(claim, source.readReservations(transaction), maxValue);
+    }
+
+    /**
+     * Ensures that this node generates only values above {@code explicitValue}, and that the counter is above it.
+     *
+     * @throws RestartStatementException if the counter has to be raised first
+     */
+    public synchronized void advancePast(long explicitValue, long maxValue) {
+        long successor = ValueBlock.ofSize(explicitValue, 1).end();
+        minimum = UnsignedLongs.max(minimum, successor);
+        if (UnsignedLongs.compare(successor, reservations.end()) > 0) {
+            throw new RestartStatementException(reserveValues(maxValue));
         }
-        if (current.getSize() < valueCount && !current.isLast()) {
-            throw new RestartStatementException(reserveBlock(valueCount, maxValue));
+    }
+
+    /** Makes every node generate values above {@code value} once {@code transaction} has committed. */
+    public void recordStoredValue(Transaction transaction, long value) {
+        source.raiseHighestValue(transaction, value);
+    }
+
+    /** Gives up the reserved values, because one of {@code claim} is in use as an explicit value. */
+    public synchronized void discardValues(ValueClaim claim) {
+        claim.values = null;
+        minimum = UnsignedLongs.max(minimum, reservations.end());
+    }
+
+    private synchronized @Nullable ValueBlock findValues(ValueClaim claim, long highestValue, long maxValue) {
+        minimum = UnsignedLongs.max(minimum, ValueBlock.ofSize(highestValue, 1).end());
+        if (claim.values != null
+                && claim.isDelivered
+                && UnsignedLongs.compare(claim.values.start(), highestValue) <= 0) {
+            // The repeated execution has seen a later commit.
+            claim.values = null;
         }
-        ValueBlock values = ValueBlock.ofSize(current.start(), valueCount);
-        current = current.skipTo(values.end());
-        if (prefetched == null && current.getSize() < prefetchThreshold) {
-            reserveBlock(valueCount, maxValue);
+        if (claim.values == null && !waitingClaims.contains(claim)) {
+            recordValueCount(claim.valueCount);
+            serveClaim(claim);
+        }
+        return deliverValues(claim, maxValue);
+    }
+
+    private synchronized ValueBlock findOrAwaitValues(ValueClaim claim, Reservations stored, long maxValue) {
+        if (claim.values == null) {
+            waitingClaims.add(claim);
+        }
+        adoptReservations(stored);
+        ValueBlock values = deliverValues(claim, maxValue);
+        if (values == null) {
+            throw new RestartStatementException(reserveValues(maxValue));
         }
         return values;
     }
 
-    /** Takes back {@code values}, which no client has seen, unless later values have been allocated. */
-    public synchronized void releaseValues(ValueBlock values) {
-        if (values.end() == current.start()) {
-            current = new ValueBlock(values.start(), current.end()).skipTo(minimum);
+    private @Nullable ValueBlock deliverValues(ValueClaim claim, long maxValue) {
+        claim.isDelivered = claim.values != null;
+        if (claim.isDelivered && reservations.needsRefresh(token, minimum)) {
+            reserveValues(maxValue);
+        }
+        return claim.values;
+    }
+
+    private boolean serveClaim(ValueClaim claim) {
+        ValueBlock values = reservations.findValues(token, minimum, claim.valueCount);
+        if (values != null) {
+            minimum = values.end();
+        }
+        claim.values = values == null && reservations.end() == UnsignedLongs.MAX_VALUE ? ValueBlock.EMPTY : values;
+        claim.isDelivered = false;
+        return claim.values != null;
+    }
+
+    private void recordValueCount(long valueCount) {
+        double usualLimit = MAX_CHUNK_TO_MEAN_RATIO * meanValueCount;
+        // One huge statement must not make the following large ones look usual.
+        meanValueCount += (Math.min((double) valueCount, 2 * usualLimit) - meanValueCount) * MEAN_SMOOTHING_FACTOR;
+        if (valueCount <= usualLimit) {
+            chunkSize = Math.max(chunkSize, valueCount);
         }
     }
 
-    /**
-     * Ensures that this node, and every block reserved from now on, generates only values above {@code explicitValue}.
-     *
-     * @throws RestartStatementException if the cluster-wide counter has to be raised first
-     */
-    public synchronized void advancePast(long explicitValue, long maxValue) {
-        long successor = ValueBlock.ofSize(explicitValue, 1).end();
-        if (Long.compareUnsigned(successor, minimum) > 0) {
-            minimum = successor;
+    private CompletableFuture<?> reserveValues(long maxValue) {
+        if (pendingReservation.isDone()) {
+            long valueCount =
+                    waitingClaims.stream().mapToLong(claim -> claim.valueCount).sum();
+            var request = new Reservations.Request(token, minimum, valueCount, chunkSize, maxValue);
+            chunkSize = Math.round(meanValueCount);
+            pendingReservation = source.reserveValues(request).whenComplete((result, _) -> endReservation(result));
         }
-        if (Long.compareUnsigned(minimum, current.end()) > 0) {
-            discardBlock();
-            switchToPrefetched();
-        }
-        current = current.skipTo(minimum);
-        if (Long.compareUnsigned(successor, current.end()) > 0) {
-            throw new RestartStatementException(reserveBlock(1, maxValue));
-        }
+        return pendingReservation;
     }
 
-    /**
-     * Gives up the rest of the current block because of explicit values. Blocks start small again, or a workload that
-     * mixes explicit and generated values would soon exhaust the column's range.
-     */
-    public synchronized void discardBlock() {
-        if (current.getSize() != 0) {
-            nextBlockSize = INITIAL_BLOCK_SIZE;
-        }
-        current = current.skipTo(current.end());
-    }
-
-    private void switchToPrefetched() {
-        if (prefetched != null) {
-            current = prefetched.skipTo(minimum);
-            prefetched = null;
-        }
-    }
-
-    private CompletableFuture<?> reserveBlock(long valueCount, long maxValue) {
-        if (reservation == null || reservation.isDone()) {
-            long blockSize = Math.min(nextBlockSize, Long.divideUnsigned(maxValue, MIN_BLOCKS_PER_RANGE));
-            nextBlockSize = Math.min(2 * Math.max(nextBlockSize, valueCount), MAX_BLOCK_SIZE);
-            prefetchThreshold = blockSize / 2;
-            reservation = source.reserveBlock(minimum, Math.max(blockSize, valueCount))
-                    .thenAccept(this::addBlock);
-        }
-        return reservation;
-    }
-
-    private synchronized void addBlock(ValueBlock block) {
-        if (block.start() == current.end()) {
-            current = new ValueBlock(current.start(), block.end()).skipTo(minimum);
+    /** A null {@code result} is a failure, which the waiting statements receive. */
+    private synchronized void endReservation(@Nullable Reservations result) {
+        if (result == null) {
+            waitingClaims.clear();
         } else {
-            prefetched = block;
+            adoptReservations(result);
         }
+    }
+
+    /** Waiting claims are served at once, or later statements would take the values that were reserved for them. */
+    private void adoptReservations(Reservations other) {
+        if (other.version() > reservations.version()) {
+            reservations = other;
+        }
+        waitingClaims.removeIf(this::serveClaim);
     }
 }

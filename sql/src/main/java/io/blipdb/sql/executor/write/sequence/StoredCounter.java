@@ -1,33 +1,60 @@
 package io.blipdb.sql.executor.write.sequence;
 
 import com.google.common.primitives.Longs;
-import com.google.common.primitives.UnsignedLongs;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.LockMode;
+import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.TransactionManager;
+import io.blipdb.sql.catalog.CatalogCodec;
+import io.blipdb.sql.catalog.CatalogKeys;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A counter in the replicated store. Each reservation is a transaction of its own, so that inserting transactions do
- * not conflict on the counter, and a block is durable before any of its values is used.
+ * not conflict on the counter, and a range is durable before any of its values is used.
  */
-public record StoredCounter(TransactionManager transactionManager, byte[] key) implements BlockSource {
-    @Override
-    public CompletableFuture<ValueBlock> reserveBlock(long minimum, long valueCount) {
-        return CompletableFuture.supplyAsync(() -> commitReservation(minimum, valueCount), Thread::startVirtualThread);
+public final class StoredCounter implements SequenceSource {
+    private final TransactionManager manager;
+    private final byte[] counterKey;
+    private final byte[] reservationsKey;
+    private final byte[] highestValueKey;
+
+    public StoredCounter(TransactionManager manager, int autoIncrementId) {
+        this.manager = manager;
+        counterKey = CatalogKeys.encodeAutoIncrementKey(autoIncrementId);
+        reservationsKey = CatalogKeys.encodeReservationsKey(autoIncrementId);
+        highestValueKey = CatalogKeys.encodeHighestValueKey(autoIncrementId);
     }
 
-    private ValueBlock commitReservation(long minimum, long valueCount) {
+    @Override
+    public CompletableFuture<Reservations> reserveValues(Reservations.Request request) {
+        return CompletableFuture.supplyAsync(() -> commitReservation(request), Thread::startVirtualThread);
+    }
+
+    @Override
+    public Reservations readReservations(Transaction transaction) {
+        return decodeReservations(transaction.getUncertified(reservationsKey));
+    }
+
+    @Override
+    public long readHighestValue(Transaction transaction) {
+        return transaction.getMaximum(highestValueKey);
+    }
+
+    /** Before cluster version 3 values are unique, but not ordered across nodes. */
+    @Override
+    public void raiseHighestValue(Transaction transaction, long value) {
+        if (manager.hasReachedVersion3()) {
+            transaction.raiseMaximum(highestValueKey, value);
+        }
+    }
+
+    private Reservations commitReservation(Reservations.Request request) {
         try {
-            return transactionManager.executeBlocking(transaction -> {
-                byte[] stored = transaction.get(key, ColumnMask.ALL, LockMode.EXCLUSIVE);
-                ValueBlock block = ValueBlock.ofSize(
-                        UnsignedLongs.max(minimum, stored == null ? 1 : Longs.fromByteArray(stored)), valueCount);
-                transaction.put(key, Longs.toByteArray(block.end()), ColumnMask.ALL);
-                return block;
-            });
+            return manager.executeBlocking(transaction -> applyRequest(transaction, request));
         } catch (TransactionException failure) {
             // The outcome of the waiting statement is known, whatever became of the reservation.
             throw failure.getReason() == Reason.OUTCOME_UNKNOWN
@@ -36,5 +63,26 @@ public record StoredCounter(TransactionManager transactionManager, byte[] key) i
                             "The node left the primary component while it reserved AUTO_INCREMENT values")
                     : failure;
         }
+    }
+
+    private Reservations applyRequest(Transaction transaction, Reservations.Request request) {
+        byte[] counter = transaction.get(counterKey, ColumnMask.ALL, LockMode.EXCLUSIVE);
+        Reservations previous = decodeReservations(transaction.get(reservationsKey, ColumnMask.ALL, LockMode.PLAIN));
+        Reservations next = previous.reserve(
+                request,
+                counter == null ? 1 : Longs.fromByteArray(counter),
+                manager.getLocalMemberId(),
+                manager::isMemberInView);
+        if (next.version() != previous.version()) {
+            transaction.put(reservationsKey, CatalogCodec.encodeRecord(next), ColumnMask.ALL);
+        }
+        if (next.end() != previous.end()) {
+            transaction.put(counterKey, Longs.toByteArray(next.end()), ColumnMask.ALL);
+        }
+        return next;
+    }
+
+    private static Reservations decodeReservations(byte @Nullable [] stored) {
+        return stored == null ? Reservations.EMPTY : CatalogCodec.decodeRecord(stored, Reservations.class);
     }
 }
