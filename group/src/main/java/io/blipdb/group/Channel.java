@@ -14,5 +14,7 @@ public enum Channel {
      */
     TRANSFER_CHUNKS,
     /** Small messages about client connections, from cluster version 3. */
-    SESSIONS
+    SESSIONS,
+    /** Reports of disk space and heap, only for members that support cluster version 3. */
+    RESOURCES
 }

@@ -197,6 +197,12 @@ public interface Transaction extends AutoCloseable {
      */
     boolean certifyReadsIfHot(byte[] counterKey);
 
+    /**
+     * Declares that the transaction adds or changes data in the keyspace of {@code key}. This call, and the commit, then
+     * fail with DISK_FULL unless the members have disk space for its writes. Deletions and bookkeeping omit it.
+     */
+    void requireDiskSpace(byte[] key);
+
     boolean hasWrites();
 
     Savepoint createSavepoint();

@@ -18,6 +18,8 @@ public final class TransactionException extends RuntimeException {
         NOT_PRIMARY,
         /** The transaction may or may not be committed. The caller closes the client's connection. */
         OUTCOME_UNKNOWN,
+        /** A member has no disk space for new data. Only the statement fails (1114). */
+        DISK_FULL,
         /** A size limit was exceeded. Only the statement fails (1197). */
         TOO_LARGE
     }

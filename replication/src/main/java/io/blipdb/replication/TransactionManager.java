@@ -59,6 +59,9 @@ public interface TransactionManager {
     /** Estimates the contents from {@code from} (inclusive) to {@code to} (exclusive). It may read the disk. */
     RangeEstimate estimateRange(byte[] from, byte[] to);
 
+    /** Returns the free space of the local disk that neither the store nor the log needs, without I/O. */
+    long getTemporaryFileSpaceBytes();
+
     /** Returns the current state and counters without waiting for the group. */
     ReplicationStatus getStatus();
 

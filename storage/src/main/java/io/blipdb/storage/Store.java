@@ -37,6 +37,11 @@ public interface Store extends AutoCloseable {
         return Long.MAX_VALUE;
     }
 
+    /** Returns a recent measurement of the store's volume, without I/O. */
+    default DiskSpace getDiskSpace() {
+        return DiskSpace.UNLIMITED;
+    }
+
     /** Starts to make all earlier writes durable, atomically with {@code recoveryPoint}, and does not wait. */
     void flush(RecoveryPoint recoveryPoint);
 

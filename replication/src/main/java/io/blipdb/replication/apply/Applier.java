@@ -157,7 +157,12 @@ public final class Applier {
         if (flushScheduler.isFlushDue()) {
             startPacedFlush();
         }
-        flushScheduler.reportCompletedFlushes();
+        if (flushScheduler.reportCompletedFlushes()) {
+            // The latest snapshot retains the store as it was before the flush, and with it all deleted data.
+            try (var completions = new CompletionBatch()) {
+                publishSnapshot(snapshot.getSeqno(), snapshot.getCatalogVersion(), completions);
+            }
+        }
     }
 
     /** Returns a future that completes, at a later tick, once everything applied so far is durable in the store. */
@@ -243,6 +248,9 @@ public final class Applier {
         listener.onCertified(message.seqno(), certifier.getRunningHash());
         if (message.context() != null) {
             localVerdicts.add(new LocalVerdict(message.context(), message.seqno(), verdict));
+        }
+        if (mutations.isOverflowed()) {
+            writeMutations(listener);
         }
     }
 

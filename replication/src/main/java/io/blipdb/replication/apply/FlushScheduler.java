@@ -16,6 +16,9 @@ final class FlushScheduler {
     /** Bounds the replay after a crash, and the log that is retained for it, at a low write rate. */
     private static final long MAX_FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    /** Only a flush lets a deletion free its space, and the log discard its entries. */
+    private static final long LOW_SPACE_FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private record Flush(DeliveryPosition position, CompletableFuture<DeliveryPosition> completion) {}
 
     private final Store store;
@@ -33,6 +36,9 @@ final class FlushScheduler {
 
     /** A jitter keeps the members from flushing together. It derives from the ticker, so that tests are repeatable. */
     boolean isFlushDue() {
+        if (store.getDiskSpace().isLow()) {
+            return ticker.read() - lastFlushNanos > LOW_SPACE_FLUSH_INTERVAL_NANOS;
+        }
         long jitterNanos = new SplittableRandom(lastFlushNanos).nextLong(MAX_FLUSH_INTERVAL_NANOS / 2);
         return ticker.read() - lastFlushNanos > MAX_FLUSH_INTERVAL_NANOS - jitterNanos;
     }
@@ -54,7 +60,10 @@ final class FlushScheduler {
         return last.completion();
     }
 
-    void reportCompletedFlushes() {
+    /** Returns whether a flush has completed since the last call. */
+    @CanIgnoreReturnValue
+    boolean reportCompletedFlushes() {
+        int runningCount = runningFlushes.size();
         // Read even without a running flush, since it also reports corruption that any reader has found.
         long durableSeqno = store.getDurableSeqno();
         while (!runningFlushes.isEmpty() && runningFlushes.element().position().seqno() <= durableSeqno) {
@@ -62,5 +71,6 @@ final class FlushScheduler {
             group.reportDurable(flush.position());
             flush.completion().complete(flush.position());
         }
+        return runningFlushes.size() < runningCount;
     }
 }

@@ -4,11 +4,11 @@ import io.blipdb.replication.Keys;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +25,7 @@ public final class ConflictWindow {
     public static final long NO_CONFLICT = 0;
 
     private static final int SEGMENT_COUNT = 32;
+    private static final int INITIAL_ACCESS_CAPACITY = 1024;
     private static final int WEIGHT_BYTES_PER_CHAIN = 64;
 
     private final long capacityBytes;
@@ -102,22 +103,29 @@ public final class ConflictWindow {
     }
 
     void addWriteset(long seqno, List<Access> accesses) {
-        List<Access> retained = new ArrayList<>(accesses.size());
+        List<Access> retained = new ArrayList<>(Math.min(accesses.size(), INITIAL_ACCESS_CAPACITY));
         long weightBytes = 0;
         for (Access access : accesses) {
             if (access.kind().entersWindow()) {
                 retained.add(access);
                 weightBytes += access.getWeightBytes();
             }
+            if (weightBytes > capacityBytes / 2) {
+                // Indexing it would purge the history of every other keyspace.
+                horizon = horizon.advanceTo(seqno, listKeyspaceIds(accesses));
+                return;
+            }
         }
-        if (weightBytes > capacityBytes / 2) {
-            // Indexing it would purge the history of every other keyspace.
-            Set<Integer> keyspaceIds = new HashSet<>();
-            retained.forEach(access -> keyspaceIds.add(Keys.getKeyspaceId(access.key())));
-            horizon = horizon.advanceTo(seqno, keyspaceIds);
-        } else if (!retained.isEmpty()) {
+        if (!retained.isEmpty()) {
             addEntry(seqno, retained, weightBytes);
         }
+    }
+
+    private static Set<Integer> listKeyspaceIds(List<Access> accesses) {
+        return accesses.stream()
+                .filter(access -> access.kind().entersWindow())
+                .map(access -> Keys.getKeyspaceId(access.key()))
+                .collect(Collectors.toSet());
     }
 
     void setCertifiedSeqno(long seqno) {

@@ -1,5 +1,6 @@
 package io.blipdb.replication.certification;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.replication.Keys;
@@ -25,6 +26,9 @@ public final class MutationBatch {
 
     private static final byte[] ABSENT = {};
 
+    /** Bounds the heap of the batch, and the parts that wait for the store. */
+    private static final int MAX_RETAINED_MUTATION_COUNT = 1 << 16;
+
     private final Store store;
     private final Supplier<StoreSnapshot> base;
     private final List<Mutation> mutations = new ArrayList<>();
@@ -39,6 +43,7 @@ public final class MutationBatch {
 
     private int indexedCount;
     private int startedCount;
+    private boolean isOverflowed;
 
     /** {@code base} returns a snapshot that holds all earlier batches. */
     public MutationBatch(Store store, Supplier<StoreSnapshot> base) {
@@ -51,9 +56,19 @@ public final class MutationBatch {
         store.write(startedCount == 0 ? mutations : takeUnwrittenMutations());
     }
 
+    /** Returns whether the batch has dropped written mutations, so that it must end before the next writeset. */
+    public boolean isOverflowed() {
+        return isOverflowed;
+    }
+
     void addMutation(Mutation mutation) {
         mutations.add(mutation);
-        if (mutations.size() - startedCount == PART_MUTATION_COUNT) {
+        if (mutations.size() == MAX_RETAINED_MUTATION_COUNT) {
+            finishWrite();
+            mutations.clear();
+            startedCount = 0;
+            isOverflowed = true;
+        } else if (mutations.size() - startedCount == PART_MUTATION_COUNT) {
             store.startWrite(takeUnwrittenMutations());
         }
     }
@@ -75,6 +90,7 @@ public final class MutationBatch {
     }
 
     byte @Nullable [] readCurrentValue(byte[] key) {
+        checkState(!isOverflowed, "An overflowed batch cannot be read");
         indexNewMutations();
         int lastIndex = lastIndexByKey.getOrDefault(ByteBuffer.wrap(key), -1);
         for (int index : rangeDeletionIndexes) {

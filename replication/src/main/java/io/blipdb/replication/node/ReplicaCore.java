@@ -18,6 +18,7 @@ import io.blipdb.replication.commit.PendingCommit;
 import io.blipdb.replication.commit.Validator;
 import io.blipdb.replication.lock.LockService;
 import io.blipdb.replication.metrics.Counters;
+import io.blipdb.replication.resource.ClusterResources;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.ReadBarrier;
@@ -97,9 +98,9 @@ public final class ReplicaCore {
                 new Committer(group, validator, workers, counters, ticker),
                 locks,
                 evaluator,
-                new MemoryBudget(
-                        options.transactionMemoryBytes(),
-                        () -> applier.getViewMemberIds().size()),
+                new MemoryBudget(options.transactionMemoryBytes()),
+                new ClusterResources(
+                        group, store::getDiskSpace, Runtime.getRuntime().maxMemory(), ticker),
                 counters,
                 uniqueIds,
                 guard::reportFailure);
@@ -150,6 +151,7 @@ public final class ReplicaCore {
             services.locks().onTick();
             services.committer().retryDeferredCommits();
             channels.onTick(appliedState.isPrimary());
+            services.resources().onTick(transfer.isReceiving());
             if (!appliedState.isPrimary()) {
                 services.committer().abandonBroadcastCommits();
             }
@@ -252,6 +254,8 @@ public final class ReplicaCore {
                 case STATE_TRANSFER, TRANSFER_CHUNKS ->
                     dispatchMessage(transferExecutor, transfer::handleMessage, senderId, payload);
                 case SESSIONS -> dispatchMessage(controlExecutor, messenger::handleMessage, senderId, payload);
+                case RESOURCES ->
+                    dispatchMessage(controlExecutor, services.resources()::handleReport, senderId, payload);
                 case ADMIN -> dispatchMessage(applyExecutor, verifier::handleMessage, senderId, payload);
             }
         }

@@ -16,6 +16,7 @@ import io.blipdb.replication.transaction.ReplicatedTransaction;
 import io.blipdb.replication.transaction.TransactionServices;
 import io.blipdb.replication.transfer.StateTransfer;
 import io.blipdb.replication.transfer.TransferProgress;
+import io.blipdb.storage.DiskSpace;
 import io.blipdb.storage.SizeEstimate;
 import io.blipdb.storage.Store;
 import java.util.List;
@@ -95,12 +96,28 @@ record ReplicaTransactionManager(
     }
 
     @Override
+    public long getTemporaryFileSpaceBytes() {
+        DiskSpace space = store.getDiskSpace();
+        return space.getHeadroomBytes() + space.getMarginBytes() / 2;
+    }
+
+    @Override
     public ReplicationStatus getStatus() {
         Counters counters = services.counters();
         TransferProgress progress = transfer.getProgress();
         Map<String, Long> values = counters.toMap();
         values.put("snapshot_received_bytes", progress.receivedBytes());
         values.put("snapshot_total_bytes", progress.totalBytes());
+        DiskSpace space = store.getDiskSpace();
+        values.put("disk_free_bytes", space.freeBytes());
+        values.put("disk_headroom_bytes", space.isFull() ? 0 : space.getHeadroomBytes());
+        values.put("disk_low", space.isLow() ? 1L : 0L);
+        values.put(
+                "cluster_disk_headroom_bytes",
+                services.resources().getLimits().disk().sizeBytes());
+        values.put(
+                "cluster_min_heap_bytes",
+                services.resources().getLimits().heap().sizeBytes());
         return new ReplicationStatus(
                 getState(),
                 services.appliedState().getAppliedSeqno(),

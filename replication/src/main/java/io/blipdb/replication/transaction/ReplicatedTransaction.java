@@ -20,6 +20,7 @@ import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.commit.CommitRequest;
 import io.blipdb.replication.lock.ContentionTracker;
+import io.blipdb.replication.resource.WriteLimits;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
@@ -56,6 +57,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     private boolean speculative;
     private boolean updateLocksAllowed;
     private boolean certifiesReads;
+    private boolean addsData;
     private boolean ended;
 
     public ReplicatedTransaction(TransactionServices services, IsolationLevel isolationLevel, Executor executor) {
@@ -303,7 +305,14 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public boolean addDelta(byte[] key, byte[] delta, long columnMask) {
+        requireDiskSpace(key);
         return getData().addDelta(key, delta, columnMask);
+    }
+
+    @Override
+    public void requireDiskSpace(byte[] key) {
+        services.resources().getLimits().checkDiskSpace(getData().getWrites().getEncodedBytes());
+        addsData = true;
     }
 
     @Override
@@ -361,7 +370,14 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public Encoded encodeWriteset() {
-        return getData().takeWriteset();
+        Encoded writeset = getData().takeWriteset();
+        WriteLimits limits = services.resources().getLimits();
+        limits.checkWritesetSize(
+                writeset.payload().length, writeset.accesses().getAccesses().size());
+        if (addsData) {
+            limits.checkDiskSpace(writeset.payload().length);
+        }
+        return writeset;
     }
 
     @Override

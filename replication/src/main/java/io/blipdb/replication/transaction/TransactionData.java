@@ -145,7 +145,7 @@ final class TransactionData {
             writes = new WriteBuffer();
         }
         writes.addWrite(access, value, delta);
-        services.memoryBudget().checkWritesetSize(writes.getEncodedBytes());
+        services.resources().getLimits().checkWritesetSize(writes.getEncodedBytes(), 0);
         reserveMemory();
     }
 

@@ -5,6 +5,7 @@ import io.blipdb.replication.commit.Committer;
 import io.blipdb.replication.commit.Validator;
 import io.blipdb.replication.lock.LockService;
 import io.blipdb.replication.metrics.Counters;
+import io.blipdb.replication.resource.ClusterResources;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.ReadBarrier;
 import java.util.function.Consumer;
@@ -23,6 +24,7 @@ public record TransactionServices(
         LockService locks,
         DeltaEvaluator deltaEvaluator,
         MemoryBudget memoryBudget,
+        ClusterResources resources,
         Counters counters,
 
         LongSupplier transactionIds,

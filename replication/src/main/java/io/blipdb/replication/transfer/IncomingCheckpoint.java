@@ -2,7 +2,7 @@ package io.blipdb.replication.transfer;
 
 import com.google.common.collect.Sets;
 import io.blipdb.storage.Directories;
-import io.blipdb.storage.KernelPageCache;
+import io.blipdb.storage.LinuxFiles;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.file.Files;
@@ -151,7 +151,7 @@ final class IncomingCheckpoint {
         context.store().getCheckpointFormat().verifyFile(partial);
         Directories.syncPath(partial);
         Directories.executeUnchecked(() -> {
-            KernelPageCache.evictFile(partial);
+            LinuxFiles.evictCachedPages(partial);
             return Files.move(partial, completeDirectory.resolve(partial.getFileName()));
         });
     }

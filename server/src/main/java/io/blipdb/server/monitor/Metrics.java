@@ -72,6 +72,18 @@ final class Metrics {
                 "throttled",
                 "1 while admission control slows commits.",
                 node -> node.group().throttled() ? 1 : 0);
+        addGauge(
+                "disk_headroom_bytes",
+                "Local disk space that new data may take.",
+                node -> node.getCounter("disk_headroom_bytes"));
+        addGauge(
+                "disk_low",
+                "1 from when that space is below a tenth of the volume until it is a quarter.",
+                node -> node.getCounter("disk_low"));
+        addGauge(
+                "cluster_disk_headroom_bytes",
+                "Space for new data in the cluster; at 0, writes that add data fail.",
+                node -> node.getCounter("cluster_disk_headroom_bytes"));
         addGauge("log_size_bytes", "Disk space of the log.", Observation::logSizeBytes);
         addLabeledGauge(
                 "member_lag_entries",

@@ -22,6 +22,10 @@ public record Observation(
         return replication.isReady() && !isDraining;
     }
 
+    long getCounter(String name) {
+        return replication.counters().getOrDefault(name, 0L);
+    }
+
     /** Returns an empty string while no sequencer is known. */
     String getSequencerName() {
         return group.members().stream()
@@ -53,8 +57,7 @@ public record Observation(
             case RECEIVING_SNAPSHOT ->
                 "receiving a full copy: %d of %d MiB"
                         .formatted(
-                                replication.counters().getOrDefault("snapshot_received_bytes", 0L) >> 20,
-                                replication.counters().getOrDefault("snapshot_total_bytes", 0L) >> 20);
+                                getCounter("snapshot_received_bytes") >> 20, getCounter("snapshot_total_bytes") >> 20);
             case CATCHING_UP -> group.waitingReason().isEmpty() ? "catching up" : group.waitingReason();
             case STOPPED -> "stopped";
             case NON_PRIMARY, SYNCED -> group.waitingReason();

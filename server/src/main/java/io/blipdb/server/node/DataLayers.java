@@ -13,6 +13,7 @@ import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.config.NodeResources;
 import io.blipdb.server.config.SecretFiles;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
+import io.blipdb.storage.BallastFile;
 import io.blipdb.storage.buffer.BufferedStore;
 import io.blipdb.storage.rocks.RocksSettings;
 import io.blipdb.storage.rocks.RocksStore;
@@ -32,11 +33,14 @@ final class DataLayers implements Closeable {
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final NodeConfig config;
     private final NodeResources resources;
+    private final BallastFile ballast;
     private final Path logDirectory;
     private final Path storeDirectory;
 
     DataLayers(NodeConfig config) throws IOException {
         this.config = config;
+        ballast = new BallastFile(config.dataDirectory());
+        ballast.deleteIfVolumeIsExhausted();
         closer.register(DataDirectoryLock.acquire(config.dataDirectory()));
         resources = NodeResources.detect(config);
         logDirectory = config.dataDirectory().resolve("log");
@@ -71,7 +75,8 @@ final class DataLayers implements Closeable {
     Replica startReplica(GroupRuntime runtime) {
         RocksStore diskStore = RocksStore.open(
                 storeDirectory,
-                new RocksSettings(resources.getStoreMemoryBytes(), resources.coreCount(), config.compression()));
+                new RocksSettings(resources.getStoreMemoryBytes(), resources.coreCount(), config.compression()),
+                ballast::adjustTo);
         var store = new BufferedStore(diskStore, resources.getStoreHeapBytes());
         ReplicaOptions options = new ReplicaOptions(
                 config.dataDirectory().resolve("transfer"),

@@ -118,6 +118,7 @@ final class Failures {
             case LOCK_WAIT_TIMEOUT -> new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
             case LOCK_NOT_AVAILABLE -> new SqlException(ErrorCode.LOCK_NOWAIT);
             case NOT_PRIMARY -> createNotPrimaryError();
+            case DISK_FULL -> SqlException.withMessage(ErrorCode.RECORD_FILE_FULL, message);
             case TOO_LARGE -> SqlException.withMessage(ErrorCode.TRANS_CACHE_FULL, message);
             case OUTCOME_UNKNOWN -> throw new IllegalArgumentException("An unknown commit outcome has no error code");
         };

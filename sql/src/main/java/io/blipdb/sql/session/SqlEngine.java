@@ -67,7 +67,7 @@ public final class SqlEngine implements AutoCloseable {
         namedLocks =
                 new NamedLockService(transactionManager, Keys.getKeyspaceStart(CatalogKeys.NAMED_LOCK_KEYSPACE_ID));
         tableLocks = new NamedLockService(transactionManager, CatalogKeys.encodeTableLockPrefix());
-        spillDirectory = new SpillDirectory(options.spillDirectory());
+        spillDirectory = new SpillDirectory(options.spillDirectory(), transactionManager::getTemporaryFileSpaceBytes);
         workers = new WorkerPool(options.workerThreadCount());
         globalVariables.setValue(SystemVariable.HOSTNAME, options.nodeName());
         globalVariables.setValue(SystemVariable.WSREP_NODE_NAME, options.nodeName());

@@ -98,7 +98,7 @@ class MemoryAccountTest {
             if (!method.getName().equals("createSpillFile")) {
                 return first;
             }
-            spillFiles.add(new SpillDirectory(spillPath).createFile());
+            spillFiles.add(new SpillDirectory(spillPath, () -> Long.MAX_VALUE).createFile());
             return spillFiles.getLast();
         });
         Object[] frame = new Object[2];

@@ -2,7 +2,9 @@ package io.blipdb.storage.buffer;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.Longs;
 import io.blipdb.storage.CheckpointFormat;
+import io.blipdb.storage.DiskSpace;
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.RecoveryPoint;
 import io.blipdb.storage.SizeEstimate;
@@ -30,6 +32,9 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class BufferedStore implements Store {
     private static final long MAX_BUFFER_BYTES = 160 << 20;
+
+    /** Three buffers and their log entries must fit in the margin, with room to spare for deletions. */
+    private static final int BUFFERS_PER_DISK_MARGIN = 10;
 
     /** Every read checks each range tombstone. */
     private static final int MAX_RANGE_TOMBSTONE_COUNT = 64;
@@ -59,7 +64,10 @@ public final class BufferedStore implements Store {
     public BufferedStore(Store backingStore, long heapBytes) {
         checkArgument(heapBytes > 0, "heapBytes must be positive, but is %s", heapBytes);
         this.backingStore = backingStore;
-        this.bufferCapacityBytes = Math.min(heapBytes / 6, MAX_BUFFER_BYTES);
+        this.bufferCapacityBytes = Longs.min(
+                heapBytes / 6,
+                backingStore.getDiskSpace().getMarginBytes() / BUFFERS_PER_DISK_MARGIN,
+                MAX_BUFFER_BYTES);
         this.cacheCapacityBytes = heapBytes / 4;
         this.flushThresholdBytes = chooseFlushThresholdBytes();
         this.buffer = new WriteBuffer(bufferCapacityBytes);
@@ -93,7 +101,12 @@ public final class BufferedStore implements Store {
                 || buffer.getRangeTombstones().size() >= MAX_RANGE_TOMBSTONE_COUNT;
     }
 
-    /** Waits only while two earlier buffers are still being drained. */
+    @Override
+    public DiskSpace getDiskSpace() {
+        return backingStore.getDiskSpace();
+    }
+
+    /** Waits only while two earlier buffers are still being drained, or one if the sealed buffer is oversized. */
     @Override
     public void flush(RecoveryPoint recoveryPoint) {
         latestPacer.disablePacing();
@@ -106,6 +119,7 @@ public final class BufferedStore implements Store {
         if (sealed.getSizeBytes() > 2 * bufferCapacityBytes) {
             // A large transaction has taken more than the buffer's share of the heap.
             pacer.disablePacing();
+            awaitDrain(latestDrain);
         }
         buffer = new WriteBuffer(bufferCapacityBytes);
         registry.addBuffer(buffer);

@@ -22,8 +22,8 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
 
     static final int LEVEL0_SLOWDOWN_FILE_COUNT = 40;
 
-    /** {@link WriteRateLimit} keeps level 0 far below this. */
-    private static final int LEVEL0_STOP_FILE_COUNT = 96;
+    /** Never reached: {@link WriteRateLimit} slows writes, and deletions must go on while compaction lacks space. */
+    private static final int LEVEL0_STOP_FILE_COUNT = 1 << 20;
 
     /** The fsync of the group log waits behind each background read or write, and the rate limit acts between them. */
     static final int BACKGROUND_IO_BYTES = 256 << 10;
@@ -47,6 +47,19 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
         return Math.min(memoryBytes / 8, 128 * MIB);
     }
 
+    /** A compaction of level 0 needs about twice this in free space, so a small volume gets a small base level. */
+    long getBaseLevelBytes(long volumeBytes) {
+        return Math.min(16 * getWriteBufferBytes(), volumeBytes / 24);
+    }
+
+    static long getTableFileBytes(long volumeBytes) {
+        return Math.clamp(volumeBytes / 512, MIB, 64 * MIB);
+    }
+
+    int getBackgroundJobCount() {
+        return Math.clamp(coreCount / 2, 3, 8);
+    }
+
     long getBlockCacheBytes() {
         return memoryBytes - WRITE_BUFFER_COUNT * getWriteBufferBytes();
     }
@@ -59,7 +72,7 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
         return createTableOptions(new BlockBasedTableConfig().setNoBlockCache(true));
     }
 
-    Options createOptions() {
+    Options createOptions(long volumeBytes) {
         // The options keep their own native references to the cache and the filter.
         try (var blockCache = new HyperClockCache(getBlockCacheBytes(), 0, -1, false);
                 var lastLevelCompression = new CompressionOptions()
@@ -82,14 +95,15 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
                     // A single writer continues from its last position, so sorted keys need no search.
                     .setAllowConcurrentMemtableWrite(false)
                     .setAvoidUnnecessaryBlockingIO(true)
-                    .setMaxBackgroundJobs(Math.clamp(coreCount / 2, 3, 8))
+                    .setMaxBackgroundJobs(getBackgroundJobCount())
                     .setMaxSubcompactions(Math.clamp(coreCount / 4, 1, 4))
-                    .setMaxBytesForLevelBase(16 * getWriteBufferBytes())
+                    .setMaxBytesForLevelBase(getBaseLevelBytes(volumeBytes))
+                    .setTargetFileSizeBase(getTableFileBytes(volumeBytes))
                     .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILE_COUNT)
                     .setLevel0SlowdownWritesTrigger(LEVEL0_STOP_FILE_COUNT)
                     .setLevel0StopWritesTrigger(LEVEL0_STOP_FILE_COUNT)
                     // Larger merges within level 0 would let it, and the space to compact it, grow without a bound.
-                    .setMaxCompactionBytes(256 * MIB)
+                    .setMaxCompactionBytes(4 * getTableFileBytes(volumeBytes))
                     .setBytesPerSync(BACKGROUND_IO_BYTES)
                     .setCompactionReadaheadSize(BACKGROUND_IO_BYTES)
                     .setWritableFileMaxBufferSize(BACKGROUND_IO_BYTES)

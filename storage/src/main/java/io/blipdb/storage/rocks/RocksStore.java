@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.storage.CheckpointFormat;
 import io.blipdb.storage.Directories;
+import io.blipdb.storage.DiskSpace;
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.RecoveryPoint;
 import io.blipdb.storage.SizeEstimate;
@@ -17,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.rocksdb.Options;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -35,16 +37,19 @@ public final class RocksStore implements Store {
     private final BackgroundRateLimit rateLimit = new BackgroundRateLimit();
     private final Options options;
     private final WriteOptions writeOptions;
+    private final SpaceGovernor spaceGovernor;
     private volatile Database database;
     private long unflushedBytes;
     private boolean closed;
 
-    private RocksStore(Path path, RocksSettings settings) {
+    private RocksStore(Path path, RocksSettings settings, Consumer<DiskSpace> spaceListener) {
         this.directory = new StoreDirectory(path);
         this.settings = settings;
-        this.options = rateLimit.applyTo(settings.createOptions());
+        this.options = rateLimit.applyTo(settings.createOptions(path.toFile().getTotalSpace()));
         this.database = openDatabase(directory, options);
         this.writeOptions = new WriteOptions().setDisableWAL(true);
+        this.spaceGovernor =
+                new SpaceGovernor(path, settings, () -> database, spaceListener.andThen(this::expediteCompaction));
     }
 
     /**
@@ -52,8 +57,15 @@ public final class RocksStore implements Store {
      * and the store starts empty, to be rebuilt from the log or from a peer.
      */
     public static RocksStore open(Path directory, RocksSettings settings) {
+        return open(directory, settings, _ -> {});
+    }
+
+    /** {@code spaceListener} receives each measurement of the volume, on a background thread. */
+    public static RocksStore open(Path directory, RocksSettings settings, Consumer<DiskSpace> spaceListener) {
         RocksLibrary.loadLibrary();
-        return new RocksStore(directory, settings);
+        var store = new RocksStore(directory, settings, spaceListener);
+        store.spaceGovernor.start();
+        return store;
     }
 
     /**
@@ -93,6 +105,12 @@ public final class RocksStore implements Store {
         return Database.open(directory.addGeneration(staging), options);
     }
 
+    private void expediteCompaction(DiskSpace space) {
+        if (space.isFull() || spaceGovernor.isBacklogTooLarge()) {
+            rateLimit.removeLimit();
+        }
+    }
+
     @Override
     public RecoveryPoint readRecoveryPoint() {
         return database.execute(RecoveryRecord::read);
@@ -103,6 +121,7 @@ public final class RocksStore implements Store {
         if (unflushedBytes == 0) {
             writeBatches(List.of(RecoveryRecord.createInvalidation()));
         }
+        spaceGovernor.getReclaimer().countMutations(mutations);
         writeBatches(mutations);
     }
 
@@ -130,24 +149,37 @@ public final class RocksStore implements Store {
 
     @Override
     public long getMaxWriteBytesPerSecond() {
-        return rateLimit.getMaxWriteBytesPerSecond(database);
+        long bytesPerSecond = rateLimit.getMaxWriteBytesPerSecond(database);
+        return spaceGovernor.isBacklogTooLarge()
+                ? Math.min(bytesPerSecond, WriteRateLimit.LOW_SPACE_BYTES_PER_SECOND)
+                : bytesPerSecond;
+    }
+
+    @Override
+    public DiskSpace getDiskSpace() {
+        return spaceGovernor.getSpace();
     }
 
     @Override
     public void flush(RecoveryPoint recoveryPoint) {
-        write(RecoveryRecord.encode(recoveryPoint));
+        writeBatches(RecoveryRecord.encode(recoveryPoint));
         database.execute(rocks -> {
             rateLimit.recordFlush(rocks, unflushedBytes);
             return true;
         });
         database.startFlush(recoveryPoint.seqno());
+        spaceGovernor.getReclaimer().recordFlush();
         unflushedBytes = 0;
     }
 
-    /** Bypasses the memtable. */
+    /** Usually bypasses the memtable. */
     @Override
     public void flushSortedBatches(
             Iterator<List<Mutation>> batches, RecoveryPoint recoveryPoint, BooleanSupplier pacer) {
+        if (!database.execute(spaceGovernor.getReclaimer()::tryBeginIngestion)) {
+            Store.super.flushSortedBatches(batches, recoveryPoint, pacer);
+            return;
+        }
         Path staging = directory.prepareStagingDirectory();
         Directories.createDirectories(staging);
         Path file = staging.resolve("flush.sst");
@@ -156,7 +188,9 @@ public final class RocksStore implements Store {
                     var writer = new TableFileWriter(file, flushOptions)) {
                 writer.openFile();
                 while (batches.hasNext()) {
-                    writer.addMutations(batches.next());
+                    List<Mutation> batch = batches.next();
+                    spaceGovernor.getReclaimer().countMutations(batch);
+                    writer.addMutations(batch);
                 }
                 writer.addMutations(RecoveryRecord.encode(recoveryPoint));
                 writer.finishFile(pacer);
@@ -165,6 +199,7 @@ public final class RocksStore implements Store {
             }
         });
         database.ingestFile(file, recoveryPoint.seqno());
+        spaceGovernor.getReclaimer().recordFlush();
         Directories.deleteRecursively(staging);
     }
 
@@ -205,6 +240,7 @@ public final class RocksStore implements Store {
     public synchronized void close() {
         if (!closed) {
             closed = true;
+            spaceGovernor.close();
             rateLimit.close();
             writeOptions.close();
             database.release();

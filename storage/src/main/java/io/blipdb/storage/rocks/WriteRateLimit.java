@@ -5,6 +5,9 @@ package io.blipdb.storage.rocks;
  * for a whole compaction, which is long enough to take a node out of the primary component.
  */
 final class WriteRateLimit {
+    /** Applies while the backlog threatens the free disk space. */
+    static final long LOW_SPACE_BYTES_PER_SECOND = 8 << 20;
+
     private static final double START_BYTES_PER_SECOND = 64e6;
     private static final double FILES_PER_HALVING = 2;
     private static final long MIN_BYTES_PER_SECOND = 1 << 20;

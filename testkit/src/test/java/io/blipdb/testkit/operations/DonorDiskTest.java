@@ -62,7 +62,7 @@ class DonorDiskTest {
                 waitForLogMessage(joiner, "from " + donor.getName() + " failed: its disk is nearly full");
                 assertThat(donor.getConfig().dataDirectory().resolve("transfer/outgoing"))
                         .isEmptyDirectory();
-                executeSql(donor, "INSERT INTO shop.posters VALUES ('')");
+                executeSql(donor, "DELETE FROM shop.posters LIMIT 1");
             }
 
             donors.forEach(donor -> Directories.deleteRecursively(getFillerFile(donor)));
@@ -71,7 +71,7 @@ class DonorDiskTest {
             Files.writeString(configFile, Files.readString(configFile).replace("snapshot_rate", "#snapshot_rate"));
             cluster.start();
             assertThat(executeSql(joiner, "SELECT LENGTH(image) FROM shop.posters"))
-                    .hasSize(POSTER_COUNT + donors.size());
+                    .hasSize(POSTER_COUNT - donors.size());
         }
     }
 

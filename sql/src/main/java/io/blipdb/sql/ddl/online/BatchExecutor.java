@@ -42,6 +42,10 @@ final class BatchExecutor {
         rowLimit = Math.min(maxRowCount, conflictRowLimit);
         TargetWriter writer = plan.getWriter();
         boolean backfills = progress.phase() == Progress.Phase.BACKFILL;
+        if (backfills) {
+            transaction.requireDiskSpace(
+                    Keys.getKeyspaceStart(plan.getTarget().getPrimaryIndex().keyspaceId()));
+        }
         if (backfills && remainingRowCertifyingBatchCount == 0) {
             return visitRows(transaction, plan, progress, (key, value) -> writer.backfillRow(transaction, key, value));
         }

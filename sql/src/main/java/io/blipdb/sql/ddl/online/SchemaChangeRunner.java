@@ -65,6 +65,9 @@ final class SchemaChangeRunner {
         } catch (TransactionException failure) {
             switch (failure.getReason()) {
                 case NOT_PRIMARY, OUTCOME_UNKNOWN -> throw failure;
+                case DISK_FULL ->
+                    cancelChange(
+                            SqlException.withMessage(ErrorCode.RECORD_FILE_FULL, requireNonNull(failure.getMessage())));
                 case TOO_LARGE ->
                     cancelChange(
                             SqlException.withMessage(ErrorCode.TRANS_CACHE_FULL, requireNonNull(failure.getMessage())));

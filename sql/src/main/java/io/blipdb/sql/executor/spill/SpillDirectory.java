@@ -8,13 +8,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /** The directory in which a node's statements keep the rows that do not fit in memory. Thread-safe. */
 public final class SpillDirectory {
     private final Path path;
+    private final LongSupplier spareBytes;
     private final AtomicLong usedBytes = new AtomicLong();
 
-    public SpillDirectory(Path path) {
+    /** {@code spareBytes} returns the free disk space that the store and the log do not need. */
+    public SpillDirectory(Path path, LongSupplier spareBytes) {
+        this.spareBytes = spareBytes;
         this.path = path;
     }
 
@@ -33,9 +37,9 @@ public final class SpillDirectory {
         }
     }
 
-    /** Counts {@code sizeBytes} even if it fails. Half of the free space is left for the log and the store. */
+    /** Counts {@code sizeBytes} even if it fails. Half of the spare space is left for new data. */
     void reserveSpace(long sizeBytes) {
-        if (usedBytes.addAndGet(sizeBytes) > path.toFile().getUsableSpace()) {
+        if (usedBytes.addAndGet(sizeBytes) > Math.min(path.toFile().getUsableSpace(), spareBytes.getAsLong())) {
             throw SqlException.withMessage(
                     ErrorCode.RECORD_FILE_FULL, "Sorts, groups and joins have used half of the free disk space");
         }

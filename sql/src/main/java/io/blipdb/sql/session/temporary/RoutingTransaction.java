@@ -186,6 +186,13 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public void requireDiskSpace(byte[] key) {
+        if (!isTemporary(key)) {
+            replicated.requireDiskSpace(key);
+        }
+    }
+
+    @Override
     public boolean hasWrites() {
         return replicated.hasWrites();
     }

@@ -16,8 +16,13 @@ public final class LoopVolume implements Closeable {
 
     /** Creates a sparse image at {@code imageFile} and mounts it. */
     public LoopVolume(Path imageFile, Path mountPoint) throws IOException {
+        this(imageFile, mountPoint, 64L << 30);
+    }
+
+    public LoopVolume(Path imageFile, Path mountPoint, long sizeBytes) throws IOException {
         this.mountPoint = Files.createDirectories(mountPoint);
-        SystemCommands.runCommand("mkfs.ext4", "-q", "-T", "largefile", "-E", "lazy_itable_init=0", imageFile, "64G");
+        SystemCommands.runCommand(
+                "mkfs.ext4", "-q", "-T", "largefile", "-E", "lazy_itable_init=0", imageFile, (sizeBytes >> 10) + "K");
         this.imageFile = imageFile;
         device = mountImage(imageFile, mountPoint);
     }

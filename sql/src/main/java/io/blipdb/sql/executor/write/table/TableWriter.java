@@ -107,6 +107,7 @@ public final class TableWriter {
     public @Nullable KeyConflict insertRow(@Nullable Object[] row, WriteContext context) {
         Transaction transaction = context.getTransaction();
         byte[] key = layout.encodePrimaryKey(row);
+        transaction.requireDiskSpace(key);
         if (!transaction.insert(key, layout.encodeRow(row))) {
             return reportConflict(layout.getPrimaryLayout(), key, row, context);
         }
@@ -123,6 +124,7 @@ public final class TableWriter {
 
     /** Replaces {@code oldRow} with a {@code newRow} that {@link RowRules#completeRow} has accepted. */
     public void updateRow(StoredRow oldRow, @Nullable Object[] newRow, WriteContext context) {
+        context.getTransaction().requireDiskSpace(oldRow.key());
         updateRow(oldRow, newRow, context, CascadePath.EMPTY);
     }
 

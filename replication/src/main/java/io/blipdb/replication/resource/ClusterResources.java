@@ -1,0 +1,166 @@
+package io.blipdb.replication.resource;
+
+import com.google.common.base.Ticker;
+import io.blipdb.group.Channel;
+import io.blipdb.group.Group;
+import io.blipdb.group.GroupStatus;
+import io.blipdb.group.GroupStatus.MemberStatus;
+import io.blipdb.group.VersionRange;
+import io.blipdb.replication.resource.WriteLimits.Limit;
+import io.blipdb.storage.DiskSpace;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Exchanges {@link ResourceReport}s with the other members, and derives this node's {@link WriteLimits}. The limits
+ * never affect a verdict, so members need not agree on them. One thread calls all methods but {@link #getLimits()}.
+ */
+public final class ClusterResources {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClusterResources.class);
+
+    private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** Assumed for a member that has been down since all the others started. */
+    private static final long UNKNOWN_HEAP_BYTES = 256L << 20;
+
+    private static final Limit NO_LIMIT = new Limit("this node", DiskSpace.UNLIMITED.freeBytes());
+
+    private record MemberDisk(Limit limit, int weight, boolean isVolumeUsedByStore) {}
+
+    private final Group group;
+    private final Supplier<DiskSpace> localSpace;
+    private final long localHeapBytes;
+    private final Ticker ticker;
+    private final Map<Integer, ResourceReport> reports = new HashMap<>();
+    private final Map<Integer, Long> heapBytesByMember = new TreeMap<>();
+    private DiskSpace reportedSpace = DiskSpace.UNLIMITED;
+    private long lastReportNanos;
+    private volatile WriteLimits limits;
+
+    public ClusterResources(Group group, Supplier<DiskSpace> localSpace, long localHeapBytes, Ticker ticker) {
+        this.group = group;
+        this.localSpace = localSpace;
+        this.localHeapBytes = localHeapBytes;
+        this.ticker = ticker;
+        lastReportNanos = ticker.read() - REPORT_INTERVAL_NANOS;
+        heapBytesByMember.put(group.getLocalMemberId(), localHeapBytes);
+        limits = new WriteLimits(NO_LIMIT, new Limit("this node", localHeapBytes), 1);
+    }
+
+    public WriteLimits getLimits() {
+        return limits;
+    }
+
+    /** A node that receives a full copy holds two stores for a while, which is no reason to stop the cluster. */
+    public void onTick(boolean isReceivingCopy) {
+        DiskSpace space = localSpace.get();
+        if (ticker.read() - lastReportNanos < REPORT_INTERVAL_NANOS && space.state() == reportedSpace.state()) {
+            return;
+        }
+        logStateChange(space);
+        lastReportNanos = ticker.read();
+        reportedSpace = space;
+        var report = new ResourceReport(
+                space.isFull() ? 0 : space.getHeadroomBytes(),
+                !isReceivingCopy && space.storeBytes() >= space.volumeBytes() / 3,
+                heapBytesByMember);
+        reports.put(group.getLocalMemberId(), report);
+        byte[] payload = report.encode();
+        for (MemberStatus status : group.getStatus().members()) {
+            if (status.member().id() != group.getLocalMemberId()
+                    && status.reachable()
+                    && status.supportedVersions().newest() >= VersionRange.VERSION_3) {
+                group.send(status.member().id(), Channel.RESOURCES, payload);
+            }
+        }
+        updateLimits();
+    }
+
+    public void handleReport(int senderId, byte[] payload) {
+        ResourceReport report = ResourceReport.decode(payload);
+        reports.put(senderId, report);
+        // A member's own word replaces what is known. Another's only fills in for a member that is down.
+        report.heapBytesByMember()
+                .forEach((memberId, heapBytes) -> heapBytesByMember.merge(
+                        memberId, heapBytes, (known, reported) -> memberId == senderId ? reported : known));
+        updateLimits();
+    }
+
+    private void updateLimits() {
+        GroupStatus status = group.getStatus();
+        Limit smallestHeap = status.members().stream()
+                .map(this::getHeapLimit)
+                .min(Comparator.comparingLong(Limit::sizeBytes))
+                .orElse(limits.heap());
+        limits = new WriteLimits(
+                findDiskLimit(status), smallestHeap, status.members().size());
+    }
+
+    private Limit getHeapLimit(MemberStatus status) {
+        String name = status.member().name();
+        Long heapBytes = heapBytesByMember.get(status.member().id());
+        if (heapBytes != null) {
+            return new Limit(name, heapBytes);
+        }
+        VersionRange versions = status.supportedVersions();
+        // A release that sends no reports requires equal heaps.
+        return versions.equals(VersionRange.UNKNOWN) || versions.newest() >= VersionRange.VERSION_3
+                ? new Limit(name + ", which is assumed until it is heard", Math.min(UNKNOWN_HEAP_BYTES, localHeapBytes))
+                : new Limit(name, localHeapBytes);
+    }
+
+    /**
+     * Returns the least headroom of the running members. It passes over a volume that other files have filled, as over
+     * any failed disk, as long as the remaining members are a quorum.
+     */
+    private Limit findDiskLimit(GroupStatus status) {
+        List<MemberDisk> disks = new ArrayList<>();
+        int totalWeight = 0;
+        int remainingWeight = 0;
+        for (MemberStatus member : status.members()) {
+            int memberId = member.member().id();
+            int weight = member.member().weight();
+            totalWeight += weight;
+            if (member.reachable() || status.view().memberIds().contains(memberId)) {
+                remainingWeight += weight;
+                ResourceReport report = reports.get(memberId);
+                if (report != null) {
+                    var limit = new Limit(member.member().name(), report.headroomBytes());
+                    disks.add(new MemberDisk(limit, weight, report.isVolumeUsedByStore()));
+                }
+            }
+        }
+        disks.sort(Comparator.comparingLong(disk -> disk.limit().sizeBytes()));
+        for (MemberDisk disk : disks) {
+            remainingWeight -= disk.weight();
+            if (disk.isVolumeUsedByStore() || 2 * remainingWeight <= totalWeight) {
+                return disk.limit();
+            }
+        }
+        return NO_LIMIT;
+    }
+
+    private void logStateChange(DiskSpace space) {
+        long freeMebibytes = space.freeBytes() >> 20;
+        if (space.isFull() && !reportedSpace.isFull()) {
+            LOGGER.error(
+                    "The disk is full: its free {} MiB are reserved for compaction and deletions. Delete data or add space",
+                    freeMebibytes);
+        } else if (!space.isFull() && reportedSpace.isFull()) {
+            LOGGER.info("The disk has room for new data again, with {} MiB free", freeMebibytes);
+        } else if (space.isLow() && !reportedSpace.isLow()) {
+            LOGGER.warn(
+                    "Disk space is low: {} MiB are free, and writes that add data fail with error 1114 after {} MiB more",
+                    freeMebibytes,
+                    space.getHeadroomBytes() >> 20);
+        }
+    }
+}

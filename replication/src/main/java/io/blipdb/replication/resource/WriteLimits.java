@@ -1,0 +1,45 @@
+package io.blipdb.replication.resource;
+
+import io.blipdb.replication.TransactionException;
+
+/**
+ * What a transaction may write so that every member can store and apply it.
+ *
+ * @param disk the member whose free disk space binds, and the space that new data may take there
+ * @param heap the member with the smallest heap, and that heap
+ */
+public record WriteLimits(Limit disk, Limit heap, int memberCount) {
+    /** A writeset is on the disk in the log and in the store. */
+    private static final int DISK_COPY_COUNT = 2;
+
+    /** What the store's write buffer needs for a key, beyond the bytes that the key has in a writeset. */
+    private static final int HEAP_BYTES_PER_ACCESS = 64;
+
+    /** {@code memberDescription} completes the phrase "the disk of" or "the heap of" in an error message. */
+    public record Limit(String memberDescription, long sizeBytes) {}
+
+    /** Fails a transaction that adds data, and has written {@code encodedBytes} so far, unless the disks have room. */
+    public void checkDiskSpace(long encodedBytes) {
+        if (DISK_COPY_COUNT * encodedBytes >= disk.sizeBytes()) {
+            throw new TransactionException(
+                    TransactionException.Reason.DISK_FULL,
+                    "The table is full: the disk of %s has %d MiB left for new data. Delete data or add disk space"
+                            .formatted(disk.memberDescription(), disk.sizeBytes() >> 20));
+        }
+    }
+
+    /**
+     * Fails a transaction that the member with the smallest heap could not apply. A member may hold a message from
+     * every origin at once, and one of those twice. That must leave about half of the heap for everything else.
+     */
+    public void checkWritesetSize(long encodedBytes, long accessCount) {
+        int copyCount = memberCount + 3;
+        long maxBytes = heap.sizeBytes() / 3 * 2 / copyCount;
+        if (encodedBytes + accessCount * HEAP_BYTES_PER_ACCESS / copyCount > maxBytes) {
+            throw new TransactionException(
+                    TransactionException.Reason.TOO_LARGE,
+                    "The transaction writes more than %d MiB, the limit with a cluster size of %d and the %d MiB heap of %s"
+                            .formatted(maxBytes >> 20, memberCount, heap.sizeBytes() >> 20, heap.memberDescription()));
+        }
+    }
+}

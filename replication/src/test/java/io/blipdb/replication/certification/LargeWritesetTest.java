@@ -1,0 +1,42 @@
+package io.blipdb.replication.certification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.testing.Rows;
+import io.blipdb.replication.testing.TestCluster;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LargeWritesetTest {
+    /** Enough for a payload that stays encoded, and for a batch that drops its written mutations. */
+    private static final int ROW_COUNT = 70_000;
+
+    @Test
+    void deltaBehindALargeWritesetInOneBatchSeesItsRows(@TempDir Path directory) {
+        var cluster = new TestCluster(directory, 1);
+        var large = new WritesetEncoder(1, 0);
+        for (int id = 0; id < ROW_COUNT; id++) {
+            large.addWrite(
+                    Access.ofKey(AccessKind.WRITE, Rows.createKey(id), ColumnMask.ALL), Rows.createRow(id, 0, 0));
+        }
+        // Its base precedes the large writeset, so every node evaluates it on the current row.
+        var delta = new WritesetEncoder(2, 0);
+        delta.addDelta(
+                new GuardedDelta(Rows.createKey(7), List.of(Rows.createRow(100)), 0, Rows.createRow(-1)),
+                Rows.FIRST_COLUMN);
+        byte[] deltaPayload = delta.toByteArray();
+        WritesetEncoder.setLastSeenSeqno(deltaPayload, 1);
+
+        cluster.getNode(2).getGroup().setConnected(false);
+        cluster.getNode(0).getGroup().broadcast(large.toByteArray(), null);
+        cluster.getNode(0).getGroup().broadcast(deltaPayload, null);
+        cluster.getScheduler().runUntilIdle();
+        cluster.getNode(2).getGroup().setConnected(true);
+
+        assertThat(cluster.readValue(2, 7)).isEqualTo(107);
+        assertThat(cluster.readValue(2, ROW_COUNT - 1)).isEqualTo(ROW_COUNT - 1);
+    }
+}

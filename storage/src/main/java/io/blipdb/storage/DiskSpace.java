@@ -1,0 +1,52 @@
+package io.blipdb.storage;
+
+/**
+ * One measurement of the volume that holds a store.
+ *
+ * @param freeBytes includes the unfinished output of compactions, which replaces their input
+ * @param compactionBytes the temporary space that the pending compactions can need
+ */
+public record DiskSpace(long volumeBytes, long storeBytes, long freeBytes, long compactionBytes, State state) {
+    public enum State {
+        AMPLE,
+        /** The operator is warned, and deleted data is freed at once. */
+        LOW,
+        /** Writes that add data must be refused. */
+        FULL
+    }
+
+    /** The space of a store that has no volume. */
+    public static final DiskSpace UNLIMITED = new DiskSpace(1L << 60, 0, 1L << 60, 0, State.AMPLE);
+
+    private static final long MIN_MARGIN_BYTES = 32L << 20;
+    private static final long MAX_MARGIN_BYTES = 2L << 30;
+
+    /** Returns the space for what is accepted but not yet in the store: write buffers, their log, and deletions. */
+    public long getMarginBytes() {
+        return Math.clamp(volumeBytes / 16, MIN_MARGIN_BYTES, MAX_MARGIN_BYTES);
+    }
+
+    /** Returns the space that new data may take. It is negative once the reserve is in use. */
+    public long getHeadroomBytes() {
+        return freeBytes - compactionBytes - getMarginBytes();
+    }
+
+    public boolean isLow() {
+        return state != State.AMPLE;
+    }
+
+    public boolean isFull() {
+        return state == State.FULL;
+    }
+
+    /** Returns this measurement with the state that follows its own. Headroom varies with the compaction backlog. */
+    public DiskSpace withNextState() {
+        State nextState = State.AMPLE;
+        if (getHeadroomBytes() < (isFull() ? getMarginBytes() / 4 : 0)) {
+            nextState = State.FULL;
+        } else if (getHeadroomBytes() < volumeBytes / (isLow() ? 4 : 10)) {
+            nextState = State.LOW;
+        }
+        return new DiskSpace(volumeBytes, storeBytes, freeBytes, compactionBytes, nextState);
+    }
+}

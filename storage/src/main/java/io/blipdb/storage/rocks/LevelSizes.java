@@ -1,0 +1,43 @@
+package io.blipdb.storage.rocks;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import io.blipdb.storage.Directories;
+import java.nio.file.Path;
+import java.util.List;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * The sizes of a database's table files.
+ *
+ * @param baseLevelBytes the level that a compaction of level 0 rewrites as a whole
+ * @param outputBytes the files that running compactions have written
+ */
+record LevelSizes(long liveBytes, long level0Bytes, long baseLevelBytes, long outputBytes) {
+    private static final int HEADER_LINE_COUNT = 2;
+    private static final Splitter FIELDS = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
+
+    static LevelSizes measure(RocksDB rocks) throws RocksDBException {
+        // Each line has a level, its file count and its size in MiB.
+        List<List<String>> levels = rocks.getProperty("rocksdb.levelstats")
+                .lines()
+                .skip(HEADER_LINE_COUNT)
+                .map(FIELDS::splitToList)
+                .toList();
+        long directoryBytes = Directories.listEntries(Path.of(rocks.getName())).stream()
+                .filter(RocksCheckpointFormat::isTableFile)
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+        int baseLevel = (int) rocks.getLongProperty("rocksdb.base-level");
+        return new LevelSizes(
+                rocks.getLongProperty("rocksdb.live-sst-files-size"),
+                parseSizeBytes(levels.getFirst()),
+                baseLevel > 0 ? parseSizeBytes(levels.get(baseLevel)) : 0,
+                Math.max(0, directoryBytes - rocks.getLongProperty("rocksdb.total-sst-files-size")));
+    }
+
+    private static long parseSizeBytes(List<String> level) {
+        return Long.parseLong(level.get(2)) << 20;
+    }
+}

@@ -1,0 +1,168 @@
+package io.blipdb.storage.rocks;
+
+import io.blipdb.storage.DiskSpace;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.MutableDBOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Measures a store's volume on its own thread, and keeps compaction within the free space. See {@code journal/disk-space.md}.
+ */
+final class SpaceGovernor implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SpaceGovernor.class);
+
+    /** The next measurement is due before writes at this rate could exhaust the space. */
+    private static final long MAX_FILL_BYTES_PER_MILLI = 4 << 20;
+
+    private static final long MIN_USABLE_BYTES = 16 << 20;
+    private static final long MIN_INTERVAL_MILLIS = 10;
+    private static final long MAX_INTERVAL_MILLIS = 1000;
+
+    /** Two compactions below level 0, each of one file and the eleven that it overlaps. */
+    private static final int LOWER_COMPACTION_FILE_COUNT = 24;
+
+    private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().daemon().name("store-space").factory());
+    private final SpaceReclaimer reclaimer = new SpaceReclaimer();
+    private final File directory;
+    private final RocksSettings settings;
+    private final Supplier<Database> databases;
+    private final Consumer<DiskSpace> listener;
+    private volatile DiskSpace space = DiskSpace.UNLIMITED;
+    private volatile boolean isBacklogTooLarge;
+
+    /** The generation whose compactions are aborted. */
+    private @Nullable Database suspendedDatabase;
+
+    /** The generation that runs one compaction at a time. */
+    private @Nullable Database serializedDatabase;
+
+    /** Since the last suspension. On a volume with less than the margin, compaction may use half of this. */
+    private long peakUsableBytes;
+
+    private DiskSpace spaceAtSuspension = DiskSpace.UNLIMITED;
+
+    SpaceGovernor(Path directory, RocksSettings settings, Supplier<Database> databases, Consumer<DiskSpace> listener) {
+        this.directory = directory.toFile();
+        this.settings = settings;
+        this.databases = databases;
+        this.listener = listener;
+        timer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        timer.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    /** Takes the first measurement on the calling thread. */
+    void start() {
+        runPeriodicCheck();
+    }
+
+    SpaceReclaimer getReclaimer() {
+        return reclaimer;
+    }
+
+    DiskSpace getSpace() {
+        return space;
+    }
+
+    /** Returns whether writes must slow down, because the backlog of compaction would soon need all free space. */
+    boolean isBacklogTooLarge() {
+        return isBacklogTooLarge;
+    }
+
+    @Override
+    public void close() {
+        timer.close();
+    }
+
+    private void runPeriodicCheck() {
+        long intervalMillis = MAX_INTERVAL_MILLIS;
+        Database database = databases.get();
+        try {
+            intervalMillis = database.execute(rocks -> checkSpace(database, rocks)) / MAX_FILL_BYTES_PER_MILLI;
+        } catch (RuntimeException failure) {
+            LOGGER.warn("Cannot check the disk space of {}: {}", directory, failure.toString());
+        }
+        var _ = timer.schedule(
+                this::runPeriodicCheck,
+                Math.clamp(intervalMillis, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS),
+                TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns the unused bytes of the volume. */
+    @SuppressWarnings("ReferenceEquality")
+    private long checkSpace(Database database, RocksDB rocks) throws RocksDBException {
+        LevelSizes sizes = LevelSizes.measure(rocks);
+        long usableBytes = directory.getUsableSpace();
+        long volumeBytes = directory.getTotalSpace();
+        long compactionBytes = Math.min(
+                sizes.liveBytes(),
+                sizes.level0Bytes()
+                        + sizes.baseLevelBytes()
+                        + LOWER_COMPACTION_FILE_COUNT * RocksSettings.getTableFileBytes(volumeBytes));
+        space = new DiskSpace(
+                        volumeBytes,
+                        sizes.liveBytes(),
+                        usableBytes + Math.min(sizes.outputBytes(), compactionBytes),
+                        compactionBytes,
+                        space.state())
+                .withNextState();
+        isBacklogTooLarge = sizes.level0Bytes() > settings.getBaseLevelBytes(volumeBytes)
+                && space.getHeadroomBytes() < compactionBytes;
+        listener.accept(space);
+        limitCompaction(database, rocks, usableBytes);
+        if (suspendedDatabase != database) {
+            limitConcurrency(database, rocks);
+            reclaimer.adjustCompaction(rocks, space);
+        }
+        return usableBytes;
+    }
+
+    /** A long compaction retains every file that existed at its start, including those that others replace. */
+    @SuppressWarnings("ReferenceEquality")
+    private void limitConcurrency(Database database, RocksDB rocks) throws RocksDBException {
+        boolean isSerialized = database == serializedDatabase;
+        if (isSerialized != space.getHeadroomBytes() < (isSerialized ? 3 : 2) * space.compactionBytes()) {
+            // Of two jobs, one is for flushes.
+            rocks.setDBOptions(MutableDBOptions.builder()
+                    .setMaxBackgroundJobs(isSerialized ? settings.getBackgroundJobCount() : 2)
+                    .build());
+            serializedDatabase = isSerialized ? null : database;
+        }
+    }
+
+    /** The size of a compaction's output is unknown in advance, so one that may not fit runs until space is short. */
+    @SuppressWarnings("ReferenceEquality")
+    private void limitCompaction(Database database, RocksDB rocks, long usableBytes) {
+        peakUsableBytes = Math.max(peakUsableBytes, usableBytes);
+        long minUsableBytes = Math.clamp(peakUsableBytes / 2, MIN_USABLE_BYTES, space.getMarginBytes() / 2);
+        if (database != suspendedDatabase) {
+            if (usableBytes < minUsableBytes) {
+                rocks.abortAllCompactions();
+                suspendedDatabase = database;
+                spaceAtSuspension = space;
+                peakUsableBytes = 0;
+                LOGGER.warn("Suspended compaction, because only {} MiB of disk space are free", usableBytes >> 20);
+            }
+        } else if (usableBytes > minUsableBytes + MIN_USABLE_BYTES / 2 && mayCompactionFit()) {
+            rocks.resumeAllCompactions();
+            suspendedDatabase = null;
+            LOGGER.info("Resumed compaction with {} MiB of free disk space", usableBytes >> 20);
+        }
+    }
+
+    /** A flush changes the size of the store, and its deletions may have made the output smaller. */
+    private boolean mayCompactionFit() {
+        return space.storeBytes() != spaceAtSuspension.storeBytes()
+                || space.freeBytes() > spaceAtSuspension.freeBytes() + space.getMarginBytes() / 8;
+    }
+}

@@ -1,0 +1,92 @@
+package io.blipdb.storage.rocks;
+
+import com.google.common.base.Stopwatch;
+import io.blipdb.storage.DiskSpace;
+import io.blipdb.storage.Mutation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Frees deleted data while disk space is low, by compacting the files that exist after a deletion into the last level.
+ * It lowers the {@code ttl} option to their age. A manual compaction would flush the memtable, at a position where that
+ * is inconsistent.
+ */
+final class SpaceReclaimer {
+    private static final Duration DEFAULT_TTL = Duration.ofDays(30);
+
+    /** RocksDB stores the times of files in seconds. */
+    private static final Duration ADJUSTMENT_INTERVAL = Duration.ofSeconds(1);
+
+    /** Covers a flush that is still running, and the rounding of its file's time. */
+    private static final Duration FLUSH_DURATION = Duration.ofSeconds(3);
+
+    /** Initially true, because an earlier process may have left deletions. */
+    private final AtomicBoolean hasPendingDeletions = new AtomicBoolean(true);
+
+    private final Stopwatch sinceAdjustment = Stopwatch.createStarted();
+    private @Nullable Stopwatch sinceStart;
+    private boolean wasFull;
+    private boolean isIngesting;
+
+    // Only the store's writer uses these.
+    private long deletionSurplus;
+    private boolean hasRangeDeletion;
+
+    /**
+     * Returns whether the next flush may be ingested. RocksDB puts an ingested file into the lowest empty level. From
+     * there one compaction would rewrite the whole level below, because the file spans all keys.
+     */
+    synchronized boolean tryBeginIngestion(RocksDB rocks) throws RocksDBException {
+        long baseLevel = rocks.getLongProperty("rocksdb.base-level");
+        isIngesting = sinceStart == null
+                && (baseLevel == rocks.numberLevels() - 1
+                        || !rocks.getProperty("rocksdb.num-files-at-level" + baseLevel)
+                                .equals("0"));
+        return isIngesting;
+    }
+
+    void countMutations(List<Mutation> mutations) {
+        for (Mutation mutation : mutations) {
+            deletionSurplus += mutation instanceof Mutation.Put ? -1 : 1;
+            hasRangeDeletion |= mutation instanceof Mutation.DeleteRange;
+        }
+    }
+
+    /** Ignores the deletions of an ordinary load, which would keep the whole store in compaction. */
+    synchronized void recordFlush() {
+        isIngesting = false;
+        if (hasRangeDeletion || deletionSurplus > 0) {
+            hasPendingDeletions.set(true);
+        }
+        deletionSurplus = 0;
+        hasRangeDeletion = false;
+    }
+
+    /** RocksDB looks for expired files only when its files or options change, so the option is set repeatedly. */
+    synchronized void adjustCompaction(RocksDB rocks, DiskSpace space) throws RocksDBException {
+        if ((space.isFull() && !wasFull) || (space.isLow() && hasPendingDeletions.getAndSet(false))) {
+            sinceStart = Stopwatch.createStarted();
+        }
+        wasFull = space.isFull();
+        if (sinceStart == null || isIngesting || sinceAdjustment.elapsed().compareTo(ADJUSTMENT_INTERVAL) < 0) {
+            return;
+        }
+        sinceAdjustment.reset().start();
+        Duration age = sinceStart.elapsed().minus(FLUSH_DURATION);
+        if (age.compareTo(FLUSH_DURATION) > 0 && !isCompacting(rocks)) {
+            sinceStart = null;
+        }
+        long ttlSeconds = sinceStart == null ? DEFAULT_TTL.toSeconds() : Math.max(1, age.toSeconds());
+        rocks.setOptions(MutableColumnFamilyOptions.builder().setTtl(ttlSeconds).build());
+    }
+
+    private static boolean isCompacting(RocksDB rocks) throws RocksDBException {
+        return rocks.getLongProperty("rocksdb.num-running-compactions") > 0
+                || rocks.getLongProperty("rocksdb.compaction-pending") > 0;
+    }
+}
