@@ -65,8 +65,9 @@ record ColumnDefinitions(CharacterSet characterSet, byte[] packets, SqlType[] ty
         }
         SqlType type = column.type();
         boolean isText = type.family() == TypeFamily.STRING;
-        long lengthBytes = (type.zerofillWidth() == null ? type.getDisplayLength() : type.zerofillWidth())
-                * (isText ? characterSet.getMaxBytesPerCharacter() : 1);
+        long lengthBytes =
+                (type.zerofillWidth() == null || type.isUnpadded() ? type.getDisplayLength() : type.zerofillWidth())
+                        * (isText ? characterSet.getMaxBytesPerCharacter() : 1);
         writer.writeByte(FIXED_FIELDS_BYTES);
         writer.writeInteger((isText ? characterSet.getDefaultCollation() : Collation.BINARY).getId(), 2);
         writer.writeInteger(Math.min(lengthBytes, SqlType.LONG_LOB_BYTES), 4);
@@ -115,7 +116,7 @@ record ColumnDefinitions(CharacterSet characterSet, byte[] packets, SqlType[] ty
         return kindFlags
                 | (column.nullable() ? 0 : NOT_NULL_FLAG)
                 | (type.unsigned() ? UNSIGNED_FLAG : 0)
-                | (type.zerofillWidth() == null ? 0 : ZEROFILL_FLAG)
+                | (type.zerofillWidth() == null || type.isUnpadded() ? 0 : ZEROFILL_FLAG)
                 | (isBinary ? BINARY_FLAG : 0);
     }
 

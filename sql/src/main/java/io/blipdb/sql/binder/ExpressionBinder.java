@@ -45,8 +45,15 @@ public final class ExpressionBinder {
 
     private final BindingContext context;
     private final Scope scope;
+    private final Collation collation;
 
     public ExpressionBinder(BindingContext context, Scope scope) {
+        this(context, scope, context.getConnectionCollation());
+    }
+
+    /** Creates a binder whose string literals have {@code collation}. */
+    public ExpressionBinder(BindingContext context, Scope scope, Collation collation) {
+        this.collation = collation;
         this.context = context;
         this.scope = scope;
     }
@@ -76,9 +83,8 @@ public final class ExpressionBinder {
 
     private Expression bindNode(ExpressionNode node) {
         return switch (node) {
-            case ExpressionNode.Literal literal -> Literals.toConstant(literal, context.getConnectionCollation());
-            case ExpressionNode.IntroducedLiteral literal ->
-                Literals.toIntroducedConstant(literal, context.getConnectionCollation());
+            case ExpressionNode.Literal literal -> Literals.bindLiteral(literal, collation);
+            case ExpressionNode.IntroducedLiteral literal -> Literals.toIntroducedConstant(literal, collation);
             case ExpressionNode.Parameter(int index, boolean isPlaceholder) ->
                 new ParameterValue(index, context.getParameterType(index), isPlaceholder);
             case ExpressionNode.UserVariable(String name) -> Variables.bindUserVariable(name, context);
@@ -146,7 +152,7 @@ public final class ExpressionBinder {
     }
 
     private Call createCall(String name, List<Expression> arguments) {
-        return new Call(Ascii.toLowerCase(name), arguments, context.getConnectionCollation(), context.hasSession());
+        return new Call(Ascii.toLowerCase(name), arguments, collation, context.hasSession());
     }
 
     private static Expression bindUnary(UnaryOperator operator, Expression operand) {
@@ -202,7 +208,7 @@ public final class ExpressionBinder {
     }
 
     private Expression bindCast(Expression operand, DataType target) {
-        SqlType type = DataTypes.resolveCastTarget(target, context.getConnectionCollation(), operand.type());
+        SqlType type = DataTypes.resolveCastTarget(target, collation, operand.type());
         Expression cast = Casts.createCast(operand, type, target.length() != null);
         return ChargedValue.chargeIfLarge(cast, cast);
     }

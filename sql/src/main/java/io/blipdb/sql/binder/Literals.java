@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Constant;
+import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.Variability;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.LiteralKind;
 import io.blipdb.sql.type.CharacterSet;
@@ -17,6 +20,7 @@ import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The types and values of literals. */
@@ -24,6 +28,26 @@ public final class Literals {
     private static final int PARAMETER_STRING_LENGTH = 16_383;
 
     private Literals() {}
+
+    /** Binds {@code literal}. One with a UTC offset is no constant, because its value depends on the time zone. */
+    static Expression bindLiteral(ExpressionNode.Literal literal, Collation connectionCollation) {
+        if (literal.kind() != LiteralKind.TIMESTAMP
+                || !(literal.value() instanceof String text)
+                || TemporalParser.removeOffset(text).equals(text)) {
+            return toConstant(literal, connectionCollation);
+        }
+        TemporalParser.Result<LocalDateTime> utc = TemporalParser.parseZonedDateTime(text, ZoneOffset.UTC);
+        if (utc == null || utc.isTruncated()) {
+            throw new SqlException(ErrorCode.WRONG_VALUE, "DATETIME", text);
+        }
+        return Derivation.of(SqlType.ofDateTime(utc.scale()))
+                .withVariability(Variability.PARAMETER)
+                .withNullable(false)
+                .build(
+                        List.of(),
+                        (_, context) ->
+                                LocalDateTime.ofInstant(utc.value().toInstant(ZoneOffset.UTC), context.getTimeZone()));
+    }
 
     /** Returns the value of {@code literal} with the narrowest type that holds it. */
     public static Constant toConstant(ExpressionNode.Literal literal, Collation connectionCollation) {

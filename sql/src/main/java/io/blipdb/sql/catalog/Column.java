@@ -46,7 +46,7 @@ public record Column(
                 && type.length() > MAX_DERIVED_VARCHAR_LENGTH) {
             type = SqlType.ofText(
                     type.length() * type.collation().getCharacterSet().getMaxBytesPerCharacter(), type.collation());
-        } else if (type.isInteger() && !type.equals(SqlType.BOOLEAN)) {
+        } else if (type.isInteger() && !type.equals(SqlType.BOOLEAN) && type.zerofillWidth() == null) {
             boolean fitsInt = type.kind() == TypeKind.BIGINT && type.getDisplayLength() < SqlType.INT.length();
             type = SqlType.ofInteger(fitsInt ? TypeKind.INT : type.kind(), type.unsigned());
         }

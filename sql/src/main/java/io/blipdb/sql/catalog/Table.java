@@ -85,6 +85,11 @@ public final class Table {
         return definition.checks();
     }
 
+    /** Returns the checks without the one that stands for partition definitions. */
+    public List<CheckConstraint> getDeclaredChecks() {
+        return getChecks().stream().filter(CheckConstraint::isDeclared).toList();
+    }
+
     public @Nullable SchemaChange getPendingChange() {
         return definition.pendingChange();
     }

@@ -1,7 +1,9 @@
 package io.blipdb.sql.catalog;
 
 import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.type.Collation;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param queryColumnNames the query's own column names
  * @param invokerSecurity whether the query needs the privileges of its user rather than those of {@code definer}
  * @param checkOption CASCADED or LOCAL if written rows must satisfy the query's condition
+ * @param collation that of the query's string literals; null for a view of release 0.1.0, which uses the reader's
  */
 public record View(
         QualifiedName name,
@@ -22,7 +25,8 @@ public record View(
         String algorithm,
         AccountName definer,
         boolean invokerSecurity,
-        @Nullable String checkOption) {
+        @Nullable String checkOption,
+        @Nullable Collation collation) {
 
     public View withName(QualifiedName newName) {
         return new View(
@@ -34,6 +38,12 @@ public record View(
                 algorithm,
                 definer,
                 invokerSecurity,
-                checkOption);
+                checkOption,
+                collation);
+    }
+
+    /** Returns the collation that SHOW CREATE VIEW reports. */
+    public Collation getReportedCollation() {
+        return Objects.requireNonNullElse(collation, Collation.DEFAULT);
     }
 }

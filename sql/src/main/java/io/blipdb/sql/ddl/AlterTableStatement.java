@@ -7,23 +7,30 @@ import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.online.RowConverter;
 import io.blipdb.sql.ddl.online.SchemaChanges;
+import io.blipdb.sql.ddl.table.SessionDependencies;
 import io.blipdb.sql.ddl.table.TableAlteration;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.function.string.EncryptionMode;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.TableElement;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableOptions;
+import io.blipdb.sql.parser.tree.VariableScope;
+import io.blipdb.sql.type.SqlLocale;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /** ALTER TABLE, CREATE INDEX and DROP INDEX. All actions of a statement take effect together, or none does. */
@@ -35,7 +42,9 @@ final class AlterTableStatement {
         Optional<SchemaChange> pendingChange = context.computeEdit(editor -> {
             Table table = editor.getOriginalCatalog().getTable(name);
             SchemaChange change = createChange(statement, table, editor, context);
-            return SchemaChanges.startChange(editor, table, change) ? Optional.of(change) : Optional.empty();
+            boolean visitsRows = SchemaChanges.startChange(editor, table, change);
+            checkAlgorithm(statement, table, change.target(), visitsRows);
+            return visitsRows ? Optional.of(change) : Optional.empty();
         });
         pendingChange.ifPresent(change -> SchemaChanges.finishChange(
                 context.transactions(), change.id(), context.loadProbe(), () -> context.sleep(Duration.ZERO)));
@@ -49,6 +58,9 @@ final class AlterTableStatement {
                 .build(table, editor::allocateId);
         if (session.isStrict() && session.hasSqlMode("NO_ZERO_DATE")) {
             rejectImplicitZeroDates(table, target, editor);
+        }
+        if (table.getPrimaryIndex().keyspaceId() != target.getPrimaryIndex().keyspaceId() && editor.hasRows(table)) {
+            requireDefaultSettings(target, session);
         }
         QualifiedName newName = table.getQualifiedName();
         for (AlterAction action : statement.actions()) {
@@ -76,6 +88,39 @@ final class AlterTableStatement {
                 validatedKeys,
                 session.hasSqlMode(RowConverter.KEEP_ZERO_MODE),
                 null);
+    }
+
+    /** INSTANT demands that no row is visited, and INPLACE that no value is converted. */
+    private static void checkAlgorithm(
+            SchemaStatement.AlterTable statement, Table source, TableDefinition target, boolean visitsRows) {
+        if (visitsRows && statement.actions().contains(new AlterAction.RequireAlgorithm("INSTANT"))) {
+            throw new SqlException(
+                    ErrorCode.ALTER_OPERATION_NOT_SUPPORTED_REASON, "INSTANT", "The change has to visit every row");
+        }
+        if (statement.actions().contains(new AlterAction.RequireAlgorithm("INPLACE"))
+                && TableAlteration.convertsValues(source.getColumns(), target.columns())) {
+            throw new SqlException(
+                    ErrorCode.ALTER_OPERATION_NOT_SUPPORTED_REASON,
+                    "INPLACE",
+                    "The change converts the values of a column");
+        }
+    }
+
+    /** Any node may continue a copy, so it computes the columns of {@code target} without the settings of a session. */
+    private static void requireDefaultSettings(Table target, StatementContext session) {
+        Map<String, String> defaults = Map.of(
+                "lc_time_names", SqlLocale.DEFAULT.toString(), "block_encryption_mode", EncryptionMode.DEFAULT_NAME);
+        for (Column column : target.getColumns()) {
+            for (String name : SessionDependencies.findSettings(column)) {
+                Object value = session.getSession()
+                        .getSystemVariable(VariableScope.SESSION, name)
+                        .value();
+                if (defaults.containsKey(name) && !Objects.equals(value, defaults.get(name))) {
+                    throw SqlException.unsupported(
+                            "computing column " + column.name() + " for existing rows under " + name + " = " + value);
+                }
+            }
+        }
     }
 
     /** Existing rows would hold the zero date in a new NOT NULL column that has no default. */
@@ -106,8 +151,11 @@ final class AlterTableStatement {
     /** INDEX suffices for what CREATE INDEX and DROP INDEX can express. */
     private static Privilege getRequiredPrivilege(SchemaStatement.AlterTable statement, DefinitionContext context) {
         QualifiedName name = context.names().resolveTable(statement.name());
-        boolean changesOneIndex = statement.actions().size() == 1
-                && switch (statement.actions().getFirst()) {
+        List<AlterAction> changes = statement.actions().stream()
+                .filter(action -> !(action instanceof AlterAction.RequireAlgorithm))
+                .toList();
+        boolean changesOneIndex = changes.size() == 1
+                && switch (changes.getFirst()) {
                     case AlterAction.DropIndex _ -> true;
                     case AlterAction.AddConstraint(TableElement.IndexDefinition index) ->
                         index.kind() != TableElement.IndexKind.PRIMARY;

@@ -41,7 +41,7 @@ final class CreateTableAsSelect {
 
         try {
             context.setAffectedRowCount(context.session().executeNested(selection.createInsert(statement)));
-        } catch (SqlException | TransactionException failure) {
+        } catch (RuntimeException failure) {
             dropIfEmpty(name, context);
             throw failure;
         }

@@ -16,6 +16,7 @@ import io.blipdb.sql.metadata.ViewDescriber;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
+import io.blipdb.sql.type.Collation;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -23,15 +24,23 @@ import java.util.stream.IntStream;
 final class CreateViewStatement {
     private final SchemaStatement.CreateView statement;
     private final String queryText;
+    private final Collation collation;
     private final List<String> queryColumnNames;
 
     CreateViewStatement(SchemaStatement.CreateView statement, PlanningContext planning) {
         this.statement = statement;
-        var describer = new ViewDescriber(
-                planning.getCatalog(),
-                planning.getTransactionManager(),
-                planning.getDefaultDatabase(),
-                planning::requirePrivilege);
+        this.collation = planning.getConnectionCollation();
+        var describer =
+                new ViewDescriber(
+                        planning.getCatalog(),
+                        planning.getTransactionManager(),
+                        planning.getDefaultDatabase(),
+                        planning::requirePrivilege) {
+                    @Override
+                    public Collation getConnectionCollation() {
+                        return collation;
+                    }
+                };
         this.queryText = new ViewNormalizer(statement, planning).normalizeQuery();
         this.queryColumnNames = describer.describeQuery(SqlParser.parseQuery(queryText)).stream()
                 .map(ResultColumn::name)
@@ -54,7 +63,8 @@ final class CreateViewStatement {
                 statement.algorithm(),
                 authorizeDefiner(context),
                 statement.invokerSecurity(),
-                statement.checkOption());
+                statement.checkOption(),
+                collation);
         context.executeEdit(editor -> {
             if (replaces && editor.findTable(name) != null) {
                 throw new SqlException(ErrorCode.WRONG_OBJECT, name.database(), name.name(), "VIEW");

@@ -14,18 +14,26 @@ import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.planner.optimizer.SourceTable;
 import io.blipdb.sql.planner.optimizer.TableColumn;
+import io.blipdb.sql.type.Collation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the text of a view's query independent of later columns of its tables and of the default database. */
 final class ViewNormalizer extends ViewDescriber {
     private final QueryRewriter rewriter;
+    private final Collation collation;
     private final @Nullable String viewDatabase;
 
     ViewNormalizer(SchemaStatement.CreateView statement, PlanningContext planning) {
         super(planning.getCatalog(), planning.getTransactionManager(), planning.getDefaultDatabase(), _ -> {});
         rewriter = new QueryRewriter(statement.queryText());
         viewDatabase = statement.name().database();
+        collation = planning.getConnectionCollation();
+    }
+
+    @Override
+    public Collation getConnectionCollation() {
+        return collation;
     }
 
     String normalizeQuery() {

@@ -62,6 +62,10 @@ public enum ErrorCode {
     BLOB_CANT_HAVE_DEFAULT(1101, "42000", "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value"),
     WRONG_DB_NAME(1102, "42000", "Incorrect database name '%s'"),
     WRONG_TABLE_NAME(1103, "42000", "Incorrect table name '%s'"),
+    TOO_BIG_SELECT(
+            1104,
+            "42000",
+            "The SELECT would examine more than max_join_size rows; check its WHERE, or SET sql_big_selects = 1"),
     UNKNOWN_ERROR(1105, "HY000", "%s"),
     UNKNOWN_TABLE(1109, "42S02", "Unknown table '%s' in %s"),
     FIELD_SPECIFIED_TWICE(1110, "42000", "Column '%s' specified twice"),
@@ -200,6 +204,9 @@ public enum ErrorCode {
     NON_INSERTABLE_TABLE(1471, "HY000", "The target table %s of the INSERT is not insertable-into"),
     PLUGIN_IS_NOT_LOADED(1524, "HY000", "Plugin '%s' is not loaded"),
     WRONG_VALUE(1525, "HY000", "Incorrect %s value: '%s'"),
+    NO_PARTITION_FOR_GIVEN_VALUE(1526, "HY000", "Table has no partition for the value of %s"),
+    ALTER_OPERATION_NOT_SUPPORTED_REASON(
+            1846, "0A000", "ALGORITHM=%s is not supported. Reason: %s. Try ALGORITHM=COPY."),
     EVENT_DOES_NOT_EXIST(1539, "HY000", "Unknown event '%s'"),
     DROP_INDEX_FK(1553, "HY000", "Cannot drop index '%s': needed in a foreign key constraint"),
     CANT_CHANGE_TX_CHARACTERISTICS(
@@ -347,6 +354,12 @@ public enum ErrorCode {
     FUNCTIONAL_INDEX_ON_JSON_OR_GEOMETRY_FUNCTION(
             3753, "42000", "Cannot create a functional index on a function that returns a JSON or GEOMETRY value."),
     FUNCTIONAL_INDEX_PRIMARY_KEY(3756, "HY000", "The primary key cannot be a functional index"),
+    FUNCTIONAL_INDEX_FUNCTION_IS_NOT_ALLOWED(
+            3758, "HY000", "Expression of functional index '%s' contains a disallowed function: %s."),
+    GENERATED_COLUMN_NAMED_FUNCTION_IS_NOT_ALLOWED(
+            3763, "HY000", "Expression of generated column '%s' contains a disallowed function: %s."),
+    CHECK_CONSTRAINT_NAMED_FUNCTION_IS_NOT_ALLOWED(
+            3814, "HY000", "An expression of a check constraint '%s' contains disallowed function: %s."),
     FUNCTIONAL_INDEX_ON_LOB(
             3757,
             "HY000",

@@ -44,6 +44,9 @@ public interface StatementContext extends EvaluationContext {
     /** Returns {@code sql_select_limit}, at most {@link Long#MAX_VALUE}: the row limit of a SELECT without LIMIT. */
     long getSelectLimit();
 
+    /** Returns {@code max_join_size}, or the largest long if {@code sql_big_selects} is on. */
+    long getMaxJoinSize();
+
     /** Sets the value of FOUND_ROWS(). Each SELECT calls it when it completes. */
     void setFoundRows(long rowCount);
 

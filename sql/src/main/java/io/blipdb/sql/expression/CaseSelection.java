@@ -2,6 +2,7 @@ package io.blipdb.sql.expression;
 
 import com.google.common.collect.Comparators;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,18 @@ public final class CaseSelection implements Expression {
         variability = Variability.CONSTANT.combineWith(conditions).combineWith(results);
         coercibility = Comparators.min(Coercions.findStrongestCoercibility(results), Coercibility.LITERAL)
                 .adjustTo(type);
+    }
+
+    /** Returns this DECIMAL selection with each result rounded to, and displayed with, its own scale. */
+    public CaseSelection keepBranchScales() {
+        return new CaseSelection(
+                type.withoutPadding(),
+                conditions,
+                results.stream()
+                        .map(result -> result instanceof CaseSelection nested && nested.type.kind() == TypeKind.DECIMAL
+                                ? nested.keepBranchScales()
+                                : Coercions.roundToScale(result))
+                        .toList());
     }
 
     CaseSelection convertResults(SqlType target) {

@@ -95,7 +95,10 @@ public final class Coercions {
      * DOUBLE.
      */
     public static SqlType getUnaryNumericType(SqlType type) {
-        return type.isTemporal() || type.isBinaryLiteral() ? SqlType.DOUBLE : getNumericType(type);
+        if (type.isTemporal()) {
+            return SqlType.of(TypeKind.DOUBLE, SqlType.DOUBLE.length(), type.scale());
+        }
+        return type.isBinaryLiteral() ? SqlType.DOUBLE : getNumericType(type);
     }
 
     /** Returns the type that holds the value of any of {@code alternatives}. */
@@ -145,7 +148,12 @@ public final class Coercions {
     }
 
     public static boolean isColumnAndConstant(Expression column, Expression constant) {
-        return column instanceof RowValue && constant.variability().isFixedInStatement();
+        // MySQL stores only a literal date in the type of a TIME column. For NOW() it puts the time on the current
+        // date.
+        boolean keepsDate = column.type().kind() == TypeKind.TIME
+                && constant.type().hasDate()
+                && constant.variability() == Variability.STATEMENT;
+        return column instanceof RowValue && constant.variability().isFixedInStatement() && !keepsDate;
     }
 
     static boolean isLeaf(Expression expression) {

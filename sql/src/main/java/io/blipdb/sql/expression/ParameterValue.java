@@ -12,7 +12,7 @@ public record ParameterValue(int index, SqlType type, boolean isPlaceholder) imp
 
     @Override
     public Variability variability() {
-        return Variability.STATEMENT;
+        return Variability.PARAMETER;
     }
 
     @Override

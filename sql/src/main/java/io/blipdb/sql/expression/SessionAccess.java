@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The parts of a session that variables and information functions read and change. */
 public interface SessionAccess {
+    /** A result of {@link #getFoundRows}. */
+    long UNKNOWN_ROW_COUNT = -1;
     /** Returns {@link TypedValue#NULL} for a variable that was never set. */
     TypedValue getUserVariable(String name);
 

@@ -1,9 +1,14 @@
 package io.blipdb.sql.expression;
 
+import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.CommonTypes;
+import io.blipdb.sql.type.ConversionContext;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.TypedValue;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.Conversions;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The current value of a user variable, converted to {@code type}. */
@@ -23,5 +28,16 @@ public record UserVariableValue(String name, SqlType type) implements Expression
     @Override
     public Coercibility coercibility() {
         return Coercibility.IMPLICIT.adjustTo(type);
+    }
+
+    /** Returns {@code value} as a variable holds it: a number, or a string without any other meaning. */
+    public static TypedValue toStoredValue(TypedValue value, ConversionContext context) {
+        SqlType type = value.type();
+        if (!type.isTemporal() && !type.hasMembers() && !type.isBinaryLiteral() && type.kind() != TypeKind.JSON) {
+            return value;
+        }
+        SqlType textType = SqlType.LONGTEXT.withCollation(
+                Objects.requireNonNullElse(CommonTypes.findCollation(type), Collation.DEFAULT));
+        return new TypedValue(textType, Conversions.convert(value.value(), type, textType, context));
     }
 }

@@ -7,7 +7,9 @@ import java.util.List;
 public enum Variability {
     /** Depends on literals only. */
     CONSTANT,
-    /** Fixed within one execution, like a parameter or NOW(). */
+    /** Depends on placeholders or lifted literals only. */
+    PARAMETER,
+    /** Fixed within one execution, like a variable or NOW(). */
     STATEMENT,
     /** Depends on the row. */
     ROW,
@@ -24,6 +26,6 @@ public enum Variability {
     }
 
     public boolean isFixedInStatement() {
-        return this == CONSTANT || this == STATEMENT;
+        return this != ROW && this != VOLATILE;
     }
 }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.function;
 
+import com.google.common.base.Ascii;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercibility;
@@ -10,6 +11,7 @@ import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.StrictEvaluationContext;
 import io.blipdb.sql.expression.Variability;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.type.Collation;
@@ -47,7 +49,8 @@ public record Call(String name, List<Expression> arguments, Collation connection
 
     /** Returns the value of a constant integer, or {@code fallback} if the argument is anything else. */
     public long getConstantOr(int index, long fallback) {
-        return ConstantFolding.foldIfConstant(get(index)) instanceof Constant(Long value, SqlType type)
+        return ConstantFolding.foldIfConstant(Coercions.coerceFamily(get(index), SqlType.BIGINT))
+                                instanceof Constant(Long value, SqlType type)
                         && (value >= 0 || !type.unsigned())
                 ? value
                 : fallback;
@@ -63,20 +66,19 @@ public record Call(String name, List<Expression> arguments, Collation connection
                 name, Stream.concat(arguments.stream(), Stream.of(constant)).toList(), connectionCollation, hasSession);
     }
 
-    /** Reads the session variable {@code variableName}, or {@code defaultValue} in a table definition. */
+    /** Reads the session variable {@code variableName}, or {@code defaultValue} if no session evaluates the call. */
     public Operand<Object> getSetting(String variableName, Object defaultValue) {
-        SqlType type = Values.inferType(defaultValue, connectionCollation);
-        return Operand.asValue(
-                hasSession
-                        ? Derivation.of(type)
-                                .withVariability(Variability.STATEMENT)
-                                .withNullable(false)
-                                .build(
-                                        List.of(),
-                                        (_, context) -> context.getSession()
-                                                .getSystemVariable(VariableScope.SESSION, variableName)
-                                                .value())
-                        : new Constant(defaultValue, type));
+        // A setting does not make an expression of a table definition nondeterministic, as STATEMENT would.
+        return Operand.asValue(Derivation.of(Values.inferType(defaultValue, connectionCollation))
+                .withVariability(hasSession ? Variability.STATEMENT : Variability.PARAMETER)
+                .withNullable(false)
+                .build(
+                        List.of(),
+                        (_, context) -> context instanceof StrictEvaluationContext
+                                ? defaultValue
+                                : context.getSession()
+                                        .getSystemVariable(VariableScope.SESSION, variableName)
+                                        .value()));
     }
 
     /** Returns the collation to which the arguments at {@code indexes} are converted. */
@@ -147,6 +149,14 @@ public record Call(String name, List<Expression> arguments, Collation connection
     /** Returns whether a result of {@code length} may be built; reports it otherwise, and the result is then NULL. */
     public boolean checkResultLength(long length, EvaluationContext context) {
         if (length > MAX_RESULT_LENGTH) {
+            if (hasSession
+                    && context.getSession()
+                                    .getSystemVariable(VariableScope.SESSION, "max_allowed_packet")
+                                    .value()
+                            instanceof Long limit
+                    && length <= limit) {
+                throw SqlException.unsupported("a result of " + Ascii.toUpperCase(name) + " above 64 MiB");
+            }
             context.reportInvalidData(ErrorCode.WARN_ALLOWED_PACKET_OVERFLOWED, name, MAX_RESULT_LENGTH);
             return false;
         }

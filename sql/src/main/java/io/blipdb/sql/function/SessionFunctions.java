@@ -64,11 +64,7 @@ public final class SessionFunctions {
                 "row_count",
                 SqlType.BIGINT,
                 (_, context) -> context.getSession().getRowCount());
-        defineProperty(
-                registry,
-                "found_rows",
-                SqlType.BIGINT,
-                (_, context) -> context.getSession().getFoundRows());
+        defineProperty(registry, "found_rows", SqlType.BIGINT, (_, context) -> getFoundRows(context.getSession()));
         registry.define("last_insert_id", 0, 1, SessionFunctions::bindLastInsertId);
         registry.define("sleep", 1, SessionFunctions::bindSleep);
         registerNamedLocks(registry);
@@ -141,6 +137,14 @@ public final class SessionFunctions {
                     context.getSession().setLastInsertId(value);
                     return value;
                 });
+    }
+
+    private static long getFoundRows(SessionAccess session) {
+        if (session.getFoundRows() == SessionAccess.UNKNOWN_ROW_COUNT) {
+            throw SqlException.unsupported(
+                    "FOUND_ROWS() after an offset beyond the last row without SQL_CALC_FOUND_ROWS");
+        }
+        return session.getFoundRows();
     }
 
     private static Expression bindSleep(Call call) {

@@ -28,7 +28,8 @@ final class ConstraintRows {
                     .forEach(index -> addConstraint(
                             table, index.name(), index.isPrimary() ? "PRIMARY KEY" : "UNIQUE", true, rows));
             table.getForeignKeys().forEach(key -> addConstraint(table, key.name(), "FOREIGN KEY", true, rows));
-            table.getChecks().forEach(check -> addConstraint(table, check.name(), "CHECK", check.enforced(), rows));
+            table.getDeclaredChecks()
+                    .forEach(check -> addConstraint(table, check.name(), "CHECK", check.enforced(), rows));
         }
     }
 
@@ -71,7 +72,7 @@ final class ConstraintRows {
 
     static void addChecks(MetadataSource source, RowList rows) {
         for (Table table : source.getTables()) {
-            table.getChecks()
+            table.getDeclaredChecks()
                     .forEach(check ->
                             rows.addRow(CATALOG_NAME, table.getDatabaseName(), check.name(), check.expression()));
         }

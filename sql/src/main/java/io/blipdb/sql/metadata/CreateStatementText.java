@@ -38,7 +38,7 @@ final class CreateStatementText {
         table.getForeignKeys().stream()
                 .sorted(Comparator.comparing(ForeignKey::name, String.CASE_INSENSITIVE_ORDER))
                 .forEach(key -> elements.add(key.formatClause(table.getDatabaseName())));
-        table.getChecks().stream()
+        table.getDeclaredChecks().stream()
                 .sorted(Comparator.comparing(CheckConstraint::name, String.CASE_INSENSITIVE_ORDER))
                 .forEach(check -> elements.add(formatCheck(check)));
         return (table.isTemporary() ? "CREATE TEMPORARY TABLE " : "CREATE TABLE ")

@@ -3,6 +3,7 @@ package io.blipdb.sql.metadata;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.WildcardPattern;
 import io.blipdb.sql.binder.ExpressionBinder;
 import io.blipdb.sql.binder.Scope;
@@ -10,6 +11,7 @@ import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement.Kind;
@@ -58,9 +60,17 @@ final class ListingPlanner {
                         table.getColumns().get(positions.get(i)).type()))
                 .toList();
         Expression condition = listing.where() == null ? null : bindCondition(listing.where(), columns, planning);
+        View view = database == null || listing.table() == null
+                ? null
+                : catalog.findView(new QualifiedName(database, listing.table()));
+        TransactionManager manager = view == null ? null : planning.getTransactionManager();
         return new ShowPlan(table.isLocal() ? Kind.LOCAL : Kind.READ, columns, (context, rows) -> {
             if (database != null) {
                 checkObject(context, catalog, database, listing.table());
+            }
+            if (view != null && manager != null) {
+                context.requireWorkerThread();
+                ViewDescriber.describeValidView(view, catalog, manager);
             }
             for (@Nullable Object[] tableRow : table.getRows(context)) {
                 @Nullable Object[] row = new Object[positions.size()];

@@ -26,7 +26,6 @@ import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.UserName;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.type.CharacterSet;
-import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import java.util.Arrays;
 import java.util.List;
@@ -119,7 +118,7 @@ public final class ShowPlanner {
                             name.name(),
                             CreateStatementText.formatView(view, defaultDatabase),
                             CharacterSet.UTF8MB4.getName(),
-                            Collation.DEFAULT.getName());
+                            view.getReportedCollation().getName());
                 });
     }
 

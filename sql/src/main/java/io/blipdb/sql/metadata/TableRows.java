@@ -72,7 +72,7 @@ final class TableRows {
                     view.definer().user() + "@" + view.definer().host(),
                     view.invokerSecurity() ? "INVOKER" : "DEFINER",
                     CharacterSet.UTF8MB4.getName(),
-                    Collation.DEFAULT.getName());
+                    view.getReportedCollation().getName());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.blipdb.sql.metadata;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
@@ -42,8 +43,7 @@ public class ViewDescriber extends SessionlessBindingContext implements Planning
     /** Returns no columns, and adds a warning, if the view's query is no longer valid. */
     static List<ResultColumn> describeView(View view, MetadataSource source) {
         try {
-            return new ViewDescriber(source.catalog(), source.manager(), null, _ -> {})
-                    .describeQuery(SqlParser.parseQuery("SELECT * FROM " + SqlQuoting.quoteName(view.name(), null)));
+            return describeValidView(view, source.catalog(), source.manager());
         } catch (SqlException _) {
             source.context()
                     .addWarning(
@@ -52,6 +52,13 @@ public class ViewDescriber extends SessionlessBindingContext implements Planning
                                     view.name().database(), view.name().name()));
             return List.of();
         }
+    }
+
+    /** Throws error 1356 if the query of {@code view} is no longer valid. */
+    @CanIgnoreReturnValue
+    static List<ResultColumn> describeValidView(View view, Catalog catalog, TransactionManager manager) {
+        return new ViewDescriber(catalog, manager, null, _ -> {})
+                .describeQuery(SqlParser.parseQuery("SELECT * FROM " + SqlQuoting.quoteName(view.name(), null)));
     }
 
     public List<ResultColumn> describeQuery(Query query) {

@@ -21,6 +21,7 @@ import io.blipdb.sql.parser.tree.AlterAction.SetColumnDefault;
 import io.blipdb.sql.parser.tree.AlterAction.SetColumnVisibility;
 import io.blipdb.sql.parser.tree.AlterAction.SetIndexVisibility;
 import io.blipdb.sql.parser.tree.AlterAction.SetOptions;
+import io.blipdb.sql.parser.tree.Partitioning;
 import io.blipdb.sql.parser.tree.SchemaStatement.AlterTable;
 import io.blipdb.sql.parser.tree.TableElement;
 import io.blipdb.sql.parser.tree.TableElement.ColumnDefinition;
@@ -53,10 +54,10 @@ final class AlterTableParser {
         return new AlterTable(name, List.copyOf(parser.actions));
     }
 
-    /** Consumes an ALGORITHM or LOCK clause. Every schema change is online, which satisfies any of them. */
-    static boolean acceptMethodClause(TokenCursor tokens) {
+    /** Consumes an ALGORITHM clause, which it adds to {@code actions}, or a LOCK clause. No schema change takes a lock. */
+    static boolean acceptMethodClause(TokenCursor tokens, List<AlterAction> actions) {
         if (TableOptionParser.acceptOption(tokens, "ALGORITHM")) {
-            tokens.expectAny("DEFAULT", "INSTANT", "INPLACE", "COPY");
+            actions.add(new AlterAction.RequireAlgorithm(tokens.expectAny("DEFAULT", "INSTANT", "INPLACE", "COPY")));
         } else if (TableOptionParser.acceptOption(tokens, "LOCK")) {
             tokens.expectAny("DEFAULT", "NONE", "SHARED", "EXCLUSIVE");
         } else {
@@ -94,17 +95,21 @@ final class AlterTableParser {
             tokens.expect("KEYS");
         } else if (tokens.acceptAny("WITH", "WITHOUT")) {
             tokens.expect("VALIDATION");
-        } else if (!tokens.accept("FORCE") && !acceptMethodClause(tokens)) {
+        } else if (!tokens.accept("FORCE") && !acceptMethodClause(tokens, actions)) {
             actions.add(parseOptions());
         }
     }
 
     private boolean acceptPartitioning() {
-        boolean isPresent = PartitionParser.acceptPartitioning(tokens) || PartitionParser.acceptRepartitioning(tokens);
-        if (isPresent) {
-            actions.add(new AlterAction.Repartition());
+        Partitioning partitioning = PartitionParser.parsePartitioning(tokens);
+        if (partitioning == null) {
+            partitioning = PartitionParser.parseRepartitioning(tokens);
         }
-        return isPresent || tokens.acceptSequence("REMOVE", "PARTITIONING");
+        boolean isPresent = partitioning != null || tokens.acceptSequence("REMOVE", "PARTITIONING");
+        if (isPresent) {
+            actions.add(new AlterAction.Repartition(partitioning));
+        }
+        return isPresent;
     }
 
     private void parseAdd() {

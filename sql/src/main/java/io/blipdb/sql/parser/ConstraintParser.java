@@ -175,9 +175,10 @@ final class ConstraintParser {
             return ReferenceOption.NO_ACTION;
         }
         if (tokens.accept("SET")) {
-            tokens.rejectUnsupported("ON " + event + " SET ", "DEFAULT");
-            tokens.expect("NULL");
-            return ReferenceOption.SET_NULL;
+            // InnoDB accepts SET DEFAULT, and treats it as RESTRICT.
+            return tokens.expectAny("NULL", "DEFAULT").equals("NULL")
+                    ? ReferenceOption.SET_NULL
+                    : ReferenceOption.RESTRICT;
         }
         return ReferenceOption.valueOf(tokens.expectAny("RESTRICT", "CASCADE"));
     }

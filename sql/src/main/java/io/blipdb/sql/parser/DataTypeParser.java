@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class DataTypeParser {
     private static final String NATIONAL_CHARACTER_SET = "utf8mb3";
     private static final ImmutableSet<String> CAST_TYPES = Keywords.splitWords(
-            "BINARY CHAR CHARACTER NCHAR NATIONAL DATE DATETIME TIME YEAR DECIMAL DEC DOUBLE FLOAT REAL JSON");
+            "BINARY CHAR CHARACTER NCHAR NATIONAL DATE DATETIME TIME YEAR DECIMAL DEC DOUBLE FLOAT FLOAT4 FLOAT8 REAL JSON");
 
     private DataTypeParser() {}
 

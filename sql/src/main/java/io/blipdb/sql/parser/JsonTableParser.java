@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses what follows the keyword JSON_TABLE. */
 final class JsonTableParser {
-    private static final String JSON_NULL = "null";
 
     private JsonTableParser() {}
 
@@ -38,8 +37,8 @@ final class JsonTableParser {
                     JsonColumnKind.VALUE,
                     DataType.of(DataType.Name.JSON, null),
                     parseText(tokens),
-                    JSON_NULL,
-                    JSON_NULL,
+                    JsonColumn.SQL_NULL,
+                    JsonColumn.SQL_NULL,
                     tokens.parseNested(JsonTableParser::parseColumns));
         }
         String name = NameParser.parseIdentifier(tokens);
@@ -49,8 +48,8 @@ final class JsonTableParser {
                     JsonColumnKind.ORDINALITY,
                     DataType.of(DataType.Name.BIGINT, null),
                     "$",
-                    JSON_NULL,
-                    JSON_NULL,
+                    JsonColumn.SQL_NULL,
+                    JsonColumn.SQL_NULL,
                     List.of());
         }
         DataType type = DataTypeParser.parseColumnType(tokens);
@@ -61,7 +60,7 @@ final class JsonTableParser {
         Map<String, @Nullable String> defaultsByEvent = new HashMap<>();
         while (!tokens.isAt(",") && !tokens.isAt(")")) {
             String value = switch (tokens.expectAny("NULL", "DEFAULT", "ERROR")) {
-                case "NULL" -> JSON_NULL;
+                case "NULL" -> JsonColumn.SQL_NULL;
                 case "DEFAULT" -> parseText(tokens);
                 default -> null;
             };
@@ -73,8 +72,8 @@ final class JsonTableParser {
                 kind,
                 collation == null ? type : type.withCollation(collation),
                 path,
-                defaultsByEvent.getOrDefault("EMPTY", JSON_NULL),
-                defaultsByEvent.getOrDefault("ERROR", JSON_NULL),
+                defaultsByEvent.getOrDefault("EMPTY", JsonColumn.SQL_NULL),
+                defaultsByEvent.getOrDefault("ERROR", JsonColumn.SQL_NULL),
                 List.of());
     }
 

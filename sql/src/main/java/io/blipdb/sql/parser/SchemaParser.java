@@ -8,6 +8,7 @@ import io.blipdb.sql.parser.tree.AccountStatement;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.AlterAction.AddConstraint;
 import io.blipdb.sql.parser.tree.AlterAction.DropIndex;
+import io.blipdb.sql.parser.tree.Partitioning;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.SchemaStatement.AlterDatabase;
@@ -187,12 +188,12 @@ final class SchemaParser {
         List<TableElement> elements =
                 tokens.isAt("(") && !QueryParser.isAtQuery(tokens) ? parseTableElements(tokens) : List.of();
         TableOptions options = requireNonNullElse(TableOptionParser.parseTableOptions(tokens, true), TableOptions.NONE);
-        boolean partitioned = PartitionParser.acceptPartitioning(tokens);
+        Partitioning partitioning = PartitionParser.parsePartitioning(tokens);
         WriteStatement.DuplicateHandling duplicateHandling = tokens.isAt("IGNORE") || tokens.isAt("REPLACE")
                 ? WriteStatement.DuplicateHandling.valueOf(tokens.advance().keyword())
                 : WriteStatement.DuplicateHandling.ERROR;
         Query query = tokens.accept("AS") || QueryParser.isAtQuery(tokens) ? QueryParser.parseQuery(tokens) : null;
-        return new CreateTable(name, temporary, ifNotExists, elements, options, partitioned, duplicateHandling, query);
+        return new CreateTable(name, temporary, ifNotExists, elements, options, partitioning, duplicateHandling, query);
     }
 
     private static AlterTable parseCreateIndex(TokenCursor tokens) {
@@ -209,10 +210,11 @@ final class SchemaParser {
 
     /** Consumes the ALGORITHM and LOCK clauses that may end CREATE INDEX and DROP INDEX. */
     private static AlterTable completeIndexStatement(TokenCursor tokens, TableName table, AlterAction action) {
-        if (AlterTableParser.acceptMethodClause(tokens)) {
-            AlterTableParser.acceptMethodClause(tokens);
+        List<AlterAction> actions = new ArrayList<>(List.of(action));
+        if (AlterTableParser.acceptMethodClause(tokens, actions)) {
+            AlterTableParser.acceptMethodClause(tokens, actions);
         }
-        return new AlterTable(table, List.of(action));
+        return new AlterTable(table, List.copyOf(actions));
     }
 
     private static CreateView parseView(TokenCursor tokens, ViewMode mode) {

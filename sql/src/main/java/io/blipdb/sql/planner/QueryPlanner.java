@@ -13,6 +13,7 @@ import io.blipdb.sql.executor.SelectIntoStatement;
 import io.blipdb.sql.executor.operator.ChargedRows;
 import io.blipdb.sql.executor.operator.ClientRows;
 import io.blipdb.sql.executor.operator.CountingSlice;
+import io.blipdb.sql.executor.operator.JoinSizeCheck;
 import io.blipdb.sql.executor.operator.RowLimit;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.Limit;
@@ -50,12 +51,14 @@ public final class QueryPlanner {
     public static ExecutableStatement planSelect(Query query, PlanningContext context) {
         Limit limit = query.limit();
         RowLimit rowLimit = limit == null ? null : QueryBinder.bindLimit(limit, context);
+        PlanningState state = new PlanningState(context);
+        state.setClientBlock(query.body());
         if (rowLimit == null
                 || !(query.getFirstBlock() instanceof QueryBody.Select select && select.calculateFoundRows())) {
-            return planWithOperator(query, new PlanningState(context), source -> new ClientRows(source, rowLimit));
+            return planWithOperator(query, state, source -> new ClientRows(source, rowLimit));
         }
         Query unlimited = new Query(query.with(), query.body(), query.orderBy(), null);
-        return planWithOperator(unlimited, new PlanningState(context), source -> new CountingSlice(source, rowLimit));
+        return planWithOperator(unlimited, state, source -> new CountingSlice(source, rowLimit));
     }
 
     public static ExecutableStatement planSelectInto(Statement.SelectInto statement, PlanningContext context) {
@@ -108,6 +111,9 @@ public final class QueryPlanner {
         Relation relation = new QueryBinder(state).bindStatement(query);
         RowSource source =
                 ChargedRows.of(operator.apply(relation.planAccess(List.of()).buildSource()), relation.getValues());
+        if (state.getLargestJoinRowCount() > 1) {
+            source = new JoinSizeCheck(source, state.getLargestJoinRowCount());
+        }
         return new QueryStatement(
                 state.getStatementKind(),
                 relation.getColumns().stream().map(RelationColumn::description).toList(),

@@ -184,6 +184,10 @@ final class ExecutionContext implements CommandContext {
         return inputs;
     }
 
+    boolean usesTransaction() {
+        return transaction != null;
+    }
+
     boolean isRepeatable() {
         return isRepeatable;
     }
@@ -283,6 +287,14 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
+    public long getMaxJoinSize() {
+        SystemVariables variables = state.getVariables();
+        return variables.isEnabled(SystemVariable.SQL_BIG_SELECTS)
+                ? Long.MAX_VALUE
+                : variables.getInteger(SystemVariable.MAX_JOIN_SIZE);
+    }
+
+    @Override
     public void setFoundRows(long rowCount) {
         state.setFoundRowCount(rowCount);
     }
@@ -343,12 +355,13 @@ final class ExecutionContext implements CommandContext {
 
     @Override
     public long executeNested(WriteStatement statement) {
-        return new NestedWrite(session, control).executeAndCommit(statement);
+        return new NestedWrite(session, control, parameters).executeAndCommit(statement);
     }
 
     @Override
     public void executeWrite(WriteStatement statement, ResultSink sink) {
-        new NestedWrite(session, control).executeIn(state.getTransaction().getTransaction(), statement, sink);
+        new NestedWrite(session, control, parameters)
+                .executeIn(state.getTransaction().getTransaction(), statement, sink);
     }
 
     @Override

@@ -14,9 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class NestedWrite implements ResultSink {
     private final Session session;
     private final ExecutionControl control;
+    private final @Nullable Object[] parameters;
     private long rowCount;
 
-    NestedWrite(Session session, ExecutionControl control) {
+    NestedWrite(Session session, ExecutionControl control, @Nullable Object[] parameters) {
+        this.parameters = parameters;
         this.session = session;
         this.control = control;
     }
@@ -37,9 +39,9 @@ final class NestedWrite implements ResultSink {
         control.checkInterruption();
         PlanRequest request =
                 new PlanRequest(catalog, session.getState(), session.getAccount(catalog), true, System.nanoTime());
-        Plan plan = engine.getPlanCache().createUncachedPlan(statement, request);
+        Plan plan = engine.getPlanCache().createUncachedPlan(statement, parameters, request);
         session.getState().getUserVariables().undoAssignments();
-        new ExecutionContext(session, control).executePlan(plan, new Object[0], transaction, sink);
+        new ExecutionContext(session, control).executePlan(plan, parameters, transaction, sink);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.executor.SessionMetadata;
 import io.blipdb.sql.expression.SessionAccess;
+import io.blipdb.sql.expression.UserVariableValue;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.session.state.Diagnostics;
 import io.blipdb.sql.session.variable.SystemVariable;
@@ -28,7 +29,7 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
 
     @Override
     public void setUserVariable(String name, TypedValue value) {
-        context.getState().getUserVariables().setValue(name, value);
+        context.getState().getUserVariables().setValue(name, UserVariableValue.toStoredValue(value, context));
     }
 
     @Override
@@ -96,7 +97,12 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     public boolean sleep(Duration duration) {
         // NOW() is read lazily, and must not depend on whether it stands before or after SLEEP().
         context.getStatementTime();
-        return context.isReplay() || control.sleep(duration);
+        boolean isComplete = context.isReplay() || control.sleep(duration);
+        if (!isComplete && context.usesTransaction()) {
+            // The result of SLEEP() could decide which rows the statement returns or changes.
+            control.checkInterruption();
+        }
+        return isComplete;
     }
 
     @Override

@@ -62,6 +62,26 @@ final class StatementAttempt implements ResultSink {
         return context.isRepeatable();
     }
 
+    /** Plans on the local catalog, or on that of the transaction's snapshot if a table has been dropped or changed since. */
+    Plan resolveInitialPlan() {
+        LocalCatalog catalogs = session.getEngine().getLocalCatalog();
+        Catalog latest = catalogs.getLatest(control.canBlock());
+        try {
+            return request.resolvePlan(session, latest, control.canBlock());
+        } catch (SqlException error) {
+            if (!state.getTransaction().hasSnapshot() || !Failures.mayDependOnCatalog(error)) {
+                throw error;
+            }
+            Transaction transaction = state.getTransaction().getTransaction();
+            transaction.setBlockingAllowed(control.canBlock());
+            try {
+                return request.resolvePlan(session, catalogs.getAtSnapshot(transaction), control.canBlock());
+            } catch (SqlException _) {
+                throw error;
+            }
+        }
+    }
+
     void execute() {
         control.checkInterruption();
         LocalCatalog catalogs = session.getEngine().getLocalCatalog();

@@ -204,8 +204,7 @@ final class StatementExecution {
         if (request.isLarge()) {
             control.requireWorkerThread();
         }
-        Plan plan = request.resolvePlan(
-                session, engine.getLocalCatalog().getLatest(control.canBlock()), control.canBlock());
+        Plan plan = attempt.resolveInitialPlan();
         if (transaction.isAborted() && !(plan.syntax() instanceof SessionStatement.Rollback)) {
             throw ConflictErrors.createMismatchError();
         }

@@ -192,6 +192,8 @@ final class StatementRequest {
         soleColumnLabel = shape.getSoleColumnLabel();
         hasNextStatement = shape.hasNextStatement();
         if (hasNextStatement && !session.isMultiStatementsAllowed()) {
+            // The semicolon can be inside a stored program, whose own error is the useful one.
+            var _ = shape.parse();
             String excerpt = sql.substring(endOffset, Math.min(sql.length(), endOffset + ERROR_EXCERPT_LENGTH));
             throw new SqlException(
                     ErrorCode.PARSE_ERROR,

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param unsigned on VARBINARY, marks a hexadecimal or bit literal, whose bytes are an integer in a numeric context
  * @param collation {@link Collation#BINARY} unless the family is STRING
  * @param members the values of an ENUM or SET
- * @param zerofillWidth the width to which the text of a ZEROFILL number is padded
+ * @param zerofillWidth the width to which the text of a ZEROFILL number is padded; 0 for {@link #withoutPadding}
  */
 public record SqlType(
         TypeKind kind,
@@ -156,6 +156,15 @@ public record SqlType(
 
     public SqlType withUnsigned(boolean isUnsigned) {
         return new SqlType(kind, length, scale, isUnsigned, collation, members, null);
+    }
+
+    /** Returns this DECIMAL type for values whose text has their own scale, which may be less than the type's. */
+    public SqlType withoutPadding() {
+        return withZerofillWidth(0);
+    }
+
+    public boolean isUnpadded() {
+        return kind == TypeKind.DECIMAL && zerofillWidth != null && zerofillWidth == 0;
     }
 
     public SqlType withZerofillWidth(@Nullable Integer width) {

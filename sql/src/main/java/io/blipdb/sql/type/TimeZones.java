@@ -16,6 +16,23 @@ public final class TimeZones {
     private static final Map<String, String> IDS_BY_LOWER_CASE_NAME =
             ZoneId.getAvailableZoneIds().stream().collect(Collectors.toUnmodifiableMap(Ascii::toLowerCase, id -> id));
 
+    /** The names of the IANA database that {@code java.time} omits. */
+    private static final Map<String, String> IDS_BY_OMITTED_NAME = Map.of(
+            "est",
+            "America/Panama",
+            "mst",
+            "America/Phoenix",
+            "hst",
+            "Pacific/Honolulu",
+            "roc",
+            "Asia/Taipei",
+            "gmt+0",
+            "Etc/GMT",
+            "gmt-0",
+            "Etc/GMT",
+            "factory",
+            "Etc/UTC");
+
     private TimeZones() {}
 
     /** Returns null for an unknown {@code name}. SYSTEM is UTC, so that all nodes agree whatever their hosts use. */
@@ -31,7 +48,9 @@ public final class TimeZones {
         if (Ascii.equalsIgnoreCase(name, "SYSTEM")) {
             return ZoneOffset.UTC;
         }
-        String id = IDS_BY_LOWER_CASE_NAME.get(Ascii.toLowerCase(name));
+        // mysql_tzinfo_to_sql loads each zone a second time under this prefix.
+        String key = Ascii.toLowerCase(name).replaceFirst("^posix/", "");
+        String id = IDS_BY_LOWER_CASE_NAME.getOrDefault(key, IDS_BY_OMITTED_NAME.get(key));
         return id == null ? null : ZoneId.of(id);
     }
 }

@@ -21,6 +21,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.ColumnAssigner;
@@ -131,6 +132,15 @@ public final class RowConverter {
                     || (type.hasDate() && number.doubleValue() == 0)) {
                 return assignValue(column, Conversions.toUnquotedText(value, sourceType, context), SqlType.TEXT);
             }
+        }
+        if (type.kind() == TypeKind.BIT
+                && value != null
+                && sourceType.family() != TypeFamily.INTEGER
+                && !sourceType.isNumeric()) {
+            return assignValue(
+                    column,
+                    Conversions.convert(value, sourceType, SqlType.BIGINT_UNSIGNED, context),
+                    SqlType.BIGINT_UNSIGNED);
         }
         boolean isShortened = type.kind() == TypeKind.VARCHAR
                 && sourceType.withLength(type.length()).equals(type);

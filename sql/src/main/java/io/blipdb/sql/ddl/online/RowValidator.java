@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks a row of the target definition against the constraints that the old definition did not guarantee. */
 final class RowValidator {
     private final BitSet notNullPositions = new BitSet();
-    private final Map<String, Expression> violationsByCheckName = new LinkedHashMap<>();
+    private final Map<CheckConstraint, Expression> violationsByCheck = new LinkedHashMap<>();
     private final List<PendingForeignKey> foreignKeys;
     private final List<MigratedForeignKey> migratedKeys;
     private final EvaluationContext context;
@@ -56,8 +56,8 @@ final class RowValidator {
                     ? CollationVersions.affectsExpression(source, check.expression())
                     : rebuilds || !source.getChecks().contains(check);
             if (check.enforced() && canFail) {
-                violationsByCheckName.put(
-                        check.name(),
+                violationsByCheck.put(
+check,
                         TableExpressions.bindText("NOT (" + check.expression() + "\n)", target.getColumns()));
                 TableExpressions.findColumnNames(check.expression())
                         .forEach(name -> readPositions.set(target.findColumnPosition(name)));
@@ -66,7 +66,7 @@ final class RowValidator {
         foreignKeys.forEach(key -> key.getChildPositions().forEach(readPositions::set));
         migratedKeys.forEach(key -> key.getChildPositions().forEach(readPositions::set));
         this.columnMask = target.getLayout().getColumnMask(readPositions)
-                | (violationsByCheckName.isEmpty() ? 0 : ColumnMask.EXISTENCE);
+                | (violationsByCheck.isEmpty() ? 0 : ColumnMask.EXISTENCE);
     }
 
     /** Returns the {@link ColumnMask} that validation depends on, or 0 if there is nothing to validate. */
@@ -83,9 +83,9 @@ final class RowValidator {
         if (notNullPositions.stream().anyMatch(position -> row[position] == null)) {
             throw new SqlException(ErrorCode.INVALID_USE_OF_NULL);
         }
-        violationsByCheckName.forEach((name, violation) -> {
+        violationsByCheck.forEach((check, violation) -> {
             if (violation.isTrue(row, context)) {
-                throw new SqlException(ErrorCode.CHECK_CONSTRAINT_VIOLATED, name);
+                throw check.createViolation();
             }
         });
         foreignKeys.forEach(key -> key.checkParentExists(transaction, row));

@@ -114,6 +114,10 @@ final class ColumnFactory {
                         defaultValue != null ? "DEFAULT" : definition.autoIncrement() ? "AUTO_INCREMENT" : "ON UPDATE";
                 throw new SqlException(ErrorCode.WRONG_USAGE, attribute, "generated column");
             }
+            SessionDependencies.checkNewExpression(
+                    definition.generatedAs().text(),
+                    ErrorCode.GENERATED_COLUMN_NAMED_FUNCTION_IS_NOT_ALLOWED,
+                    column.name());
             return ValueSource.ofExpression(
                     definition.stored() ? ValueSource.Kind.GENERATED_STORED : ValueSource.Kind.GENERATED_VIRTUAL,
                     definition.generatedAs().text());
@@ -122,6 +126,7 @@ final class ColumnFactory {
             if (!column.type().isInteger()) {
                 throw new SqlException(ErrorCode.WRONG_FIELD_SPEC, column.name());
             }
+
             if (defaultValue != null && !defaultValue.expression().equals(ExpressionNode.Literal.NULL)) {
                 throw new SqlException(ErrorCode.INVALID_DEFAULT, column.name());
             }

@@ -35,6 +35,15 @@ final class ConstraintDrafts {
         if (primary && indexes.stream().anyMatch(IndexDraft::isPrimary)) {
             throw new SqlException(ErrorCode.MULTIPLE_PRI_KEY);
         }
+        for (IndexedColumn part : definition.columns()) {
+            String text = part.findExpression();
+            if (text != null) {
+                SessionDependencies.checkNewExpression(
+                        text,
+                        ErrorCode.FUNCTIONAL_INDEX_FUNCTION_IS_NOT_ALLOWED,
+                        requireNonNullElse(definition.name(), "functional_index"));
+            }
+        }
         IndexDraft index = new IndexDraft(
                 Index.PRIMARY_NAME,
                 definition.kind() != IndexKind.NON_UNIQUE,
@@ -42,7 +51,7 @@ final class ConstraintDrafts {
                 definition.visible(),
                 false,
                 definition.comment());
-        indexes.removeIf(other -> other.implicit() && index.supportsForeignKey(other.getColumnNames()));
+        indexes.removeIf(other -> other.implicit() && index.replacesImplicitIndex(other.getColumnNames()));
         IndexedColumn firstPart = definition.columns().getFirst();
         indexes.add(
                 primary
@@ -71,13 +80,16 @@ final class ConstraintDrafts {
                 definition.referencedColumns(),
                 ForeignKey.Action.valueOf(definition.onDelete().name()),
                 ForeignKey.Action.valueOf(definition.onUpdate().name())));
-        if (!isIndexed(definition.columns())) {
+        List<IndexedColumn> columns = definition.columns().stream()
+                .map(column -> new IndexedColumn(column, 0, false))
+                .toList();
+        IndexDraft ownIndex = new IndexDraft("", false, columns, true, true, "");
+        // Of two implicit indexes the longer one remains, or else the newer one, which has the name of the new key.
+        indexes.removeIf(other -> other.implicit() && ownIndex.replacesImplicitIndex(other.getColumnNames()));
+        if (indexes.stream().noneMatch(other -> other.replacesImplicitIndex(definition.columns()))) {
             String indexName = chooseIndexName(
                     definition.name() != null ? definition.name() : definition.indexName(),
                     definition.columns().getFirst());
-            List<IndexedColumn> columns = definition.columns().stream()
-                    .map(column -> new IndexedColumn(column, 0, false))
-                    .toList();
             indexes.add(new IndexDraft(indexName, false, columns, true, true, ""));
         }
     }
@@ -87,12 +99,13 @@ final class ConstraintDrafts {
                 tableName.name() + CHECK_INFIX, checks.stream().map(CheckConstraint::name));
         String name = requireNonNullElse(definition.name(), generatedName);
         String text = definition.condition().text();
+        SessionDependencies.checkNewExpression(text, ErrorCode.CHECK_CONSTRAINT_NAMED_FUNCTION_IS_NOT_ALLOWED, name);
         String ownColumn = definition.columnName();
         if (ownColumn != null
                 && !TableExpressions.findColumnNames(text).stream().allMatch(ownColumn::equalsIgnoreCase)) {
             throw new SqlException(ErrorCode.COLUMN_CHECK_CONSTRAINT_REFERENCES_OTHER_COLUMN, name);
         }
-        checks.add(new CheckConstraint(name, text, definition.enforced()));
+        checks.add(new CheckConstraint(name, text, definition.enforced(), null));
     }
 
     void removeColumn(String columnName) {
@@ -107,7 +120,7 @@ final class ConstraintDrafts {
         indexes.removeIf(index -> index.columns().isEmpty());
         checks.removeIf(check -> {
             Set<String> columnNames = TableExpressions.findColumnNames(check.expression());
-            return columnNames.size() == 1 && columnNames.contains(columnName);
+            return check.isDeclared() && columnNames.size() == 1 && columnNames.contains(columnName);
         });
     }
 
@@ -128,20 +141,18 @@ final class ConstraintDrafts {
         BiFunction<String, String, String> rename =
                 (name, infix) -> name.startsWith(oldName + infix) ? newName + name.substring(oldName.length()) : name;
         foreignKeys.replaceAll(key -> key.withChild(rename.apply(key.name(), FOREIGN_KEY_INFIX), key.columnNames()));
-        checks.replaceAll(check ->
-                new CheckConstraint(rename.apply(check.name(), CHECK_INFIX), check.expression(), check.enforced()));
+        checks.replaceAll(check -> check.withName(rename.apply(check.name(), CHECK_INFIX)));
     }
 
     /** CREATE TABLE LIKE copies no foreign keys, and gives checks new names. */
     void prepareCopy(String tableName) {
         foreignKeys.clear();
         for (int i = 0; i < checks.size(); i++) {
+            CheckConstraint check = checks.get(i);
             checks.set(
                     i,
-                    new CheckConstraint(
-                            tableName + CHECK_INFIX + (i + 1),
-                            checks.get(i).expression(),
-                            checks.get(i).enforced()));
+                    check.withName(
+                            tableName + (check.isDeclared() ? CHECK_INFIX + (i + 1) : PartitionBounds.NAME_SUFFIX)));
         }
     }
 

@@ -28,7 +28,13 @@ final class ExpressionRules {
                 checkColumnExpression(table, column, text);
             }
         }
-        table.getChecks().forEach(check -> checkCondition(table, check));
+        for (CheckConstraint check : table.getChecks()) {
+            if (check.isDeclared()) {
+                checkCondition(table, check);
+            } else if (findDependency(table, check.expression()) != Dependency.NONE) {
+                throw SqlException.unsupported("a nondeterministic expression in a partition definition");
+            }
+        }
     }
 
     private static void checkColumnExpression(Table table, Column column, String text) {

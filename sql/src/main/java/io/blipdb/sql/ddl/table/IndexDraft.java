@@ -33,6 +33,12 @@ record IndexDraft(
                                 && columns.get(i).name().equalsIgnoreCase(columnNames.get(i)));
     }
 
+    /** Returns whether a foreign key on {@code columnNames} needs no implicit index beside this one. */
+    boolean replacesImplicitIndex(List<String> columnNames) {
+        return supportsForeignKey(columnNames)
+                && columns.stream().limit(columnNames.size()).noneMatch(IndexedColumn::descending);
+    }
+
     IndexDraft withColumns(List<IndexedColumn> newColumns) {
         return new IndexDraft(name, unique, newColumns, visible, implicit, comment);
     }

@@ -2,6 +2,7 @@ package io.blipdb.sql.ddl.table;
 
 import com.google.common.primitives.Booleans;
 import io.blipdb.sql.catalog.CheckConstraint;
+import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
@@ -18,6 +19,7 @@ import io.blipdb.sql.parser.tree.AlterAction.RenameIndex;
 import io.blipdb.sql.parser.tree.AlterAction.SetCheckEnforcement;
 import io.blipdb.sql.parser.tree.AlterAction.SetIndexVisibility;
 import io.blipdb.sql.parser.tree.AlterAction.SetOptions;
+import io.blipdb.sql.parser.tree.Partitioning;
 import io.blipdb.sql.parser.tree.TableElement;
 import io.blipdb.sql.parser.tree.TableOptions;
 import java.util.List;
@@ -42,8 +44,8 @@ public final class TableAlteration {
         for (AlterAction action : actions) {
             if (action instanceof AddConstraint(TableElement constraint)) {
                 draft.addElement(constraint, context);
-            } else if (action instanceof AlterAction.Repartition) {
-                TableDraft.reportIgnoredPartitioning(context);
+            } else if (action instanceof AlterAction.Repartition(Partitioning partitioning)) {
+                draft.applyPartitioning(partitioning, context);
             }
         }
         for (AlterAction action : actions) {
@@ -52,6 +54,15 @@ public final class TableAlteration {
             }
         }
         return draft;
+    }
+
+    /** Returns whether a column changes its type other than by widening it or by another collation. */
+    public static boolean convertsValues(List<Column> oldColumns, List<Column> newColumns) {
+        return oldColumns.stream()
+                .anyMatch(old -> newColumns.stream()
+                        .anyMatch(column -> column.slot() == old.slot()
+                                && !StorageAssignment.isStoredAlike(
+                                        old.type().withCollation(column.type().collation()), column.type())));
     }
 
     private void alterExistingObject(AlterAction action) {
@@ -75,7 +86,8 @@ public final class TableAlteration {
                 replaceIndex(name, index -> index.withAttributes(index.name(), visible));
             case SetCheckEnforcement(String name, boolean enforced) -> {
                 CheckConstraint check = constraints.checks.remove(getCheckPosition(name));
-                constraints.checks.add(new CheckConstraint(check.name(), check.expression(), enforced));
+                constraints.checks.add(
+                        new CheckConstraint(check.name(), check.expression(), enforced, check.partitionKey()));
             }
             default -> {}
         }

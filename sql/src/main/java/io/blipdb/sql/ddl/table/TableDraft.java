@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.blipdb.sql.binder.DataTypes;
+import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.HiddenRowId;
@@ -17,6 +18,7 @@ import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.EvaluationContext;
+import io.blipdb.sql.parser.tree.Partitioning;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.TableElement;
 import io.blipdb.sql.parser.tree.TableElement.CheckDefinition;
@@ -73,12 +75,11 @@ public final class TableDraft {
     /** Adds the options and elements of {@code statement}, and then the columns that its query selects. */
     public void addDefinition(
             SchemaStatement.CreateTable statement, List<Column> selectedColumns, EvaluationContext context) {
-        if (statement.partitioned()) {
-            reportIgnoredPartitioning(context);
-        }
+
         applyOptions(statement.options());
         statement.elements().forEach(element -> addElement(element, context));
         selectedColumns.forEach(this::addSelectedColumn);
+        applyPartitioning(statement.partitioning(), context);
     }
 
     /** Returns the draft of {@code CREATE TABLE name LIKE table}. */
@@ -230,9 +231,19 @@ public final class TableDraft {
                 : column);
     }
 
-    static void reportIgnoredPartitioning(EvaluationContext context) {
+    /** Makes the table accept only the rows that {@code partitioning} admits, or with null all rows. */
+    void applyPartitioning(@Nullable Partitioning partitioning, EvaluationContext context) {
+        int position = Iterables.indexOf(constraints.checks, check -> !check.isDeclared());
+        CheckConstraint previous = position < 0 ? null : constraints.checks.remove(position);
+        if (partitioning == null) {
+            return;
+        }
+        CheckConstraint bounds = PartitionBounds.createCheck(partitioning, previous, name.name());
+        if (bounds != null) {
+            constraints.checks.add(bounds);
+        }
         context.addWarning(
                 ErrorCode.NOT_SUPPORTED_YET,
-                "PARTITION BY is ignored: the table has no partitions and accepts rows that match none");
+                "The table is stored without partitions; their definitions only limit its rows");
     }
 }

@@ -11,6 +11,7 @@ import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
+import io.blipdb.sql.type.Collation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -44,8 +45,12 @@ public final class TableExpressions {
     }
 
     public static Expression bindNode(ExpressionNode root, List<Column> columns) {
+        return bindNode(root, columns, Collation.DEFAULT);
+    }
+
+    public static Expression bindNode(ExpressionNode root, List<Column> columns, Collation literalCollation) {
         Scope scope = node -> node instanceof ColumnReference column ? bindColumn(column.name(), columns) : null;
-        return new ExpressionBinder(new SessionlessBindingContext(), scope).bind(root);
+        return new ExpressionBinder(new SessionlessBindingContext(), scope, literalCollation).bind(root);
     }
 
     private static Expression bindColumn(String name, List<Column> columns) {

@@ -3,6 +3,7 @@ package io.blipdb.sql.executor.operator;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.expression.SessionAccess;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +17,12 @@ public record ClientRows(RowSource input, @Nullable RowLimit queryLimit) impleme
         long limit = queryLimit == null ? context.getSelectLimit() : Long.MAX_VALUE;
         Slice.Counter counter = new Slice.Counter(0, limit, consumer);
         boolean completed = counter.consumeRows(input, frame, context);
-        long skippedCount =
-                queryLimit == null || counter.getRowCount() == 0 ? 0 : queryLimit.evaluateOffset(frame, context);
-        context.setFoundRows(skippedCount + counter.getRowCount());
+        long offset = queryLimit == null ? 0 : queryLimit.evaluateOffset(frame, context);
+        // An offset skips index entries without counting them, so the number of rows is unknown if none follows it.
+        context.setFoundRows(
+                offset > 0 && counter.getRowCount() == 0
+                        ? SessionAccess.UNKNOWN_ROW_COUNT
+                        : offset + counter.getRowCount());
         return completed;
     }
 }

@@ -14,6 +14,7 @@ import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.convert.ColumnAssigner;
 import io.blipdb.sql.type.json.JsonPath;
+import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,10 +52,25 @@ public record JsonTableRows(Operand<JsonValue> document, JsonPath rowPath, int r
                 return assignDefault(onError, ErrorCode.WRONG_JSON_TABLE_VALUE, context);
             }
             try {
-                return assigner.assignJsonScalar(match, context);
+                if (match instanceof JsonValue.Text(String encoded, String typeName)
+                        && typeName.equals("BLOB")
+                        && assigner.type().isString()) {
+                    byte[] bytes = Base64.getDecoder().decode(encoded.substring(encoded.lastIndexOf(':') + 1));
+                    return assigner.assign(bytes, SqlType.LONGBLOB, 1, context);
+                }
+                return assigner.assignJsonScalar(removeZoneDesignator(match), context);
             } catch (SqlException _) {
                 return assignDefault(onError, ErrorCode.JT_VALUE_OUT_OF_RANGE, context);
             }
+        }
+
+        /** A temporal column ignores the Z of an ISO 8601 timestamp. */
+        private JsonValue removeZoneDesignator(JsonValue match) {
+            return match instanceof JsonValue.Text text
+                            && assigner.type().isTemporal()
+                            && text.value().endsWith("Z")
+                    ? new JsonValue.Text(text.value().substring(0, text.value().length() - 1))
+                    : match;
         }
 
         private @Nullable Object assignDefault(@Nullable JsonValue value, ErrorCode error, ConversionContext context) {

@@ -5,6 +5,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.expression.Expression;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The operands of LIMIT. */
@@ -19,7 +20,7 @@ public record RowLimit(Expression count, Expression offset) {
     }
 
     private static long evaluateOperand(Expression operand, @Nullable Object[] frame, StatementContext context) {
-        if (!(operand.evaluate(frame, context) instanceof Long value)
+        if (!(Objects.requireNonNullElse(operand.evaluate(frame, context), 0L) instanceof Long value)
                 || (value < 0 && !operand.type().unsigned())) {
             throw new SqlException(ErrorCode.WRONG_ARGUMENTS, "LIMIT");
         }

@@ -42,6 +42,11 @@ public abstract sealed class IntervalCondition implements KeyCondition {
         return new Guard(guard);
     }
 
+    /** Returns whether this is IS NOT NULL. */
+    public boolean rejectsOnlyNull() {
+        return this instanceof NotNull;
+    }
+
     /** Returns the number of values that split the interval. */
     public int getExcludedValueCount() {
         return this instanceof Exclusion exclusion ? exclusion.probes.size() : 0;

@@ -2,6 +2,7 @@ package io.blipdb.sql.executor.window;
 
 import io.blipdb.sql.executor.operator.SortKey;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.type.ZeroDates;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.function.IntUnaryOperator;
@@ -39,7 +40,7 @@ public sealed interface FrameBound {
     }
 
     /** The position of {@code limit}, the ORDER BY {@code key} plus or minus an offset. Both have the same type. */
-    record ValueOffset(SortKey key, Expression limit) implements FrameBound {
+    record ValueOffset(SortKey key, Expression limit, boolean following) implements FrameBound {
         @Override
         public int[] computeIndexes(Partition partition, boolean isEnd) {
             Comparator<@Nullable Object> comparator = key.createComparator();
@@ -48,6 +49,15 @@ public sealed interface FrameBound {
             int index = 0;
             for (int rowIndex = 0; rowIndex < indexes.length; rowIndex++) {
                 Object limitValue = partition.evaluateAt(rowIndex, limit);
+                if (limitValue == null) {
+                    Object keyValue = partition.evaluateAt(rowIndex, key.expression());
+                    if (keyValue != null && !ZeroDates.isZero(keyValue)) {
+                        // The limit is beyond the range of its type, and so beyond every key but NULL.
+                        indexes[rowIndex] = findEndOfValues(partition);
+                        continue;
+                    }
+                    limitValue = keyValue;
+                }
                 while (index < indexes.length
                         && comparator.compare(partition.evaluateAt(index, key.expression()), limitValue)
                                 <= lastSkippedOrder) {
@@ -56,6 +66,17 @@ public sealed interface FrameBound {
                 indexes[rowIndex] = index;
             }
             return indexes;
+        }
+
+        /** Returns the index of the first key that is not NULL, or with {@code following} the index after the last. */
+        private int findEndOfValues(Partition partition) {
+            if (following) {
+                int lastIndex = partition.size() - 1;
+                return partition.evaluateAt(lastIndex, key.expression()) == null
+                        ? partition.getPeerStart(lastIndex)
+                        : partition.size();
+            }
+            return partition.evaluateAt(0, key.expression()) == null ? partition.getPeerEnd(0) : 0;
         }
     }
 

@@ -49,8 +49,9 @@ final class IdGenerator {
      * @return the generated value, which stays unused until {@link #recordRow}, or 0
      */
     long fillRow(@Nullable Object[] row, long remainingRowCount) {
-        if (row[column.position()] != null
-                && (column.getValue(row) != 0 || context.hasSqlMode("NO_AUTO_VALUE_ON_ZERO"))) {
+        if (row[column.position()] == null
+                ? column.table().getColumns().get(column.position()).nullable()
+                : column.getValue(row) != 0 || context.hasSqlMode("NO_AUTO_VALUE_ON_ZERO")) {
             return 0;
         }
         long step = context.getAutoIncrementStep();

@@ -51,7 +51,7 @@ final class InsertExecution {
         if (ids != null) {
             ids.publishValues();
         }
-        if (firstGeneratedId != 0) {
+        if (firstGeneratedId != 0 && plan.setsLastInsertId()) {
             statement.setGeneratedId(firstGeneratedId);
         }
         long affectedCount = insertedCount + deletedCount + 2 * updatedCount;

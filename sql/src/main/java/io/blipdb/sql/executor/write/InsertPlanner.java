@@ -131,11 +131,13 @@ final class InsertPlanner {
         if (duplicateHandling == DuplicateHandling.REPLACE) {
             planner.requirePrivilege(Privilege.DELETE, target);
         }
+        UpdatableView view = target.getView();
         return new InsertStatement(
                 writer,
                 source,
                 new RowDefaults(writer.getRules().getColumns(), listedColumns),
                 AutoIncrementColumn.find(table),
+                view == null || view.columnPositions().contains(table.findAutoIncrementPosition()),
                 duplicateHandling,
                 duplicateUpdate,
                 planner.plan(null, List.of(), null).frameSize());

@@ -13,6 +13,7 @@ record InsertStatement(
         InsertSource source,
         RowDefaults defaults,
         @Nullable AutoIncrementColumn autoIncrement,
+        boolean setsLastInsertId,
         DuplicateHandling duplicateHandling,
         @Nullable RowUpdate duplicateUpdate,
         int frameSize)

@@ -81,11 +81,12 @@ final class UpdatePlanner {
                         .getColumns()
                         .get(binder.planner().resolveColumn(assignment.column()).position()))
                 .toList();
-        // A join keeps an outer row in the frame while it reads inner ones, so assignments must not overwrite it.
+        // MySQL updates the first table of a join as it reads it, and computes the others from their old rows.
+        boolean isFirstTable = source.equals(binder.planner().getTables().getFirst());
         Assignments bound = binder.bindAssignments(
                 columns,
                 Lists.transform(assignments, Assignment::value),
-                joined ? Assignments.NOT_VISIBLE : source.getOffset());
+                isFirstTable ? source.getOffset() : Assignments.NOT_VISIBLE);
         boolean assignsAutoIncrement =
                 columns.stream().anyMatch(column -> column.getColumn().isAutoIncrement());
         return new Target(

@@ -76,7 +76,11 @@ record UpdateStatement(PlannedRows rows, List<Target> targets, boolean joined, b
                 if (key != null && (matchedRows == null || matchedRows.addRow(target.source(), key))) {
                     context.startRow(RowOrigin.UPDATE, changes.size() + 1L);
                     StoredRow oldRow = TargetTables.bufferRow(target.source(), frame, context.getStatement());
-                    changes.add(new RowChange(target, oldRow, target.update().evaluateRow(oldRow, frame, context)));
+                    // A join keeps an outer row in the frame while it reads inner ones, so assignments must not
+                    // overwrite it.
+                    @Nullable Object[] assignedFrame = joined ? frame.clone() : frame;
+                    changes.add(
+                            new RowChange(target, oldRow, target.update().evaluateRow(oldRow, assignedFrame, context)));
                 }
             }
             return true;

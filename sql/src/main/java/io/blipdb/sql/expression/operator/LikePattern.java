@@ -45,8 +45,9 @@ public final class LikePattern {
     /** Creates {@code operand LIKE pattern ESCAPE escape}. */
     public static Expression createPredicate(Expression operand, Expression pattern, Expression escape) {
         Collation collation = Coercions.resolveCollation(List.of(operand, pattern), "like", Collation.DEFAULT);
-        Operand<LikePattern> compiled = Operand.ofAll(
-                        List.of(Operand.asString(pattern, collation), Operand.asString(escape, collation)))
+        Operand<LikePattern> compiled = Operand.ofAll(List.of(
+                        Operand.asString(pattern, collation),
+                        Operand.asString(escape, collation).orElse("\\")))
                 .mapCached((texts, context) -> {
                     context.reserveValueMemory(
                             pattern, (long) Integer.BYTES * texts.getFirst().length());

@@ -3,6 +3,7 @@ package io.blipdb.sql.expression.operator;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
@@ -24,6 +25,14 @@ public final class RowInLists {
         List<Expression> comparisons = rows.stream()
                 .map(row -> Comparisons.createRowComparison(ComparisonOperator.EQUAL, operand, row))
                 .toList();
+        for (int position = 0; position < operand.size() && rows.size() > 1; position++) {
+            int elementIndex = position;
+            if (!ListedStrings.comparesPairwise(
+                    operand.get(position), Lists.transform(rows, row -> row.get(elementIndex)))) {
+                throw SqlException.unsupported(
+                        "a row IN list that mixes collations, or dates and strings, at one position");
+            }
+        }
         Expression anyEqual = Logic.createOr(comparisons);
         Map<Integer, SqlType> types = new LinkedHashMap<>();
         IntStream.range(0, operand.size())

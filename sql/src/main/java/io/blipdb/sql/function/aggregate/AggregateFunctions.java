@@ -26,7 +26,10 @@ public final class AggregateFunctions {
     private AggregateFunctions() {}
 
     /** Binds an aggregate; {@code sortKeys} and {@code separator} apply to GROUP_CONCAT only. */
-    public static Aggregate create(Call call, boolean distinct, List<SortKey> sortKeys, String separator) {
+    public static Aggregate create(Call written, boolean distinct, List<SortKey> sortKeys, String separator) {
+        Call call = distinct && (written.name().equals("sum") || written.name().equals("avg"))
+                ? convertToTerm(written)
+                : written;
         if (distinct && call.name().equals("count")) {
             HashKey key = new HashKey(call.arguments());
             return new Aggregate(SqlType.BIGINT, false, () -> new DistinctCountAccumulator(key));
@@ -54,6 +57,13 @@ public final class AggregateFunctions {
                         aggregate.nullable(),
                         () -> new DistinctAccumulator(call.arguments(), aggregate.createAccumulator()))
                 : aggregate;
+    }
+
+    /** SUM and AVG remove duplicate numbers, as rounded to their type, and not duplicate strings. */
+    private static Call convertToTerm(Call call) {
+        Expression term =
+                Coercions.materialize(Coercions.coerceFamily(call.get(0), Coercions.getNumericType(call.getType(0))));
+        return new Call(call.name(), List.of(term), call.connectionCollation(), call.hasSession());
     }
 
     /** MySQL removes duplicates with a tree, and applications rely on the resulting order. */

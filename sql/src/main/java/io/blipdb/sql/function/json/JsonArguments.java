@@ -12,6 +12,7 @@ import io.blipdb.sql.type.json.JsonPathParser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 
 /** Conversions of the arguments of JSON functions. */
@@ -42,11 +43,12 @@ final class JsonArguments {
     }
 
     /** Converts the first argument to the part of it that the optional path at {@code pathIndex} selects. */
-    static Operand<JsonValue> asSelection(Call call, int pathIndex) {
+    static Operand<JsonValue> asSelection(
+            Call call, int pathIndex, BiFunction<JsonPath, JsonValue, List<JsonValue>> selector) {
         return asDocument(call, 0)
                 .combineWith(
                         asSinglePath(call.withDefault(pathIndex, "$"), pathIndex),
-                        (document, path) -> path.selectValues(document))
+                        (document, path) -> selector.apply(path, document))
                 .map((matches, _) -> matches.isEmpty() ? null : matches.getFirst());
     }
 

@@ -20,6 +20,7 @@ import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.convert.ColumnAssigner;
+import io.blipdb.sql.type.json.JsonPath;
 import io.blipdb.sql.type.json.JsonReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,7 @@ public final class JsonInspection {
                 2,
                 call -> Derivation.of(SqlType.JSON)
                         .apply(
-                                JsonArguments.asSelection(call, 1),
+                                JsonArguments.asSelection(call, 1, JsonPath::selectWithoutWrapping),
                                 (value, _) -> value instanceof JsonValue.Mapping object
                                         ? new JsonValue.Array(object.members().keySet().stream()
                                                 .<JsonValue>map(JsonValue.Text::new)
@@ -126,6 +127,9 @@ public final class JsonInspection {
                 return (matches.isEmpty() ? onEmpty : onError).evaluate(row, context);
             }
             try {
+                if (type.hasDate() && !isPlainDate(matches.getFirst())) {
+                    throw new SqlException(ErrorCode.DATA_OUT_OF_RANGE, type.kind(), call.name());
+                }
                 return assigner.assignJsonScalar(matches.getFirst(), new StrictEvaluationContext(context));
             } catch (SqlException _) {
                 if (failsOnError) {
@@ -134,6 +138,12 @@ public final class JsonInspection {
                 return onError.evaluate(row, context);
             }
         });
+    }
+
+    /** JSON_VALUE reads neither a number nor an ISO 8601 timestamp as a date. */
+    private static boolean isPlainDate(JsonValue value) {
+        return value == JsonValue.Literal.NULL
+                || (value instanceof JsonValue.Text text && !text.value().contains("T"));
     }
 
     private static boolean isValidText(String text, Call call, EvaluationContext context) {

@@ -95,6 +95,9 @@ public final class JsonModification {
         if (path.steps().isEmpty() || !(path.steps().getLast() instanceof JsonPath.Element element)) {
             throw new SqlException(ErrorCode.INVALID_JSON_PATH_ARRAY_CELL);
         }
+        if (path.getParent().selectWithoutWrapping(document).isEmpty()) {
+            return document;
+        }
         return path.getParent()
                 .replaceValue(
                         document,
@@ -104,6 +107,12 @@ public final class JsonModification {
     private static JsonValue removeValue(JsonValue document, JsonPath path) {
         if (path.steps().isEmpty()) {
             throw new SqlException(ErrorCode.JSON_VACUOUS_PATH);
+        }
+        if (path.steps().getLast() instanceof JsonPath.Element
+                && !path.selectValues(document).isEmpty()
+                && !(path.getParent().selectValues(document).getFirst() instanceof JsonValue.Array)) {
+            // The only element of a value that is no array is the value itself.
+            return path.steps().size() == 1 ? document : removeValue(document, path.getParent());
         }
         return path.getParent().replaceValue(document, parent -> switch (path.steps()
                 .getLast()) {

@@ -1,6 +1,7 @@
 package io.blipdb.sql.function.json;
 
 import com.google.common.collect.Sets;
+import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.JsonOperands;
@@ -32,7 +33,7 @@ public final class JsonSearch {
                 2,
                 3,
                 call -> createPredicate(
-                        JsonArguments.asSelection(call, 2),
+                        JsonArguments.asSelection(call, 2, JsonPath::selectValues),
                         JsonArguments.asDocument(call, 1),
                         JsonSearch::containsValue));
         registry.define(
@@ -82,15 +83,18 @@ public final class JsonSearch {
         Operand<Map<String, String>> candidates = JsonArguments.asDocument(call, 0)
                 .combineWith(asPaths(call, 4), (document, paths) -> {
                     Set<JsonValue> roots = Sets.newIdentityHashSet();
-                    paths.forEach(path -> roots.addAll(path.selectValues(document)));
+                    paths.forEach(path -> roots.addAll(path.selectWithoutWrapping(document)));
                     Map<String, String> stringsByPath = new LinkedHashMap<>();
                     collectStrings(document, "$", roots::contains, stringsByPath);
                     return stringsByPath;
                 });
+        Collation collation = call.get(2).coercibility() == Coercibility.EXPLICIT
+                ? call.getType(2).collation()
+                : Collation.UTF8MB4_BIN;
         return Derivation.of(SqlType.JSON)
                 .apply(candidates, JsonArguments.asAllFlag(call, 1), pattern, (stringsByPath, findsAll, matcher, _) -> {
                     List<JsonValue> paths = stringsByPath.entrySet().stream()
-                            .filter(entry -> matcher.matches(entry.getValue(), Collation.UTF8MB4_BIN))
+                            .filter(entry -> matcher.matches(entry.getValue(), collation))
                             .<JsonValue>map(entry -> new JsonValue.Text(entry.getKey()))
                             .toList();
                     if (paths.isEmpty()) {

@@ -21,6 +21,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
+import org.hipparchus.util.FastMath;
 import org.jspecify.annotations.Nullable;
 
 /** Floating-point functions, and those on the sign and bits of a number. */
@@ -29,31 +30,31 @@ public final class MathFunctions {
 
     public static void registerAll(FunctionRegistry registry) {
         defineUnary(registry, "sqrt", Math::sqrt);
-        defineUnary(registry, "exp", StrictMath::exp);
-        defineUnary(registry, "sin", StrictMath::sin);
-        defineUnary(registry, "cos", StrictMath::cos);
-        defineUnary(registry, "tan", StrictMath::tan);
-        defineUnary(registry, "cot", value -> 1 / StrictMath.tan(value));
-        defineUnary(registry, "asin", StrictMath::asin);
-        defineUnary(registry, "acos", StrictMath::acos);
+        defineUnary(registry, "exp", FastMath::exp);
+        defineUnary(registry, "sin", FastMath::sin);
+        defineUnary(registry, "cos", FastMath::cos);
+        defineUnary(registry, "tan", FastMath::tan);
+        defineUnary(registry, "cot", value -> 1 / FastMath.tan(value));
+        defineUnary(registry, "asin", FastMath::asin);
+        defineUnary(registry, "acos", FastMath::acos);
         defineUnary(registry, "degrees", Math::toDegrees);
         defineUnary(registry, "radians", Math::toRadians);
-        registry.define("atan, atan2", 1, 2, call -> bindBinary(call.withDefault(1, 1.0), StrictMath::atan2));
-        registry.define("pow, power", 2, call -> bindBinary(call, StrictMath::pow));
-        registry.define("ln", 1, call -> bindLogarithm(call, StrictMath::log));
+        registry.define("atan, atan2", 1, 2, call -> bindBinary(call.withDefault(1, 1.0), FastMath::atan2));
+        registry.define("pow, power", 2, call -> bindBinary(call, FastMath::pow));
+        registry.define("ln", 1, call -> bindLogarithm(call, FastMath::log));
         registry.define(
                 "log2",
                 1,
                 call -> bindLogarithm(
                         call,
                         value -> Math.getExponent(value)
-                                + StrictMath.log(Math.scalb(value, -Math.getExponent(value))) / StrictMath.log(2)));
+                                + FastMath.log(Math.scalb(value, -Math.getExponent(value))) / FastMath.log(2)));
         registry.define("log10", 1, call -> bindLogarithm(call, StrictMath::log10));
         registry.define(
                 "log",
                 1,
                 2,
-                call -> call.size() == 1 ? bindLogarithm(call, StrictMath::log) : bindLogarithmWithBase(call));
+                call -> call.size() == 1 ? bindLogarithm(call, FastMath::log) : bindLogarithmWithBase(call));
         registry.define("pi", 0, _ -> new Constant(Math.PI, SqlType.of(TypeKind.DOUBLE, 8, 6)));
         registry.define("mod", 2, call -> Arithmetic.create(ArithmeticOperator.MODULO, call.get(0), call.get(1)));
         registry.define("abs", 1, MathFunctions::bindAbsoluteValue);
@@ -66,7 +67,7 @@ public final class MathFunctions {
         registry.define("rand", 0, 1, MathFunctions::bindRandom);
     }
 
-    /** Functions come from {@link StrictMath}, so that every node computes the same generated columns. */
+    /** {@link FastMath} gives the same result on every node and, like the C library, nearly always the correctly rounded one. */
     private static void defineUnary(FunctionRegistry registry, String name, DoubleUnaryOperator function) {
         registry.define(
                 name,
@@ -103,7 +104,7 @@ public final class MathFunctions {
                         call.asDouble(0),
                         call.asDouble(1),
                         (base, value, context) -> checkDomain(base > 0 && base != 1 && value > 0, context)
-                                ? StrictMath.log(value) / StrictMath.log(base)
+                                ? FastMath.log(value) / FastMath.log(base)
                                 : null);
     }
 

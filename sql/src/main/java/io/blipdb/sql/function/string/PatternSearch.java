@@ -20,8 +20,6 @@ final class PatternSearch {
     /** A compiled pattern takes about a hundred bytes for each character. */
     private static final int MAX_PATTERN_LENGTH = 65_535;
 
-    private static final Pattern POSIX_CLASS = Pattern.compile("\\[:([a-z]+):]");
-
     private final String text;
     private final Matcher matcher;
 
@@ -53,7 +51,10 @@ final class PatternSearch {
             throw new SqlException(ErrorCode.REGEXP_ILLEGAL_ARGUMENT);
         }
         try {
-            return Pattern.compile(POSIX_CLASS.matcher(pattern).replaceAll("\\\\p{$1}"), flags);
+            return Pattern.compile(
+                    PatternTranslation.translatePattern(
+                            pattern, (flags & Pattern.CASE_INSENSITIVE) != 0 && !pattern.contains("(?-i")),
+                    flags);
         } catch (PatternSyntaxException e) {
             throw createSyntaxError(e).withCause(e);
         }

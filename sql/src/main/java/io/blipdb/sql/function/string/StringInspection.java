@@ -17,6 +17,7 @@ import io.blipdb.sql.type.Members;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -108,7 +109,10 @@ public final class StringInspection {
             }
             textIndex += Character.charCount(text.codePointAt(textIndex));
         }
-        return true;
+        // MySQL compares the target with as many bytes of the text, so e does not match é in UTF-8.
+        return !collation.getCharacterSet().isUnicode()
+                || text.substring(start, textIndex).getBytes(StandardCharsets.UTF_8).length
+                        == target.getBytes(StandardCharsets.UTF_8).length;
     }
 
     private static Expression bindCompare(Call call) {

@@ -107,7 +107,10 @@ public final class FormattedDateParser {
             }
             return ZeroDates.DATE;
         }
-        return dayOfYear > 0 ? LocalDate.ofYearDay(year, dayOfYear) : LocalDate.of(year, month, day);
+        LocalDate date =
+                dayOfYear > 0 ? LocalDate.of(year, 1, 1).plusDays(dayOfYear - 1L) : LocalDate.of(year, month, day);
+        checkMatch(date.getYear() <= Temporals.MAX_YEAR);
+        return date;
     }
 
     /** The fields for which the text is too short stay zero. */

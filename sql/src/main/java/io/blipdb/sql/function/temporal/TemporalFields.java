@@ -53,8 +53,9 @@ public final class TemporalFields {
                 call -> Derivation.of(SqlType.BIGINT)
                         .apply(
                                 call.asDateTime(0),
-                                call.size() > 1
-                                        ? call.asLong(1).orElse(0L)
+                                // As in MySQL, a table definition ignores default_week_format.
+                                call.size() > 1 || !call.hasSession()
+                                        ? call.withDefault(1, 0L).asLong(1).orElse(0L)
                                         : call.getSetting("default_week_format", 0L)
                                                 .mapCached((mode, _) -> (Long) mode),
                                 (value, mode, _) -> (long) Weeks.getWeek(value.toLocalDate(), mode)));

@@ -45,13 +45,21 @@ final class TemporalOperands {
 
     /** Converts to a {@code LocalDateTime} if the value has a date, and to a {@code Duration} otherwise. */
     static Operand<Object> asDateTimeOrTime(Expression operand) {
+        return asDateTimeOrTimeOrZero(operand).map((value, _) -> ZeroDates.isZero(value) ? null : value);
+    }
+
+    /** Like {@link #asDateTimeOrTime}, but keeps the zero date, which is then valid under any SQL mode. */
+    static Operand<Object> asDateTimeOrTimeOrZero(Expression operand) {
         SqlType source = operand.type();
         return Operand.asValue(operand).map((value, context) -> {
             boolean hasDate = source.isTemporal()
                     ? source.hasDate()
                     : TemporalParser.isDateTime(Conversions.toUnquotedText(value, source, context));
-            Object converted = Conversions.convert(value, source, hasDate ? SqlType.DATETIME : SqlType.TIME, context);
-            return converted == null || ZeroDates.isZero(converted) ? null : converted;
+            TemporalParser.Result<LocalDateTime> parsed =
+                    hasDate ? TemporalConversions.parseDateTime(value, source, context) : null;
+            return parsed != null && !parsed.isTruncated()
+                    ? parsed.value()
+                    : Conversions.convert(value, source, hasDate ? SqlType.DATETIME : SqlType.TIME, context);
         });
     }
 

@@ -73,8 +73,8 @@ public final class TimeFunctions {
                 (call.getType(0).kind() == TypeKind.DATE) != (call.getType(1).kind() == TypeKind.DATE);
         return Derivation.of(SqlType.ofTime(getMaxScale(call)))
                 .apply(
-                        TemporalOperands.asDateTimeOrTime(call.get(0)),
-                        TemporalOperands.asDateTimeOrTime(call.get(1)),
+                        TemporalOperands.asDateTimeOrTimeOrZero(call.get(0)),
+                        TemporalOperands.asDateTimeOrTimeOrZero(call.get(1)),
                         (end, start, context) -> hasOneDate ? null : subtractTimes(end, start, context));
     }
 

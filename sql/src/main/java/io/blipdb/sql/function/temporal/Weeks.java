@@ -28,7 +28,8 @@ final class Weeks {
     }
 
     static long getYearAndWeek(LocalDate date, long mode) {
-        return getYear(date, mode) * 100L + getWeek(date, mode | SPANS_YEARS);
+        // No year precedes the year 0, so its first days are in its week 1.
+        return Math.max(1, getYear(date, mode) * 100L + getWeek(date, mode | SPANS_YEARS));
     }
 
     static LocalDate getDate(int year, int week, DayOfWeek day, long mode) {

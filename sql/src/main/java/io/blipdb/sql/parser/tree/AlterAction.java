@@ -52,6 +52,9 @@ public sealed interface AlterAction {
     record ConvertCharacterSet(
             String characterSet, @Nullable String collation) implements AlterAction {}
 
-    /** A change of the partitioning, which has no effect. */
-    record Repartition() implements AlterAction {}
+    /** A change of the partitions, or REMOVE PARTITIONING if {@code partitioning} is null. */
+    record Repartition(@Nullable Partitioning partitioning) implements AlterAction {}
+
+    /** The ALGORITHM clause; {@code name} is in upper case. */
+    record RequireAlgorithm(String name) implements AlterAction {}
 }

@@ -18,7 +18,7 @@ public sealed interface SchemaStatement extends Statement {
             boolean ifNotExists,
             List<TableElement> elements,
             TableOptions options,
-            boolean partitioned,
+            @Nullable Partitioning partitioning,
             WriteStatement.DuplicateHandling duplicateHandling,
             @Nullable Query query)
             implements SchemaStatement {}
@@ -27,7 +27,7 @@ public sealed interface SchemaStatement extends Statement {
             implements SchemaStatement {}
 
     /**
-     * ALTER TABLE, CREATE INDEX or DROP INDEX. ALGORITHM, LOCK, FORCE and ENABLE or DISABLE KEYS choose a method rather
+     * ALTER TABLE, CREATE INDEX or DROP INDEX. LOCK, FORCE and ENABLE or DISABLE KEYS choose a method rather
      * than a result and leave no action, so {@code actions} can be empty.
      */
     record AlterTable(TableName name, List<AlterAction> actions) implements SchemaStatement {}

@@ -21,8 +21,8 @@ public sealed interface TableReference {
     }
 
     /**
-     * {@code onEmpty} and {@code onError} are JSON texts, or absent for ERROR; {@code null} as a text stands for SQL
-     * NULL. NESTED PATH has only {@code path} and {@code nestedColumns}.
+     * {@code onEmpty} and {@code onError} are JSON texts, {@link #SQL_NULL}, or absent for ERROR.
+     * NESTED PATH has only {@code path} and {@code nestedColumns}.
      */
     record JsonColumn(
             String name,
@@ -31,7 +31,10 @@ public sealed interface TableReference {
             String path,
             @Nullable String onEmpty,
             @Nullable String onError,
-            List<JsonColumn> nestedColumns) {}
+            List<JsonColumn> nestedColumns) {
+        /** Stands for NULL ON EMPTY or NULL ON ERROR. It is no JSON text. */
+        public static final String SQL_NULL = "NULL";
+    }
 
     /**
      * CROSS JOIN and a comma inside parentheses are INNER; STRAIGHT is an inner join that reads its left side first.

@@ -6,6 +6,7 @@ import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.binder.ExpressionBinder;
 import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Derivation;
@@ -13,6 +14,7 @@ import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.expression.Variability;
+import io.blipdb.sql.expression.operator.Casts;
 import io.blipdb.sql.expression.operator.Logic;
 import io.blipdb.sql.function.SessionFunctions;
 import io.blipdb.sql.parser.tree.ExpressionNode;
@@ -23,6 +25,7 @@ import io.blipdb.sql.planner.optimizer.Dependencies;
 import io.blipdb.sql.planner.optimizer.PlanningState;
 import io.blipdb.sql.planner.optimizer.SourceTable;
 import io.blipdb.sql.planner.optimizer.TableColumn;
+import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.TypeKind;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -39,8 +42,10 @@ class BlockScope implements Scope {
     private final IdentityHashMap<ColumnReference, TableColumn> generatedReferences = new IdentityHashMap<>();
     private final IdentityHashMap<ExpressionNode, Conjunct.Operand> boundSubqueries = new IdentityHashMap<>();
     private final SubqueryBinder subqueries = new SubqueryBinder(this);
+    private final ScaledFloatConstants floatConstants = new ScaledFloatConstants(this);
     private Namespace namespace = Namespace.EMPTY;
     private Clause clause = Clause.VALUES;
+    private @Nullable View definingView;
     private long dependencies;
     private @Nullable TableColumn deferredColumn;
     private BitSet boundSlots = new BitSet();
@@ -51,6 +56,8 @@ class BlockScope implements Scope {
     BlockScope(QueryBinder queries, Environment environment) {
         this.queries = queries;
         this.environment = environment;
+        this.definingView =
+                environment.views().isEmpty() ? null : environment.views().getLast();
     }
 
     final QueryBinder getQueryBinder() {
@@ -62,7 +69,17 @@ class BlockScope implements Scope {
     }
 
     final ExpressionBinder createExpressionBinder() {
-        return new ExpressionBinder(getState().getContext(), this);
+        return new ExpressionBinder(getState().getContext(), this, getLiteralCollation());
+    }
+
+    /** Declares that the next expressions come from the definition of {@code view}, or with null from the statement. */
+    final void setDefiningView(@Nullable View view) {
+        definingView = view;
+    }
+
+    final Collation getLiteralCollation() {
+        Collation stored = definingView == null ? null : definingView.collation();
+        return stored == null ? getState().getContext().getConnectionCollation() : stored;
     }
 
     final PlanningState getState() {
@@ -132,6 +149,10 @@ class BlockScope implements Scope {
         if (node instanceof ColumnReference reference) {
             return bindName(reference);
         }
+        Expression floatConstant = floatConstants.bindIfCompared(node);
+        if (floatConstant != null) {
+            return floatConstant;
+        }
         if (node instanceof ExpressionNode.DefaultValue(ColumnReference column) && column != null) {
             return getColumn(column).bindDefault();
         }
@@ -188,12 +209,28 @@ class BlockScope implements Scope {
     }
 
     Expression bindColumn(TableColumn column) {
+        return bindStoredColumn(column);
+    }
+
+    /** Returns whether expressions see exactly the value that {@code column} has in its table and indexes. */
+    final boolean isReadUnchanged(TableColumn column) {
+        return !getState().getExplicitCollationSlots().get(column.toValue().index())
+                && !VirtualColumns.isComputedOnRead(column);
+    }
+
+    private Expression bindStoredColumn(TableColumn column) {
         if (!column.equals(deferredColumn)) {
             column.markRead();
         }
         queries.markDependencies(this, column.table().getMask());
         RowValue value = column.toValue();
         boundSlots.set(value.index());
+        if (getState().getExplicitCollationSlots().get(value.index())) {
+            return Casts.createCollate(value, value.type().collation());
+        }
+        if (VirtualColumns.isComputedOnRead(column)) {
+            return VirtualColumns.bindColumn(column, this::bindStoredColumn);
+        }
         // Unlike a plain column, a derived expression is rounded where it is grouped or returned.
         return getState().getUnroundedSlots().get(value.index())
                 ? Derivation.of(value.type()).withInheritedNullability().build(List.of(value), value::evaluate)

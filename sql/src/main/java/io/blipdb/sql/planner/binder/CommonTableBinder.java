@@ -1,8 +1,6 @@
 package io.blipdb.sql.planner.binder;
 
 import com.google.common.collect.Lists;
-import io.blipdb.sql.binder.ExpressionBinder;
-import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.FrameSlots;
@@ -11,8 +9,10 @@ import io.blipdb.sql.executor.operator.Concatenation;
 import io.blipdb.sql.executor.operator.HashKey;
 import io.blipdb.sql.executor.operator.Projection;
 import io.blipdb.sql.executor.operator.RecursiveUnion;
+import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
-import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.expression.Variability;
 import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.parser.tree.With;
@@ -24,6 +24,7 @@ import io.blipdb.sql.planner.optimizer.QueryBlock;
 import io.blipdb.sql.planner.optimizer.Relation;
 import io.blipdb.sql.planner.optimizer.RelationColumn;
 import io.blipdb.sql.planner.optimizer.SetRelation;
+import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.convert.ColumnAssigner;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,8 +33,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds a common table expression anew at each use, so that each use has its own columns and conditions. */
 final class CommonTableBinder {
-    private static final ExpressionNode MAXIMUM_DEPTH =
-            new ExpressionNode.SystemVariable(VariableScope.SESSION, "cte_max_recursion_depth");
+    private static final Expression MAXIMUM_DEPTH = Derivation.of(SqlType.BIGINT_UNSIGNED)
+            .withVariability(Variability.STATEMENT)
+            .build(
+                    List.of(),
+                    (_, context) -> context.getSession()
+                            .getSystemVariable(VariableScope.SESSION, "cte_max_recursion_depth")
+                            .value());
     private static final double ROWS_PER_ITERATION = 2;
 
     private final QueryBinder queries;
@@ -153,7 +159,7 @@ final class CommonTableBinder {
                             .toList()),
                     FrameSlots.ofColumns(result.getValues()),
                     chain.distinctCount() > 0 ? new HashKey(result.getValues()) : null,
-                    new ExpressionBinder(state.getContext(), Scope.EMPTY).bind(MAXIMUM_DEPTH),
+                    MAXIMUM_DEPTH,
                     stateSlot);
         }
 

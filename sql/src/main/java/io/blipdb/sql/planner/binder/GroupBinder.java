@@ -86,6 +86,10 @@ final class GroupBinder {
                 throw new SqlException(
                         ErrorCode.WRONG_GROUP_FIELD, scope.getItems().getName(itemIndex));
             }
+            if (withRollup && itemIndex >= 0 && equivalence.findIndex(keyNodes, node) >= 0) {
+                // The select items of one expression share a key, so they would become NULL together.
+                throw SqlException.unsupported("WITH ROLLUP of two select items with the same expression");
+            }
             keys.add(Coercions.materialize(scope.bindExpression(node)));
             TableColumn column = scope.findColumn(node);
             if (column != null) {
@@ -193,14 +197,20 @@ final class GroupBinder {
                 block != null;
                 block = block.getEnvironment().outerScope()) {
             BlockScope candidate = block;
-            if (ExpressionNodes.containsMatch(
-                    call, node -> !candidate.findMatches(node).isEmpty())) {
+            if (namesColumnOf(candidate, call)) {
                 return block instanceof SelectScope select && select.getGroups().seesGroups()
                         ? select.getGroups()
                         : this;
             }
         }
         return this;
+    }
+
+    /** Ignores the columns of a nested aggregate, which belongs to another block. */
+    private static boolean namesColumnOf(BlockScope block, ExpressionNode node) {
+        return !block.findMatches(node).isEmpty()
+                || ExpressionNodes.getChildren(node).stream()
+                        .anyMatch(child -> !(child instanceof AggregateCall) && namesColumnOf(block, child));
     }
 
     private Expression bindAggregate(AggregateCall call) {

@@ -1,6 +1,7 @@
 package io.blipdb.sql.planner.binder;
 
 import io.blipdb.sql.binder.DataTypes;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.FrameSlots;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.operator.Concatenation;
@@ -80,19 +81,26 @@ final class JsonTableBinder {
 
     private JsonTableRows.Field bindField(JsonColumn column) {
         PlanningState state = scope.getState();
-        RowValue value = state.allocateValue(
-                DataTypes.resolve(column.type(), state.getContext().getConnectionCollation(), column.name()), true);
+        RowValue value =
+                state.allocateValue(DataTypes.resolve(column.type(), scope.getLiteralCollation(), column.name()), true);
         columns.add(new RelationColumn(column.name(), value));
         return new JsonTableRows.Field(
                 value.index(),
                 column.kind(),
                 new ColumnAssigner(column.name(), value.type()),
                 JsonPathParser.parsePath(column.path()),
-                parseDefault(column.onEmpty()),
-                parseDefault(column.onError()));
+                parseDefault(column.onEmpty(), value.type()),
+                parseDefault(column.onError(), value.type()));
     }
 
-    private static @Nullable JsonValue parseDefault(@Nullable String text) {
-        return text == null ? null : JsonReader.parseArgument(text, 1, FUNCTION_NAME);
+    private static @Nullable JsonValue parseDefault(@Nullable String text, SqlType type) {
+        if (text == null || text.equals(JsonColumn.SQL_NULL)) {
+            return text == null ? null : JsonValue.Literal.NULL;
+        }
+        JsonValue value = JsonReader.parseArgument(text, 1, FUNCTION_NAME);
+        if (value == JsonValue.Literal.NULL && !type.isString()) {
+            throw SqlException.unsupported("DEFAULT 'null' for a JSON_TABLE column that is not a string");
+        }
+        return value == JsonValue.Literal.NULL ? new JsonValue.Text("null") : value;
     }
 }

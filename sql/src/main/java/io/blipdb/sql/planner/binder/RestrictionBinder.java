@@ -256,7 +256,7 @@ final class RestrictionBinder {
         TableColumn column = node instanceof ExpressionNode.ColumnReference
                 ? scope.findColumn(node)
                 : new IndexedExpressions(scope).findColumn(node);
-        if (column == null) {
+        if (column == null || !scope.isReadUnchanged(column)) {
             return Restriction.NONE;
         }
         RowValue value = column.toValue();

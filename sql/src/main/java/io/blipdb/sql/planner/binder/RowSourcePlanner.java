@@ -105,6 +105,7 @@ public final class RowSourcePlanner {
         TableName baseName =
                 new TableName(view.table().getDatabaseName(), view.table().getName());
         from.addReferences(List.of(new TableReference.NamedTable(baseName, view.alias(), reference.indexHints())));
+        scope.setDefiningView(view.view());
         from.addWhere(view.condition());
         hasViewOrder = view.ordered();
         for (int index = 0; index < view.columnValues().size(); index++) {
@@ -114,6 +115,7 @@ public final class RowSourcePlanner {
                         scope.bindOperand(view.columnValues().get(index)));
             }
         }
+        scope.setDefiningView(null);
         presentAsView(view, requireNonNullElse(reference.alias(), name.name()));
         return true;
     }

@@ -7,9 +7,12 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.executor.scan.IntervalCondition;
 import io.blipdb.sql.parser.tree.VariableScope;
+import io.blipdb.sql.planner.optimizer.ColumnPredicate;
 import io.blipdb.sql.planner.optimizer.Conjunct;
 import io.blipdb.sql.planner.optimizer.SourceTable;
+import io.blipdb.sql.planner.optimizer.TableColumn;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +28,18 @@ record SafeUpdateCheck(RowSource input) implements RowSource {
         return conjuncts.stream()
                 .anyMatch(conjunct -> conjunct.restriction().alternatives().stream()
                         .allMatch(predicates -> predicates.stream()
-                                .anyMatch(predicate -> keySlots.contains(predicate.slot()) && !predicate.isGuard())));
+                                .anyMatch(predicate -> keySlots.contains(predicate.slot())
+                                        && !predicate.isGuard()
+                                        && (predicate.dependencies() & target.getMask()) == 0
+                                        && !isAlwaysTrue(predicate, target))));
+    }
+
+    private static boolean isAlwaysTrue(ColumnPredicate predicate, SourceTable target) {
+        return predicate.condition() instanceof IntervalCondition interval
+                && interval.rejectsOnlyNull()
+                && !new TableColumn(target, predicate.slot() - target.getOffset())
+                        .getDescription()
+                        .nullable();
     }
 
     @Override

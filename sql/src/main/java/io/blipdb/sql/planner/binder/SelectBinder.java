@@ -55,6 +55,10 @@ final class SelectBinder {
             from.getTables().forEach(SourceTable::markOuterJoined);
         }
         scope.getWindows().addNamedWindows(select.windows());
+        // MySQL's temporary tables, for DISTINCT and grouping, give each column one scale.
+        items.setKeepsBranchScales(scope.getState().isClientBlock(select)
+                && !select.distinct()
+                && select.groupBy().isEmpty());
         scope.bindItems(
                 scope.getState().roundsResultsOf(select), scope.getState().isDerivedTable(select));
         scope.setClause(Clause.HAVING);

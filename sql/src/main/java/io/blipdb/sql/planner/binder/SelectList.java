@@ -4,6 +4,8 @@ import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultColumn;
+import io.blipdb.sql.expression.CaseSelection;
+import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
@@ -18,6 +20,7 @@ import io.blipdb.sql.planner.optimizer.Dependencies;
 import io.blipdb.sql.planner.optimizer.OutputColumn;
 import io.blipdb.sql.planner.optimizer.RelationColumn;
 import io.blipdb.sql.planner.optimizer.TableColumn;
+import io.blipdb.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -37,8 +40,15 @@ final class SelectList {
     private final List<String> names = new ArrayList<>();
     private final List<OutputColumn> outputs = new ArrayList<>();
 
+    private boolean keepsBranchScales;
+
     SelectList(BlockScope scope) {
         this.scope = scope;
+    }
+
+    /** Makes an item that is a DECIMAL CASE or IF display the scale of the selected branch. */
+    void setKeepsBranchScales(boolean keepsBranchScales) {
+        this.keepsBranchScales = keepsBranchScales;
     }
 
     void addItem(SelectItem item) {
@@ -100,11 +110,20 @@ final class SelectList {
     /** Records the bound form of the next item, which reads {@code inputColumns}. */
     void addOutput(Conjunct.Operand bound, Set<TableColumn> inputColumns, boolean isRounded) {
         Expression expression = isRounded ? Coercions.materialize(bound.expression()) : bound.expression();
+        if (keepsBranchScales
+                && bound.expression() instanceof CaseSelection selection
+                && selection.type().kind() == TypeKind.DECIMAL) {
+            expression = selection.keepBranchScales();
+        }
         int slot = expression instanceof RowValue value && (bound.dependencies() & Dependencies.OUTER) == 0
                 ? value.index()
                 : scope.getState().allocateSlot();
         if (!isRounded && !Coercions.materialize(expression).equals(expression)) {
             scope.getState().getUnroundedSlots().set(slot);
+        }
+        if (expression.coercibility() == Coercibility.EXPLICIT
+                && expression.type().isString()) {
+            scope.getState().getExplicitCollationSlots().set(slot);
         }
         if (ExpressionNodes.combinesRows(nodes.get(outputs.size()))) {
             scope.getState().addAggregateOutput(slot);
@@ -160,8 +179,13 @@ final class SelectList {
 
     private int findUniqueItem(ColumnReference reference, IntPredicate matches) {
         int[] indexes = IntStream.range(0, nodes.size()).filter(matches).toArray();
-        for (int other = 1; other < indexes.length; other++) {
-            if (!new NodeEquivalence(scope).areEquivalent(nodes.get(indexes[0]), nodes.get(indexes[other]))) {
+        for (int other = 0; other < indexes.length; other++) {
+            // The first computed item wins, so only columns can be ambiguous.
+            if (!(nodes.get(indexes[other]) instanceof ColumnReference)) {
+                return indexes[other];
+            }
+            if (other > 0
+                    && !new NodeEquivalence(scope).areEquivalent(nodes.get(indexes[0]), nodes.get(indexes[other]))) {
                 throw scope.createNameError(ErrorCode.NON_UNIQ_ERROR, reference);
             }
         }

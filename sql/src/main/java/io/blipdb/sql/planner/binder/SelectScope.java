@@ -82,7 +82,10 @@ final class SelectScope extends BlockScope {
                     case FROM, ON, WHERE, VALUES -> false;
                 };
         if (seesAliases && getClause() == Clause.HAVING && !groups.isInAggregate()) {
-            return bindHavingName(reference);
+            Expression grouped = bindHavingName(reference);
+            return grouped == null && isInSubquery && !groups.isGrouped()
+                    ? super.bindLocalName(reference, true)
+                    : grouped;
         }
         Expression column = super.bindLocalName(reference, isInSubquery);
         int index = column == null && seesAliases ? items.findItem(reference) : -1;

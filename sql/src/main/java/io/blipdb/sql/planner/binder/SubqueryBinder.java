@@ -2,9 +2,11 @@ package io.blipdb.sql.planner.binder;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.operator.Comparisons;
 import io.blipdb.sql.expression.operator.Logic;
+import io.blipdb.sql.expression.operator.RowInLists;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.Query;
@@ -14,6 +16,7 @@ import io.blipdb.sql.planner.optimizer.Dependencies;
 import io.blipdb.sql.planner.optimizer.Explanation;
 import io.blipdb.sql.planner.optimizer.Relation;
 import io.blipdb.sql.planner.optimizer.SubqueryPlanner;
+import io.blipdb.sql.type.SqlType;
 import java.util.IdentityHashMap;
 import java.util.List;
 
@@ -38,6 +41,9 @@ final class SubqueryBinder {
             case ExpressionNode.Comparison(ComparisonOperator _, ExpressionNode left, ExpressionNode right) ->
                 (left instanceof ExpressionNode.ScalarSubquery && mayBeRow(right))
                         || (right instanceof ExpressionNode.ScalarSubquery && mayBeRow(left));
+            case ExpressionNode.InList in ->
+                in.operand() instanceof ExpressionNode.ScalarSubquery
+                        && in.values().getFirst() instanceof ExpressionNode.RowConstructor;
             default -> false;
         };
     }
@@ -49,8 +55,7 @@ final class SubqueryBinder {
     /** Binds a node for which {@link #isSubquery} holds. */
     Expression bindSubquery(ExpressionNode node) {
         return switch (node) {
-            case ExpressionNode.ScalarSubquery(Query query) ->
-                bindQuery(query).planValues(1).getFirst();
+            case ExpressionNode.ScalarSubquery(Query query) -> bindScalar(query);
             case ExpressionNode.Exists(Query query) -> {
                 planners.put(query, bindQuery(removeSelectList(query)));
                 yield getPlanner(query).planExists();
@@ -59,6 +64,12 @@ final class SubqueryBinder {
             case ExpressionNode.QuantifiedComparison comparison -> bindQuantifiedComparison(comparison);
             case ExpressionNode.Comparison(ComparisonOperator operator, ExpressionNode left, ExpressionNode right) ->
                 Comparisons.createRowComparison(operator, bindRow(left), bindRow(right));
+            case ExpressionNode.InList in ->
+                Logic.negateIf(
+                        in.negated(),
+                        RowInLists.create(
+                                bindRow(in.operand()),
+                                in.values().stream().map(this::bindRow).toList()));
             default -> throw new IllegalArgumentException("node is not a subquery: " + node);
         };
     }
@@ -66,6 +77,17 @@ final class SubqueryBinder {
     /** Returns the planner of the already bound {@code query}. */
     SubqueryPlanner getPlanner(Query query) {
         return requireNonNull(planners.get(query));
+    }
+
+    /** Only a subquery without tables keeps a truth value, which in JSON is a boolean. */
+    private Expression bindScalar(Query query) {
+        SubqueryPlanner planner = bindQuery(query);
+        Expression value = planner.planValues(1).getFirst();
+        return planner.getFirstColumnType().equals(SqlType.PREDICATE)
+                        && query.body() instanceof QueryBody.Select select
+                        && select.from().isEmpty()
+                ? Derivation.of(SqlType.PREDICATE).build(List.of(value), value::evaluate)
+                : value;
     }
 
     private Expression bindQuantifiedComparison(ExpressionNode.QuantifiedComparison comparison) {

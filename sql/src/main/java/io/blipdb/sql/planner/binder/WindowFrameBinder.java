@@ -73,6 +73,6 @@ record WindowFrameBinder(BlockScope scope, List<SortKey> orderKeys) {
                 ? Arithmetic.create(subtracts ? ArithmeticOperator.SUBTRACT : ArithmeticOperator.ADD, value, offset)
                 : IntervalArithmetic.createAddition(value, offset, unit, subtracts);
         return new FrameBound.ValueOffset(
-                new SortKey(Coercions.coerceTo(value, limit.type()), key.descending()), limit);
+                new SortKey(Coercions.coerceTo(value, limit.type()), key.descending()), limit, following);
     }
 }

@@ -23,19 +23,25 @@ public final class FunctionalDependencies {
         int previousSize = -1;
         while (known.size() > previousSize) {
             previousSize = known.size();
-            joins.getAllTables().forEach(table -> applyKeys(table, known));
+            joins.getAllTables().forEach(table -> applyKeys(table, joins.conjuncts(), known));
             for (Conjunct conjunct : joins.getAllConjuncts()) {
                 conjunct.getSymmetricEqualities().forEach(equality -> applyEquality(equality, columnsBySlot, known));
             }
         }
     }
 
-    private static void applyKeys(SourceTable table, Set<TableColumn> known) {
+    private static void applyKeys(SourceTable table, List<Conjunct> conditions, Set<TableColumn> known) {
         BitSet positions = new BitSet();
         known.stream()
                 .filter(column -> column.table().equals(table))
                 .forEach(column -> positions.set(column.position()));
-        table.getRelation().addDeterminedColumns(positions);
+        if (table.getRelation() instanceof StoredRelation stored) {
+            stored.addDeterminedColumns(
+                    positions,
+                    slot -> conditions.stream().anyMatch(condition -> rejectsNull(condition.restriction(), slot)));
+        } else {
+            table.getRelation().addDeterminedColumns(positions);
+        }
         positions.stream().forEach(position -> known.add(new TableColumn(table, position)));
     }
 
@@ -49,5 +55,11 @@ public final class FunctionalDependencies {
                 && columnsBySlot.containsKey(value.index())) {
             known.add(columnsBySlot.get(value.index()));
         }
+    }
+
+    private static boolean rejectsNull(Restriction restriction, int slot) {
+        return restriction.alternatives().stream()
+                .allMatch(predicates ->
+                        predicates.stream().anyMatch(predicate -> predicate.slot() == slot && predicate.rejectsNull()));
     }
 }

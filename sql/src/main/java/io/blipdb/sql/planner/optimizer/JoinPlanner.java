@@ -88,6 +88,11 @@ final class JoinPlanner {
 
     private Plan planAdaptiveJoin(Function<StartChoice, Plan> planning) {
         Plan cheapest = planJoin(1);
+        if (group.tables().stream()
+                .anyMatch(table -> table.getBlock().selectType() == Explanation.SelectType.PRIMARY)) {
+            // The unit of cost is one scanned row.
+            state.recordJoin(Math.max(cheapest.rowCount(), cheapest.cost() - Costs.FULL_SCAN_PENALTY * inputs.size()));
+        }
         Plan loose = planLooseScan(List.of());
         if (loose != null && loose.cost() < cheapest.cost()) {
             return loose;

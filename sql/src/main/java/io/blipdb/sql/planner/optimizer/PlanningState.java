@@ -30,8 +30,11 @@ public final class PlanningState {
     private final Set<QueryBody> unroundedBlocks = Sets.newIdentityHashSet();
     private final Set<QueryBody> derivedTables = Sets.newIdentityHashSet();
     private final BitSet unroundedSlots = new BitSet();
+    private final BitSet explicitCollationSlots = new BitSet();
     private final BitSet aggregateOutputSlots = new BitSet();
     private final IdentityHashMap<KeyCondition, KeySubquery> subqueries = new IdentityHashMap<>();
+    private @Nullable QueryBody clientBlock;
+    private double largestJoinRowCount;
     private int frameSize;
     private int tableCount;
     private int blockCount;
@@ -149,5 +152,29 @@ public final class PlanningState {
     /** Returns the mutable set of the slots whose DECIMAL values can have digits beyond their types. */
     public BitSet getUnroundedSlots() {
         return unroundedSlots;
+    }
+
+    /** Returns the mutable set of the slots of select items whose collation comes from a COLLATE clause. */
+    public BitSet getExplicitCollationSlots() {
+        return explicitCollationSlots;
+    }
+
+    /** Declares that the rows of {@code block} go to the client. */
+    public void setClientBlock(QueryBody block) {
+        clientBlock = block;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // An equal block can be a subquery of the client's.
+    public boolean isClientBlock(QueryBody block) {
+        return block == clientBlock;
+    }
+
+    /** Records the estimated number of rows that the join of one query block examines. */
+    void recordJoin(double rowCount) {
+        largestJoinRowCount = Math.max(largestJoinRowCount, rowCount);
+    }
+
+    public double getLargestJoinRowCount() {
+        return largestJoinRowCount;
     }
 }

@@ -13,11 +13,14 @@ import io.blipdb.sql.executor.operator.HashKey;
 import io.blipdb.sql.executor.operator.MultisetFilter;
 import io.blipdb.sql.executor.operator.Projection;
 import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.expression.operator.Casts;
 import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -105,10 +108,11 @@ public final class SetRelation implements Relation {
         List<Projection.Computation> computations = new ArrayList<>();
         for (RowValue value : operand.getValues()) {
             RelationColumn target = columns.get(computations.size());
-            computations.add(new Projection.Computation(
-                    target.slot(),
-                    Coercions.coerceTo(
-                            state.roundIfAggregate(value), target.description().type())));
+            SqlType type = target.description().type();
+            Expression converted = type.kind() == TypeKind.BINARY
+                    ? Casts.createCast(value, type, true)
+                    : Coercions.coerceTo(state.roundIfAggregate(value), type);
+            computations.add(new Projection.Computation(target.slot(), converted));
         }
         return Projection.of(source, computations);
     }

@@ -11,6 +11,7 @@ import io.blipdb.sql.executor.scan.RowAccess;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -134,11 +135,17 @@ public final class StoredRelation implements Relation {
 
     @Override
     public void addDeterminedColumns(BitSet columnPositions) {
+        addDeterminedColumns(columnPositions, _ -> false);
+    }
+
+    /** Also takes a nullable column as part of a key if {@code isNullRejected} holds for its slot. */
+    void addDeterminedColumns(BitSet columnPositions, IntPredicate isNullRejected) {
         for (Index index : table.getIndexes()) {
             if (index.unique()
                     && index.getColumnPositions().stream()
                             .allMatch(position -> columnPositions.get(position)
-                                    && !table.getColumns().get(position).nullable())) {
+                                    && (!table.getColumns().get(position).nullable()
+                                            || isNullRejected.test(frameOffset + position)))) {
                 columnPositions.set(0, columns.size());
             }
         }

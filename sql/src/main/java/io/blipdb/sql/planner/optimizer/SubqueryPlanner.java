@@ -59,6 +59,10 @@ public final class SubqueryPlanner {
         return isCorrelated;
     }
 
+    public SqlType getFirstColumnType() {
+        return columns.getFirst().type();
+    }
+
     public int getColumnCount() {
         return columns.size();
     }

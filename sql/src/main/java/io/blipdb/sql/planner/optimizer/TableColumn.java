@@ -64,6 +64,9 @@ public record TableColumn(SourceTable table, int position) {
             throw SqlException.unsupported("DEFAULT() of a view or derived table");
         }
         Column column = baseTable.getColumns().get(position);
+        if (column.source().isCurrentTimestamp(column.type())) {
+            return new Constant(column.nullable() ? null : Values.getImplicitDefault(column.type()), column.type());
+        }
         if (column.source().expression() != null) {
             throw new SqlException(ErrorCode.DEFAULT_AS_VAL_GENERATED);
         }

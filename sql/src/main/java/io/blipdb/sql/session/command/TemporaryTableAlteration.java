@@ -79,6 +79,7 @@ record TemporaryTableAlteration(Table source, List<AlterAction> actions, NameRes
                     throw new SqlException(ErrorCode.INVALID_USE_OF_NULL);
                 }
                 rules.completeRow(row, writeContext);
+                rules.checkPartition(row, writeContext);
                 writeRow(target, row, store, context);
             }
         }

@@ -13,6 +13,7 @@ import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.type.SqlType;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -88,9 +89,12 @@ public final class PlanCache {
         return parsed;
     }
 
-    /** Plans a statement that has no text and no parameters. */
-    public Plan createUncachedPlan(Statement syntax, PlanRequest request) {
-        return createUncachedPlan(syntax, request.state().getPlanningSettings(), List.of(), request);
+    /** Plans a statement that has no text, for one execution with {@code parameters}. */
+    public Plan createUncachedPlan(Statement syntax, @Nullable Object[] parameters, PlanRequest request) {
+        PlanningSettings settings = request.state().getPlanningSettings();
+        List<SqlType> types = ParameterTypes.inferTypes(
+                parameters, Collections.nCopies(parameters.length, SqlType.NULL), settings.collation());
+        return createUncachedPlan(syntax, settings, types, request);
     }
 
     Plan createUncachedPlan(

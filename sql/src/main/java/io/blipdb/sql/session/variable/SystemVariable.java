@@ -57,11 +57,13 @@ public enum SystemVariable {
     LONG_QUERY_TIME(BOTH, new VariableType.FractionalSeconds(10.0)),
     MAX_ALLOWED_PACKET(GLOBAL, ofInteger(64 << 20, 1024, 1 << 30)),
     MAX_EXECUTION_TIME(BOTH, ofInteger(0, 0, Integer.MAX_VALUE)),
+    MAX_JOIN_SIZE(BOTH, ofInteger(Long.MAX_VALUE)),
     MAX_PREPARED_STMT_COUNT(GLOBAL, ofInteger(1 << 20, 0, 1 << 22)),
     NET_READ_TIMEOUT(BOTH, ofTimeoutSeconds(30)),
     NET_WRITE_TIMEOUT(BOTH, ofTimeoutSeconds(60)),
     READ_ONLY(GLOBAL, ofFlag(false)),
     SLOW_QUERY_LOG(GLOBAL, ofFlag(true)),
+    SQL_BIG_SELECTS(BOTH, ofFlag(true)),
     SQL_MODE(
             BOTH,
             ofText(
@@ -119,7 +121,7 @@ public enum SystemVariable {
     JOIN_BUFFER_SIZE(BOTH, ofInteger(262_144)),
     LOG_BIN_TRUST_FUNCTION_CREATORS(GLOBAL, ofFlag(false)),
     MAX_HEAP_TABLE_SIZE(BOTH, ofInteger(16 << 20)),
-    MAX_JOIN_SIZE(BOTH, ofInteger(Long.MAX_VALUE)),
+
     MAX_LENGTH_FOR_SORT_DATA(BOTH, ofInteger(4096)),
     MAX_SEEKS_FOR_KEY(BOTH, ofInteger(Long.MAX_VALUE)),
     MAX_SORT_LENGTH(BOTH, ofInteger(1024)),
@@ -138,7 +140,7 @@ public enum SystemVariable {
     SHOW_CREATE_TABLE_SKIP_SECONDARY_ENGINE(SESSION, ofFlag(false)),
     SHOW_GIPK_IN_CREATE_TABLE_AND_INFORMATION_SCHEMA(BOTH, ofFlag(true)),
     SORT_BUFFER_SIZE(BOTH, ofInteger(262_144)),
-    SQL_BIG_SELECTS(BOTH, ofFlag(true)),
+
     SQL_BUFFER_RESULT(BOTH, ofFlag(false)),
     SQL_LOG_BIN(SESSION, ofFlag(true)),
     SQL_QUOTE_SHOW_CREATE(BOTH, ofFlag(true)),

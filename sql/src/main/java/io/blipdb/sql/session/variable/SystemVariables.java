@@ -99,6 +99,10 @@ public final class SystemVariables {
                 storeValue(
                         requireNonNull(COLLATION_VARIABLES.inverse().get(variable)),
                         getCollation(variable).getCharacterSet());
+            case MAX_JOIN_SIZE ->
+                storeValue(
+                        SystemVariable.SQL_BIG_SELECTS,
+                        Long.valueOf(Long.MAX_VALUE).equals(value));
             case LAST_INSERT_ID -> storeValue(SystemVariable.IDENTITY, value);
             case READ_ONLY ->
                 storeValue(

@@ -4,7 +4,6 @@ import io.blipdb.sql.type.ConversionContext;
 import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
-import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +44,7 @@ public record ColumnAssigner(String columnName, SqlType type) {
         if (value == JsonValue.Literal.NULL) {
             return null;
         }
-        if (value instanceof JsonValue.Numeric number && number.family() == TypeFamily.DOUBLE && type.isInteger()) {
-            return assign(number.value().doubleValue(), SqlType.DOUBLE, 1, context);
-        }
+
         return value instanceof JsonValue.Text text && type.kind() != TypeKind.JSON
                 ? assign(text.value(), SqlType.LONGTEXT, 1, context)
                 : assign(value, SqlType.JSON, 1, context);

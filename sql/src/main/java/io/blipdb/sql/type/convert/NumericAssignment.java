@@ -3,6 +3,7 @@ package io.blipdb.sql.type.convert;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
@@ -18,9 +19,17 @@ final class NumericAssignment {
     private NumericAssignment() {}
 
     static long toInteger(AssignedValue assigned) {
-        BigDecimal exact = assigned.value() instanceof Double number
-                ? new BigDecimal(Math.rint(number))
-                : readNumber(assigned, "integer");
+        BigDecimal exact = switch (assigned.value()) {
+            case Double number -> new BigDecimal(Math.rint(number));
+            case JsonValue.Numeric number
+            when number.family() == TypeFamily.DOUBLE ->
+                new BigDecimal(Math.rint(number.value().doubleValue()));
+            case Object value
+            when assigned.source().isTemporal() ->
+                NumericConversions.toDecimal(
+                        TemporalConversions.roundToSeconds(value), assigned.source(), assigned.context());
+            default -> readNumber(assigned, "integer");
+        };
         // MySQL rejects a negative DECIMAL for an unsigned column even if it rounds to zero.
         boolean isNegativeDecimal =
                 assigned.target().unsigned() && assigned.value() instanceof BigDecimal && exact.signum() < 0;

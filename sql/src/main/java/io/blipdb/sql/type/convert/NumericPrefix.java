@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 public record NumericPrefix(BigDecimal value, boolean isPresent, boolean isComplete) {
     private static final Pattern NUMBER =
             Pattern.compile("\\s*+([+-]?(?:\\d++\\.?\\d*+|\\.\\d++))(?:[eE]([+-]?\\d++))?");
-    private static final Pattern INTEGER = Pattern.compile("\\s*+([+-]?\\d++)");
+    private static final Pattern INTEGER = Pattern.compile("[ \\t]*+([+-]?\\d++)");
 
     /** Exceeds the range of every numeric type, and bounds the cost of arithmetic on a hostile string. */
     private static final int MAX_DIGITS = 1000;

@@ -37,6 +37,11 @@ final class StringAssignment {
                                 bytes, target.collation().getCharacterSet().encode(text)));
         if (isMalformed) {
             assigned.reportIncorrectValue(ErrorCode.TRUNCATED_WRONG_VALUE_FOR_FIELD, "string");
+            CharacterSet characterSet = target.collation().getCharacterSet();
+            if (assigned.value() instanceof byte[] bytes && characterSet.isUnicode()) {
+                text = text.substring(
+                        0, characterSet.findPrefixEnd(text, Arrays.mismatch(bytes, characterSet.encode(text))));
+            }
         }
         int end = target.kind() == TypeKind.TEXT
                 ? target.collation().getCharacterSet().findPrefixEnd(text, target.length())
@@ -96,6 +101,10 @@ final class StringAssignment {
         if (!isValid) {
             assigned.reportCondition(ErrorCode.WARN_DATA_TRUNCATED);
         }
+        if (bits != 0 && Long.numberOfTrailingZeros(bits) == target.members().indexOf("")) {
+            // Values are held as text, and MySQL's text of this one is that of the value without the empty member.
+            throw SqlException.unsupported("a SET value whose first member is the empty string");
+        }
         return Members.fromNumber(target, bits);
     }
 
@@ -135,6 +144,9 @@ final class StringAssignment {
         String text = assigned.getText();
         if (assigned.value() instanceof BigDecimal exact) {
             return assigned.source().zerofillWidth() == null ? exact.toPlainString() : text;
+        }
+        if (!assigned.target().isLargeObject() && assigned.source().zerofillWidth() == null) {
+            text = DoubleFormat.formatDouble((Double) assigned.value());
         }
         long maxLength = assigned.target().length();
         return text.length() <= maxLength

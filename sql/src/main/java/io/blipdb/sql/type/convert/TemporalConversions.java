@@ -31,7 +31,8 @@ public final class TemporalConversions {
     /** Converts like {@link #toDateTime}, and also tells whether the value had a time of day. */
     public static TemporalParser.@Nullable Result<LocalDateTime> parseAndReport(
             Object value, SqlType source, ConversionContext context) {
-        TemporalParser.Result<LocalDateTime> parsed = parseDateTime(value, source, context);
+        TemporalParser.Result<LocalDateTime> parsed =
+                value instanceof JsonValue document ? parseDocument(document) : parseDateTime(value, source, context);
         if (parsed == null) {
             refuseIrregularDate(value, source, context);
         }
@@ -49,12 +50,20 @@ public final class TemporalConversions {
         return parsed;
     }
 
+    /** Only a string is a date. Its UTC offset is ignored, and any other suffix makes it invalid. */
+    private static TemporalParser.@Nullable Result<LocalDateTime> parseDocument(JsonValue document) {
+        TemporalParser.Result<LocalDateTime> parsed = document instanceof JsonValue.Text text
+                ? TemporalParser.parseDateTime(TemporalParser.removeOffset(text.value()))
+                : null;
+        return parsed == null || parsed.isTruncated() ? null : parsed;
+    }
+
     public static @Nullable Duration toTime(Object value, SqlType source, ConversionContext context) {
         TemporalParser.Result<Duration> parsed = parseTime(value, source, context);
         if (parsed != null
                 && (value instanceof JsonValue.Numeric
                         || (value instanceof JsonValue && parsed.isTruncated())
-                        || (source.isNumeric() && !clampTime(parsed.value()).equals(parsed.value())))) {
+                        || (source.isNumeric() && parsed.value().abs().toSeconds() > Temporals.MAX_TIME.toSeconds()))) {
             parsed = null;
         }
         if (parsed == null || parsed.isTruncated()) {
@@ -142,7 +151,12 @@ public final class TemporalConversions {
     /** Rounds a temporal {@code value} to whole seconds, and returns any other value unchanged. */
     static Object roundToSeconds(Object value) {
         return switch (value) {
-            case LocalDateTime dateTime -> Temporals.roundDateTime(dateTime, 0);
+            case LocalDateTime dateTime -> {
+                LocalDateTime rounded = Temporals.roundDateTime(dateTime, 0);
+                yield rounded.getYear() > Temporals.MAX_YEAR
+                        ? dateTime.toLocalDate().atStartOfDay()
+                        : rounded;
+            }
             case Duration time -> Temporals.toTime(Temporals.roundMicros(Temporals.toMicros(time), 0));
             case Instant instant -> Temporals.toInstant(Temporals.roundMicros(Temporals.toMicros(instant), 0));
             default -> value;

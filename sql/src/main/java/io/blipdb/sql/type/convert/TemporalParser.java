@@ -8,6 +8,7 @@ import io.blipdb.sql.type.ZeroDates;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ public final class TemporalParser {
     private static final int MIN_DATETIME_LENGTH = "YYMMDDhhmmss".length();
     private static final Pattern DATE_AND_HOUR = Pattern.compile("\\d{4}-\\d\\d-\\d\\d \\d");
     private static final Pattern OFFSET = Pattern.compile("[+-]\\d\\d:\\d\\d");
+    private static final Pattern TRAILING_OFFSET = Pattern.compile("(?<=\\d)" + OFFSET + "$");
     private static final CharMatcher PUNCTUATION =
             CharMatcher.anyOf("!\"#$%&'()*+,-./:;<=>?@[\\]^_`{|}~").precomputed();
 
@@ -77,10 +79,25 @@ public final class TemporalParser {
         TemporalParser parser = new TemporalParser(text);
         Result<LocalDateTime> dateTime = parser.canBeDateTime() ? parseZonedDateTime(text, timeZone) : null;
         if (dateTime != null && dateTime.hasTime()) {
+            // A fraction that rounds up to midnight gives 24:00:00.
+            boolean endsDay = dateTime.value().toLocalTime().equals(LocalTime.MIDNIGHT) && text.contains("23:59:59.");
             return new Result<>(
-                    Temporals.getTimeOfDay(dateTime.value()), true, dateTime.scale(), dateTime.isTruncated());
+                    endsDay ? Duration.ofDays(1) : Temporals.getTimeOfDay(dateTime.value()),
+                    true,
+                    dateTime.scale(),
+                    dateTime.isTruncated());
         }
-        return dateTime == null && DATE_AND_HOUR.matcher(text).lookingAt() ? null : parser.readTime();
+        int digitCount = parser.countDigits();
+        boolean isInvalidDateTime = dateTime == null
+                && (DATE_AND_HOUR.matcher(text).lookingAt()
+                        || digitCount == MIN_DATETIME_LENGTH
+                        || digitCount == MIN_DATETIME_LENGTH + 2);
+        return isInvalidDateTime ? null : parser.readTime();
+    }
+
+    /** Returns {@code text} without the UTC offset, such as {@code +05:30}, that follows its time of day. */
+    public static String removeOffset(String text) {
+        return TRAILING_OFFSET.matcher(text).replaceFirst("");
     }
 
     /** Returns whether {@code text}, given where a time is expected, is a date with a time of day. */
@@ -96,7 +113,8 @@ public final class TemporalParser {
     private @Nullable Result<LocalDateTime> readDateTime() {
         int digitCount = countDigits();
         boolean isCompact = digitCount == text.length()
-                || (digitCount > 4 && (text.charAt(digitCount) == '.' || text.charAt(digitCount) == 'T'));
+                || text.charAt(digitCount) == '.'
+                || (digitCount > 4 && text.charAt(digitCount) == 'T');
         int yearLength = !isCompact ? digitCount : digitCount == 4 || digitCount == 8 || digitCount >= 14 ? 4 : 2;
         int[] fields = new int[DATETIME_FIELD_COUNT];
         fields[0] = readNumber(yearLength);

@@ -39,7 +39,9 @@ public final class TextFormat {
             case INTEGER -> formatInteger(type, (Long) value);
             case DECIMAL ->
                 ((BigDecimal) value)
-                        .setScale(type.scale(), RoundingMode.HALF_UP)
+                        .setScale(
+                                type.isUnpadded() ? Math.min(((BigDecimal) value).scale(), type.scale()) : type.scale(),
+                                RoundingMode.HALF_UP)
                         .toPlainString();
             case DOUBLE -> formatFloatingPoint(type, (Double) value);
             case BINARY -> new String((byte[]) value, UTF_8);

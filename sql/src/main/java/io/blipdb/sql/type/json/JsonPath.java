@@ -3,7 +3,9 @@ package io.blipdb.sql.type.json;
 import com.google.common.collect.Iterables;
 import io.blipdb.sql.type.JsonValue;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -40,15 +42,57 @@ public record JsonPath(List<Step> steps) {
         return new JsonPath(steps.subList(0, steps.size() - 1));
     }
 
-    /** Returns the values that the path selects. */
+    /** Returns the values that the path selects. An array step treats any other value as an array of one. */
     public List<JsonValue> selectValues(JsonValue document) {
+        return selectValues(document, true);
+    }
+
+    /** Returns the values that the path selects if its array steps apply only to arrays. */
+    public List<JsonValue> selectWithoutWrapping(JsonValue document) {
+        return selectValues(document, false);
+    }
+
+    private List<JsonValue> selectValues(JsonValue document, boolean wrapsValues) {
         List<JsonValue> current = List.of(document);
+        boolean followsDescendants = false;
         for (Step step : steps) {
             List<JsonValue> next = new ArrayList<>(1);
-            current.forEach(value -> collectChildren(value, step, next));
+            if (followsDescendants && wrapsValues && !(step instanceof Member)) {
+                current = removeSelectedElements(current, step);
+            }
+            for (JsonValue value : current) {
+                if (wrapsValues
+                        || value instanceof JsonValue.Array
+                        || !(step instanceof Element || step instanceof Range)) {
+                    collectChildren(value, step, next);
+                }
+            }
             current = next;
+            followsDescendants = step instanceof Descendants;
         }
         return current;
+    }
+
+    /**
+     * Removes from {@code descendants} the values other than arrays that {@code step} selects as elements of their parent,
+     * because it would select them again as arrays of one.
+     */
+    private static List<JsonValue> removeSelectedElements(List<JsonValue> descendants, Step step) {
+        // Equal literals are one object, so occurrences are counted.
+        Map<JsonValue, Integer> selectionCounts = new IdentityHashMap<>();
+        List<JsonValue> remaining = new ArrayList<>();
+        for (JsonValue value : descendants) {
+            if (value instanceof JsonValue.Array) {
+                List<JsonValue> elements = new ArrayList<>();
+                collectChildren(value, step, elements);
+                elements.forEach(element -> selectionCounts.merge(element, 1, Integer::sum));
+            } else if (selectionCounts.getOrDefault(value, 0) > 0) {
+                selectionCounts.merge(value, -1, Integer::sum);
+                continue;
+            }
+            remaining.add(value);
+        }
+        return remaining;
     }
 
     /**

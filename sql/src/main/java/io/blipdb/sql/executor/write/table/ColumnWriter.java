@@ -95,7 +95,7 @@ public final class ColumnWriter {
             return stored;
         }
         context.reportNull(column.name());
-        return Values.getImplicitDefault(column.type());
+        return column.type().kind() == TypeKind.ENUM ? "" : Values.getImplicitDefault(column.type());
     }
 
     /** Lets later assignments read this column of {@code row}, whose columns start at {@code frameOffset} in {@code frame}. */

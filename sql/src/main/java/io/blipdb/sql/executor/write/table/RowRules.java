@@ -11,18 +11,27 @@ import io.blipdb.sql.type.convert.Conversions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rules that one row must satisfy by itself: generated columns, ON UPDATE and CHECK. */
 public final class RowRules {
-    /** Unlike a CHECK constraint, the condition of a view also rejects NULL. */
-    private record BoundCheck(String name, Expression condition, boolean isViewCondition) {}
+    /** Unlike a CHECK constraint, the condition of a view {@code rejectsNull}. */
+    private record BoundCheck(Expression condition, boolean rejectsNull, Supplier<SqlException> errorFactory) {
+        void verifyRow(@Nullable Object[] row, WriteContext context) {
+            Object result = condition.evaluate(row, context.getStatement());
+            if (result == null ? rejectsNull : !Conversions.isTrue(result, condition.type(), context.getStatement())) {
+                throw errorFactory.get();
+            }
+        }
+    }
 
     private final List<ColumnWriter> columns;
     private final List<ColumnWriter> generatedColumns;
     private final List<BoundCheck> checks;
+    private final @Nullable BoundCheck partitionCheck;
 
     public RowRules(Table table) {
         columns = IntStream.range(0, table.getColumns().size())
@@ -31,20 +40,33 @@ public final class RowRules {
         generatedColumns = columns.stream()
                 .filter(writer -> writer.getColumn().isGenerated())
                 .toList();
-        checks = table.getChecks().stream()
+        checks = table.getDeclaredChecks().stream()
                 .filter(CheckConstraint::enforced)
-                .map(check -> new BoundCheck(
-                        check.name(), TableExpressions.bindText(check.expression(), table.getColumns()), false))
+                .map(check -> bindCheck(check, table))
                 .collect(Collectors.toCollection(ArrayList::new));
+        partitionCheck = table.getChecks().stream()
+                .filter(check -> !check.isDeclared())
+                .map(check -> bindCheck(check, table))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static BoundCheck bindCheck(CheckConstraint check, Table table) {
+        return new BoundCheck(
+                TableExpressions.bindText(check.expression(), table.getColumns()), false, check::createViolation);
     }
 
     /** Makes rows satisfy the condition of {@code view} if it has WITH CHECK OPTION. Call it only while planning. */
     public void addCheckOption(UpdatableView view) {
         if (view.view().checkOption() != null && view.condition() != null) {
             checks.addFirst(new BoundCheck(
-                    view.view().name().toString(),
-                    TableExpressions.bindNode(view.condition(), view.table().getColumns()),
-                    true));
+                    TableExpressions.bindNode(
+                            view.condition(),
+                            view.table().getColumns(),
+                            view.view().getReportedCollation()),
+                    true,
+                    () -> new SqlException(
+                            ErrorCode.VIEW_CHECK_FAILED, view.view().name().toString())));
         }
     }
 
@@ -76,14 +98,14 @@ public final class RowRules {
             row[column.getPosition()] = column.computeDefault(row, context);
         }
         for (BoundCheck check : checks) {
-            Object result = check.condition().evaluate(row, context.getStatement());
-            if (result == null
-                    ? check.isViewCondition()
-                    : !Conversions.isTrue(result, check.condition().type(), context.getStatement())) {
-                throw new SqlException(
-                        check.isViewCondition() ? ErrorCode.VIEW_CHECK_FAILED : ErrorCode.CHECK_CONSTRAINT_VIOLATED,
-                        check.name());
-            }
+            check.verifyRow(row, context);
+        }
+    }
+
+    /** Verifies that the table's partition definitions admit {@code row}, which has its AUTO_INCREMENT value. */
+    public void checkPartition(@Nullable Object[] row, WriteContext context) {
+        if (partitionCheck != null) {
+            partitionCheck.verifyRow(row, context);
         }
     }
 }

@@ -105,6 +105,7 @@ public final class TableWriter {
 
     /** Inserts a {@code row} that {@link RowRules#completeRow} has accepted, or returns its first conflict. */
     public @Nullable KeyConflict insertRow(@Nullable Object[] row, WriteContext context) {
+        rules.checkPartition(row, context);
         Transaction transaction = context.getTransaction();
         byte[] key = layout.encodePrimaryKey(row);
         transaction.requireDiskSpace(key);
@@ -129,6 +130,7 @@ public final class TableWriter {
     }
 
     void updateRow(StoredRow oldRow, @Nullable Object[] newRow, WriteContext context, CascadePath path) {
+        rules.checkPartition(newRow, context);
         // InnoDB visits the children first, which decides the error of a row that violates several constraints.
         for (ChildAction action : childActions) {
             action.applyAction(oldRow.values(), newRow, context, path);

@@ -17,6 +17,7 @@ public final class WriteContext {
             ErrorCode.NO_REFERENCED_ROW_2,
             ErrorCode.ROW_IS_REFERENCED_2,
             ErrorCode.CHECK_CONSTRAINT_VIOLATED,
+            ErrorCode.NO_PARTITION_FOR_GIVEN_VALUE,
             ErrorCode.VIEW_CHECK_FAILED);
 
     /** Where the values of the current row come from, which decides how MySQL treats NULL in a NOT NULL column. */
