@@ -146,3 +146,10 @@ INSERT INTO counters VALUES (1, NULL), (2, DEFAULT)
 INSERT INTO counters (id) VALUES (3)
 INSERT INTO counters VALUES (4, 0)
 SELECT id, serial_number IS NULL FROM counters ORDER BY id
+CREATE TABLE shares (g INT, c INT, y DOUBLE, b VARCHAR(9))
+INSERT INTO shares VALUES (1, 1, 20.6, '1'), (2, 2, 0, '7')
+SELECT g, SUM(c) / 3 AS x FROM shares GROUP BY g HAVING x = 0.3333
+SELECT g, SUM(c) / 3 AS x FROM shares GROUP BY g HAVING x * 3 > 0.99995 ORDER BY g
+SELECT 0.3333 IN (SELECT SUM(c) / 3 FROM shares GROUP BY g), 1 / 3 IN (SELECT SUM(c) / 3 FROM shares GROUP BY g)
+ALTER TABLE shares MODIFY y YEAR, MODIFY b BIT(8)
+SELECT y + 0, b + 0 FROM shares ORDER BY g

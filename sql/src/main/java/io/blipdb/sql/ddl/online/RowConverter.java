@@ -21,7 +21,6 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.type.SqlType;
-import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.ColumnAssigner;
@@ -124,6 +123,9 @@ public final class RowConverter {
     private @Nullable Object convertValue(Column column, @Nullable Object value, SqlType sourceType) {
         SqlType type = column.type();
         if (value instanceof Number number) {
+            if (type.kind() == TypeKind.YEAR && value instanceof Double fraction) {
+                return assignValue(column, Math.rint(fraction), SqlType.DOUBLE);
+            }
             if (type.kind() == TypeKind.ENUM && number.doubleValue() == 0) {
                 return "";
             }
@@ -133,10 +135,7 @@ public final class RowConverter {
                 return assignValue(column, Conversions.toUnquotedText(value, sourceType, context), SqlType.TEXT);
             }
         }
-        if (type.kind() == TypeKind.BIT
-                && value != null
-                && sourceType.family() != TypeFamily.INTEGER
-                && !sourceType.isNumeric()) {
+        if (type.kind() == TypeKind.BIT && !sourceType.isNumeric() && value != null) {
             return assignValue(
                     column,
                     Conversions.convert(value, sourceType, SqlType.BIGINT_UNSIGNED, context),

@@ -57,8 +57,7 @@ final class RowValidator {
                     : rebuilds || !source.getChecks().contains(check);
             if (check.enforced() && canFail) {
                 violationsByCheck.put(
-check,
-                        TableExpressions.bindText("NOT (" + check.expression() + "\n)", target.getColumns()));
+                        check, TableExpressions.bindText("NOT (" + check.expression() + "\n)", target.getColumns()));
                 TableExpressions.findColumnNames(check.expression())
                         .forEach(name -> readPositions.set(target.findColumnPosition(name)));
             }

@@ -42,7 +42,7 @@ final class UpdatePlanner {
         }
         List<Target> targets = new ArrayList<>();
         assignmentsByTable.forEach(
-                (source, assignments) -> targets.add(planTarget(source, assignments, joined, binder, context)));
+                (source, assignments) -> targets.add(planTarget(source, assignments, binder, context)));
         targets.stream().filter(Target::assignsPrimaryKey).forEach(target -> requireOnlyTargetOfTable(target, targets));
         UpdateStatement statement = new UpdateStatement(
                 planner.plan(update.where(), update.orderBy(), update.limit()),
@@ -70,11 +70,7 @@ final class UpdatePlanner {
     }
 
     private static Target planTarget(
-            SourceTable source,
-            List<Assignment> assignments,
-            boolean joined,
-            AssignmentBinder binder,
-            PlanningContext context) {
+            SourceTable source, List<Assignment> assignments, AssignmentBinder binder, PlanningContext context) {
         TableWriter writer = TargetTables.markTarget(source, Privilege.UPDATE, binder.planner(), context);
         List<ColumnWriter> columns = assignments.stream()
                 .map(assignment -> writer.getRules()

@@ -76,7 +76,7 @@ final class SelectBinder {
         return finishBlock(from.getJoins(), List.of(), false, query);
     }
 
-    private static boolean containsAggregate(ExpressionNode node) {
+    static boolean containsAggregate(ExpressionNode node) {
         return node instanceof ExpressionNode.AggregateCall
                 || (!(node instanceof ExpressionNode.WindowCall)
                         && Iterables.any(ExpressionNodes.getChildren(node), SelectBinder::containsAggregate));

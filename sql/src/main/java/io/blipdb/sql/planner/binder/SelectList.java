@@ -40,6 +40,7 @@ final class SelectList {
     private final List<String> names = new ArrayList<>();
     private final List<OutputColumn> outputs = new ArrayList<>();
 
+    private final List<Conjunct.Operand> unroundedValues = new ArrayList<>();
     private boolean keepsBranchScales;
 
     SelectList(BlockScope scope) {
@@ -107,9 +108,21 @@ final class SelectList {
         return outputs;
     }
 
+    /** Returns the item at {@code index} with all its digits if it is a DECIMAL computed from aggregates, or else null. */
+    Conjunct.@Nullable Operand findUnroundedAggregate(int index) {
+        Conjunct.Operand bound = unroundedValues.get(index);
+        return bound.expression().type().kind() == TypeKind.DECIMAL
+                        && outputs.get(index).isComputed()
+                        && (bound.dependencies() & Dependencies.VOLATILE) == 0
+                        && SelectBinder.containsAggregate(nodes.get(index))
+                ? bound
+                : null;
+    }
+
     /** Records the bound form of the next item, which reads {@code inputColumns}. */
     void addOutput(Conjunct.Operand bound, Set<TableColumn> inputColumns, boolean isRounded) {
         Expression expression = isRounded ? Coercions.materialize(bound.expression()) : bound.expression();
+        unroundedValues.add(bound);
         if (keepsBranchScales
                 && bound.expression() instanceof CaseSelection selection
                 && selection.type().kind() == TypeKind.DECIMAL) {

@@ -106,6 +106,11 @@ final class SelectScope extends BlockScope {
         if (ExpressionNodes.containsMatch(items.getNodes().get(index), ExpressionNode.WindowCall.class::isInstance)) {
             throw new SqlException(ErrorCode.WINDOW_INVALID_WINDOW_FUNC_ALIAS_USE, reference.name());
         }
+        Conjunct.Operand unrounded = items.findUnroundedAggregate(index);
+        if (unrounded != null) {
+            getQueryBinder().markDependencies(this, unrounded.dependencies());
+            return unrounded.expression();
+        }
         return markComputed(items.getOutputs().get(index).requireValue(OutputColumn.Stage.BEFORE_HAVING));
     }
 

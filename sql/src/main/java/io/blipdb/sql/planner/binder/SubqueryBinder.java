@@ -100,6 +100,13 @@ final class SubqueryBinder {
 
     private Expression bindMembership(ExpressionNode operand, Query query) {
         BlockScope.Tracked<List<Expression>> operands = scope.trackDependencies(() -> bindRow(operand));
+        if (query.body() instanceof QueryBody.Select select
+                && select.items().stream()
+                        .allMatch(item -> item instanceof SelectItem.SingleColumn column
+                                && SelectBinder.containsAggregate(column.expression()))) {
+            // MySQL compares a quotient of aggregates with all its digits.
+            scope.getState().disableRounding(query);
+        }
         return bindQuery(query)
                 .planMembership(operands.value(), (operands.dependencies() & Dependencies.VOLATILE) != 0);
     }

@@ -5,7 +5,6 @@ import io.blipdb.sql.type.JsonValue;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -79,7 +78,7 @@ public record JsonPath(List<Step> steps) {
      */
     private static List<JsonValue> removeSelectedElements(List<JsonValue> descendants, Step step) {
         // Equal literals are one object, so occurrences are counted.
-        Map<JsonValue, Integer> selectionCounts = new IdentityHashMap<>();
+        IdentityHashMap<JsonValue, Integer> selectionCounts = new IdentityHashMap<>();
         List<JsonValue> remaining = new ArrayList<>();
         for (JsonValue value : descendants) {
             if (value instanceof JsonValue.Array) {
