@@ -51,8 +51,9 @@ public interface Group {
     void send(int memberId, Channel channel, byte[] payload);
 
     /**
-     * Replaces the configured members, which adds, removes or reweights some. Completes once the new list is committed.
-     * Votes follow by joint quorum when every newcomer has caught up; {@link #getStatus} shows the progress.
+     * Replaces the configured members, which adds, removes or reweights some. Fails unless a quorum of the new members is
+     * reachable within the eviction timeout. Completes once the votes follow the new list, which waits for every
+     * newcomer to catch up.
      */
     CompletableFuture<Void> reconfigure(List<Member> members);
 

@@ -12,16 +12,9 @@ import java.util.List;
  *     overrides their addresses.
  * @param handoverTimeout how long the sequencer may be silent or slow before a quorum replaces it
  * @param evictionTimeout how long a member may be unreachable before it leaves the view
- * @param forceNewCluster turns the local data into the origin of a cluster of {@code members} with a new cluster id;
- *     the other members must start empty. Set it for one start only, after the permanent loss of a quorum or to restore
- *     a backup. Commits that this member does not hold are lost.
  */
 public record GroupConfig(
-        int localId,
-        List<Member> members,
-        Duration handoverTimeout,
-        Duration evictionTimeout,
-        boolean forceNewCluster) {
+        int localId, List<Member> members, Duration handoverTimeout, Duration evictionTimeout, StartMode startMode) {
     public static final Duration DEFAULT_HANDOVER_TIMEOUT = Duration.ofMillis(100);
     public static final Duration DEFAULT_EVICTION_TIMEOUT = Duration.ofSeconds(10);
     private static final long MIN_HANDOVER_TIMEOUT_MILLIS = 40;
@@ -43,6 +36,6 @@ public record GroupConfig(
     }
 
     public static GroupConfig createDefault(int localId, List<Member> members) {
-        return new GroupConfig(localId, members, DEFAULT_HANDOVER_TIMEOUT, DEFAULT_EVICTION_TIMEOUT, false);
+        return new GroupConfig(localId, members, DEFAULT_HANDOVER_TIMEOUT, DEFAULT_EVICTION_TIMEOUT, StartMode.JOIN);
     }
 }

@@ -24,8 +24,11 @@ public final class FrameDecoder {
     public static Frame decode(ByteBuffer source) {
         try {
             int version = source.get();
-            checkArgument(version == Frame.VERSION, "frame has format version %s, expected %s", version, Frame.VERSION);
-            Frame frame = new Frame(source.getLong(), source.getLong(), readMessage(source));
+            checkArgument(
+                    version == Frame.VERSION || version == Frame.UNCONFIRMED_VERSION,
+                    "frame has the unknown format version %s",
+                    version);
+            Frame frame = new Frame(source.getLong(), source.getLong(), version == Frame.VERSION, readMessage(source));
             checkArgument(!source.hasRemaining(), "frame has %s trailing bytes", source.remaining());
             return frame;
         } catch (BufferUnderflowException exception) {

@@ -135,7 +135,7 @@ public final class FrameEncoder {
 
     private ByteBuffer allocateBuffer(Frame.Type type, int bodyBytes) {
         return ByteBuffer.allocate(Frame.HEADER_BYTES + bodyBytes)
-                .put(Frame.VERSION)
+                .put(frame.confirmed() ? Frame.VERSION : Frame.UNCONFIRMED_VERSION)
                 .putLong(frame.clusterId())
                 .putLong(frame.incarnation())
                 .put((byte) type.ordinal());

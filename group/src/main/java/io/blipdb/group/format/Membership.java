@@ -31,16 +31,13 @@ public record Membership(
 
     /** Returns a membership in which nobody votes, so that only a unanimous election can follow it. */
     public static Membership createUnformed(long clusterId, List<Member> members, long viewId) {
-        List<Voter> voters = members.stream()
-                .map(member -> new Voter(member.id(), Voter.UNASSIGNED_INCARNATION, member.weight()))
-                .toList();
         return new Membership(
                 VersionRange.SUPPORTED.newest(),
                 clusterId,
                 0,
                 members,
                 List.of(),
-                List.of(new VoterSet(voters)),
+                List.of(VoterSet.createUnassigned(members)),
                 viewId,
                 List.of());
     }
@@ -49,18 +46,27 @@ public record Membership(
         return voterSets.size() > 1;
     }
 
-    public boolean isQuorum(Predicate<Voter> condition) {
-        return voterSets.getFirst().isQuorum(condition)
-                && (!isJoint() || voterSets.getLast().isQuorum(condition));
+    /** See {@link VoterSet#isQuorum(Predicate, Predicate)}. */
+    public boolean isQuorum(Predicate<Voter> condition, Predicate<Voter> isConfirmed) {
+        return voterSets.getFirst().isQuorum(condition, isConfirmed)
+                && (!isJoint() || voterSets.getLast().isQuorum(condition, isConfirmed));
     }
 
     public boolean isUnanimous(Predicate<Voter> condition) {
         return voterSets.stream().allMatch(set -> set.voters().stream().allMatch(condition));
     }
 
-    public long findQuorumValue(ToLongFunction<Voter> valueFunction) {
-        long value = voterSets.getFirst().findQuorumValue(valueFunction);
-        return isJoint() ? Math.min(value, voterSets.getLast().findQuorumValue(valueFunction)) : value;
+    public long findQuorumValue(ToLongFunction<Voter> valueFunction, Predicate<Voter> isConfirmed) {
+        long value = voterSets.getFirst().findQuorumValue(valueFunction, isConfirmed);
+        return isJoint() ? Math.min(value, voterSets.getLast().findQuorumValue(valueFunction, isConfirmed)) : value;
+    }
+
+    /** Returns whether every quorum includes a quorum of the configured members with their configured weights. */
+    public boolean isInForce() {
+        return voterSets
+                .getLast()
+                .mapVoters(voter -> voter.withIncarnation(Voter.UNASSIGNED_INCARNATION))
+                .equals(VoterSet.createUnassigned(members));
     }
 
     public boolean isVoter(int memberId, long incarnation) {

@@ -1,5 +1,6 @@
 package io.blipdb.group.format;
 
+import io.blipdb.group.Member;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -12,23 +13,44 @@ public record VoterSet(List<Voter> voters) {
         voters = List.copyOf(voters);
     }
 
+    /** Returns the voters of {@code members}, with incarnations that no member has. */
+    public static VoterSet createUnassigned(List<Member> members) {
+        return new VoterSet(members.stream()
+                .map(member -> new Voter(member.id(), Voter.UNASSIGNED_INCARNATION, member.weight()))
+                .toList());
+    }
+
     public boolean isQuorum(Predicate<Voter> condition) {
+        return isQuorum(condition, _ -> true);
+    }
+
+    /**
+     * Returns whether the voters that satisfy {@code condition} are a quorum that intersects every other quorum even
+     * without any one of them that is not confirmed, and so may have forgotten what it promised or acknowledged.
+     */
+    public boolean isQuorum(Predicate<Voter> condition, Predicate<Voter> isConfirmed) {
         int countBalance = 0;
         int weightBalance = 0;
+        int maxUnconfirmedWeight = -1;
         for (Voter voter : voters) {
             int sign = condition.test(voter) ? 1 : -1;
             countBalance += sign;
             weightBalance += sign * voter.weight();
+            if (sign > 0 && !isConfirmed.test(voter)) {
+                maxUnconfirmedWeight = Math.max(maxUnconfirmedWeight, voter.weight());
+            }
         }
-        return countBalance > 0 && weightBalance > 0;
+        // Counted on the other side, an unconfirmed voter lowers the balances by twice its count and weight.
+        boolean othersCanBeQuorum = countBalance - 2 < 0 && weightBalance - 2 * maxUnconfirmedWeight < 0;
+        return countBalance > 0 && weightBalance > 0 && !othersCanBeQuorum;
     }
 
     /** Returns the highest value that a quorum has reached. */
-    public long findQuorumValue(ToLongFunction<Voter> valueFunction) {
+    public long findQuorumValue(ToLongFunction<Voter> valueFunction, Predicate<Voter> isConfirmed) {
         long highest = Long.MIN_VALUE;
         for (Voter voter : voters) {
             long value = valueFunction.applyAsLong(voter);
-            if (value > highest && isQuorum(other -> valueFunction.applyAsLong(other) >= value)) {
+            if (value > highest && isQuorum(other -> valueFunction.applyAsLong(other) >= value, isConfirmed)) {
                 highest = value;
             }
         }

@@ -92,16 +92,15 @@ final class LogVerifier {
     /** Returns whether the segment holds all of its synced entries. The last segment has no {@code endSeqno}. */
     private boolean scanSegment(Segment segment, long endSeqno) throws IOException {
         epochs.truncateAfter(segment.firstSeqno() - 1);
-        // After a process crash, entries may be readable from the page cache without being durable.
-        try (LogFile file = directory.openFile(segment.getFileName())) {
-            file.sync();
-        }
         try (SegmentScanner scanner = new SegmentScanner(directory, segment)) {
             LogEntry entry;
             while (scanner.getNextSeqno() < endSeqno && (entry = scanner.readNextEntry()) != null) {
                 epochs.add(entry);
             }
             lastSeqno = scanner.getNextSeqno() - 1;
+            if (endSeqno == Long.MAX_VALUE) {
+                scanner.rewriteUnsyncedEntries();
+            }
             return endSeqno == Long.MAX_VALUE
                     ? lastSeqno >= stored.syncedSeqno() && !scanner.wasNextEntrySynced()
                     : lastSeqno + 1 == endSeqno;

@@ -72,10 +72,11 @@ final class ManifestStore {
     private @Nullable ByteBuffer readVerifiedFile(String name) throws IOException {
         ByteBuffer content;
         try (LogFile file = directory.openFile(name)) {
-            // A killed process may have left this copy only in the page cache, where a power loss can still tear it.
-            file.sync();
             content = ByteBuffer.allocate((int) Math.min(file.getSizeBytes(), MAX_FILE_BYTES));
             file.read(0, content);
+            // A killed process may have left this copy only in the page cache, after a failed fsync in clean pages.
+            file.write(0, content.slice(0, content.position()));
+            file.sync();
         }
         int length = content.position() < HEADER_BYTES ? 0 : content.getInt(LENGTH_OFFSET);
         if (length < HEADER_BYTES

@@ -23,12 +23,18 @@ final class SegmentScanner implements Closeable {
     private long nextOffset;
     private long nextSeqno;
 
+    /** Where the records start that no later record shows to have been synced. */
+    private long unsyncedOffset;
+
+    private long unsyncedSeqno;
+
     SegmentScanner(LogDirectory directory, Segment segment) throws IOException {
         file = directory.openFile(segment.getFileName());
         fileBytes = file.getSizeBytes();
         format = new RecordFormat(segment.id());
         window = ByteBuffer.allocate((int) Math.min(fileBytes, WINDOW_BYTES)).limit(0);
         nextSeqno = segment.firstSeqno();
+        unsyncedSeqno = nextSeqno;
     }
 
     long getNextSeqno() {
@@ -49,6 +55,10 @@ final class SegmentScanner implements Closeable {
     @Nullable
     LogEntry readNextEntry() throws IOException {
         VerifiedRecord record = readRecord(nextOffset, nextSeqno);
+        if (record != null && record.syncedSeqno() == nextSeqno - 1) {
+            unsyncedOffset = nextOffset;
+            unsyncedSeqno = nextSeqno;
+        }
         if (record == null || record.isSyncMarker()) {
             return null;
         }
@@ -67,6 +77,27 @@ final class SegmentScanner implements Closeable {
             }
         }
         return false;
+    }
+
+    /**
+     * Makes the entries that were read durable. An fsync alone is not enough: after a failed one, Linux keeps the pages
+     * in its cache but marks them clean, so they can be read and are never written.
+     */
+    void rewriteUnsyncedEntries() throws IOException {
+        long endOffset = nextOffset;
+        for (long offset = unsyncedOffset; offset < endOffset; offset += window.capacity()) {
+            file.read(offset, window.clear().limit((int) Math.min(window.capacity(), endOffset - offset)));
+            file.write(offset, window.flip());
+        }
+        file.sync();
+        // A page that was evicted since the first read has just been rewritten with the disk's old content.
+        window.limit(0);
+        seekTo(unsyncedSeqno, unsyncedOffset);
+        while (nextOffset < endOffset) {
+            if (readNextEntry() == null) {
+                throw new IOException("log entry " + nextSeqno + " changed during recovery; restart the node");
+            }
+        }
     }
 
     @Override

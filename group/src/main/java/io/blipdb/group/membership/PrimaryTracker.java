@@ -73,7 +73,10 @@ public final class PrimaryTracker {
             catchUpTargetNanos = ProtocolClock.NEVER;
             outbox.closeSession();
             barrier.failAll();
-        } else if (!isPrimary() && admittedViewId != Session.NONE && hasCaughtUp()) {
+        } else if (!isPrimary()
+                && admittedViewId != Session.NONE
+                && hasCaughtUp()
+                && context.replica().isConfirmed()) {
             joinViewId = admittedViewId;
             outbox.openSession(joinViewId);
             context.peers().markLogCurrent();

@@ -27,11 +27,8 @@ public final class RollbackGuard {
     }
 
     public void onEcho(Peer sender, Message.Echo echo) {
-        long promisedEpoch = replica.getPromisedEpoch();
-        // A log only grows while its promised epoch stays the same.
-        boolean entriesLost = echo.acknowledged().epoch() >= promisedEpoch
-                && echo.acknowledged().isAfter(replica.getLast());
-        if (echo.incarnation() == replica.getIncarnation() && (echo.promisedEpoch() > promisedEpoch || entriesLost)) {
+        if (echo.incarnation() == replica.getIncarnation()
+                && replica.isOlderThan(echo.promisedEpoch(), echo.acknowledged())) {
             replica.assignIncarnation(context.generateId());
             context.events()
                     .emit(

@@ -65,10 +65,7 @@ final class VoterPlanner {
     }
 
     private boolean canCommit(VoterSet voters) {
-        return voters.isQuorum(voter -> {
-            Peer peer = peers.getPeer(voter.memberId());
-            return peer.getIncarnation() == voter.incarnation() && isCaughtUp(peer);
-        });
+        return peers.isQuorum(voters, this::isCaughtUp);
     }
 
     private boolean isCaughtUp(Peer peer) {

@@ -20,13 +20,7 @@ public final class CommitTracker {
     }
 
     public void onStatus(Peer sender) {
-        LogPosition committed = sender.getStatus().committed();
-        LogPosition last = replica.getLast();
-        if (replica.containsPosition(committed)) {
-            replica.commitThrough(committed.seqno());
-        } else if (committed.epoch() == last.epoch() && committed.seqno() > last.seqno()) {
-            replica.commitThrough(last.seqno());
-        }
+        replica.learnCommitted(sender.getStatus().committed());
     }
 
     public void advanceState() {

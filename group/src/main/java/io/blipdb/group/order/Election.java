@@ -28,10 +28,10 @@ public final class Election {
     private final Sequencer sequencer;
     private final PreVoteRound preVote;
     private final ConditionTimer electionTimer;
-    private final ConditionTimer lostQuorumTimer;
     private boolean suspecting;
     private boolean coldStart = true;
     private LogPosition candidateLast = LogPosition.ZERO;
+    private Membership candidateMembership;
     private long candidateProgressNanos;
 
     public Election(NodeContext context, SequencerMonitor monitor, Sequencer sequencer) {
@@ -42,7 +42,7 @@ public final class Election {
         this.sequencer = sequencer;
         this.preVote = new PreVoteRound(context);
         this.electionTimer = new ConditionTimer(context.clock());
-        this.lostQuorumTimer = new ConditionTimer(context.clock());
+        this.candidateMembership = replica.getMembership();
     }
 
     public boolean isSuspecting() {
@@ -90,23 +90,23 @@ public final class Election {
             higherPromiseExists |= peer.getStatus().promisedEpoch() > replica.getPromisedEpoch();
         }
         campaignAfter(higherPromiseExists && !suspecting, monitor.getTimeoutNanos());
-        boolean needsUnanimousElection = !peers.isQuorum(Peer::isInContact) && peers.isUnanimous(Peer::isInContact);
-        if (lostQuorumTimer.hasHeld(needsUnanimousElection, monitor.getTimeoutNanos())) {
-            lostQuorumTimer.reset();
-            replica.changeRole(Role.FOLLOWER);
-        }
     }
 
     private void campaignAfter(boolean condition, long delayNanos) {
         if (!electionTimer.hasHeld(condition, delayNanos)) {
             preVote.cancel();
         } else if (preVote.collectGrants()) {
-            replica.promiseEpoch(preVote.createEpoch());
-            replica.changeRole(Role.CANDIDATE);
-            electionTimer.reset();
-            suspecting = false;
-            candidateProgressNanos = context.clock().getNowNanos();
+            announceEpoch(preVote.createEpoch());
         }
+    }
+
+    private void announceEpoch(long epoch) {
+        replica.promiseEpoch(epoch);
+        replica.changeRole(Role.CANDIDATE);
+        electionTimer.reset();
+        suspecting = false;
+        candidateMembership = replica.getMembership();
+        candidateProgressNanos = context.clock().getNowNanos();
     }
 
     private void advanceCandidate() {
@@ -116,10 +116,16 @@ public final class Election {
             candidateProgressNanos = context.clock().getNowNanos();
         }
         boolean ready = replica.getDurability().getPromisedEpoch() == replica.getPromisedEpoch() && !awaitsBetterLog();
-        if (ready && peers.isQuorum(this::supportsCandidate)) {
-            startEpoch(Payloads.createEpochStart());
-        } else if (ready && peers.isUnanimous(this::supportsCandidate)) {
-            startEpoch(MembershipCodec.encode(adoptPresentIncarnations()));
+        boolean elected = ready && peers.canElect(this::supportsCandidate);
+        if (elected && !replica.getMembership().equals(candidateMembership)) {
+            // A copied view may have confirmed a member whose promise for this epoch was lost with its disk.
+            announceEpoch(Epochs.createNext(
+                    replica.getPromisedEpoch(), context.config().localId()));
+        } else if (elected) {
+            startEpoch(
+                    peers.isQuorum(this::supportsCandidate)
+                            ? Payloads.createEpochStart()
+                            : MembershipCodec.encode(adoptPresentIncarnations()));
         } else if (context.clock().hasElapsed(candidateProgressNanos, 2 * monitor.getTimeoutNanos())) {
             replica.changeRole(Role.FOLLOWER);
         }
@@ -140,13 +146,12 @@ public final class Election {
                         && !status.last().isAfter(candidateLast));
     }
 
-    /** Forms a new cluster, or repairs one in which the intact disks are no quorum. No better log exists anywhere. */
+    /** Assigns the votes after a unanimous election; see {@link Peers#isUnanimous}. */
     private Membership adoptPresentIncarnations() {
         Membership membership = replica.getMembership();
         if (membership.clusterId() == Membership.NO_CLUSTER) {
-            long knownId = replica.getClusterId();
             membership = membership
-                    .withClusterId(knownId == Membership.NO_CLUSTER ? context.generateId() : knownId)
+                    .withClusterId(context.generateId())
                     .withClusterVersion(
                             peers.isNewestVersionSupported()
                                     ? VersionRange.SUPPORTED.newest()

@@ -1,7 +1,6 @@
 package io.blipdb.group.order;
 
-import static com.google.common.base.Preconditions.checkState;
-
+import io.blipdb.group.DivergenceException;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.log.Log;
@@ -66,11 +65,11 @@ final class LogMatcher {
     /** A source that contradicts a committed entry is from an abandoned epoch, unless it claims a commit too. */
     private static boolean mayTruncate(Replica replica, Message.Entries source, long conflictSeqno) {
         boolean committedLocally = conflictSeqno <= replica.getCommitted().seqno();
-        checkState(
-                !committedLocally || conflictSeqno > source.sourceCommittedSeqno(),
-                "this member and a peer have committed different entries at seqno %s, so a quorum of disks was rolled back;"
-                        + " keep a copy of this data directory and restart with an empty one",
-                conflictSeqno);
+        if (committedLocally && conflictSeqno <= source.sourceCommittedSeqno()) {
+            throw new DivergenceException(("the entry that this member has committed at seqno %d is missing from the"
+                            + " cluster's history, so several disks were rolled back")
+                    .formatted(conflictSeqno));
+        }
         return !committedLocally;
     }
 

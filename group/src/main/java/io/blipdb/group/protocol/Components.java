@@ -4,6 +4,7 @@ import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.GroupListener;
 import io.blipdb.group.membership.ClusterIdGuard;
 import io.blipdb.group.membership.Departure;
+import io.blipdb.group.membership.DiskConfirmation;
 import io.blipdb.group.membership.FailureDetector;
 import io.blipdb.group.membership.MembershipPlanner;
 import io.blipdb.group.membership.PrimaryTracker;
@@ -44,6 +45,7 @@ final class Components {
     final RollbackGuard rollbackGuard;
     final FailureDetector failureDetector;
     final PrimaryTracker primaryTracker;
+    final DiskConfirmation diskConfirmation;
     final MembershipPlanner planner;
     final Reconfigurer reconfigurer;
     final Departure departure;
@@ -67,6 +69,7 @@ final class Components {
         rollbackGuard = new RollbackGuard(context);
         failureDetector = new FailureDetector(context);
         primaryTracker = new PrimaryTracker(context, failureDetector, deliverer, outbox, barrier);
+        diskConfirmation = new DiskConfirmation(context, deliverer, primaryTracker);
         planner = new MembershipPlanner(context, sequencer);
         reconfigurer = new Reconfigurer(context, deliverer, primaryTracker);
         departure = new Departure(context, outbox, primaryTracker);

@@ -31,13 +31,20 @@ final class MessageDispatcher {
             return;
         }
         if (context.replica().getRole() != Role.STARTING || frame.message() instanceof Message.Heartbeat) {
-            dispatchMessage(context.peers().resolvePeer(senderId, frame.incarnation()), frame.message());
+            Peer sender = context.peers().resolvePeer(senderId, frame.incarnation());
+            boolean confirmed = frame.confirmed()
+                    && !(frame.message() instanceof Message.Heartbeat heartbeat
+                            && heartbeat.status().role() == Role.STARTING);
+            if (!confirmed) {
+                sender.markUnconfirmed();
+            }
+            dispatchMessage(sender, frame.message(), confirmed);
         }
     }
 
     void dispatchLocalMessages() {
         for (Message message; (message = context.messenger().pollLocalMessage()) != null; ) {
-            dispatchMessage(context.peers().getLocal(), message);
+            dispatchMessage(context.peers().getLocal(), message, true);
         }
     }
 
@@ -54,7 +61,7 @@ final class MessageDispatcher {
         }
     }
 
-    private void dispatchMessage(Peer sender, Message message) {
+    private void dispatchMessage(Peer sender, Message message, boolean confirmed) {
         switch (message) {
             case Message.Acknowledgement acknowledgement -> sender.recordAcknowledgement(acknowledgement.position());
             case Message.BarrierRequest request -> components.barrier.onRequest(sender, request);
@@ -66,7 +73,7 @@ final class MessageDispatcher {
             }
             case Message.Direct direct ->
                 components.listener.onDirectMessage(sender.getId(), direct.channel(), direct.payload());
-            case Message.Heartbeat heartbeat -> onHeartbeat(sender, heartbeat);
+            case Message.Heartbeat heartbeat -> onHeartbeat(sender, heartbeat, confirmed);
             case Message.SubmissionReply reply -> components.outbox.onSubmissionReply(reply);
             case Message.Fetch fetch -> components.fetchServer.onFetch(sender, fetch);
             case Message.PayloadRequest request -> components.fetchServer.onPayloadRequest(sender, request);
@@ -77,14 +84,15 @@ final class MessageDispatcher {
         }
     }
 
-    private void onHeartbeat(Peer sender, Message.Heartbeat heartbeat) {
+    private void onHeartbeat(Peer sender, Message.Heartbeat heartbeat, boolean confirmed) {
         if (!sender.isHeardWithin(2 * context.timeouts().heartbeatNanos())) {
             // After a reroute the sender is close to its timeout and needs an echo now.
             heartbeats.requestHeartbeat();
         }
-        sender.recordHeartbeat(heartbeat);
+        sender.recordHeartbeat(heartbeat, confirmed);
         context.peers().includeIfAhead(sender);
         components.rollbackGuard.onEcho(sender, heartbeat.echo());
+        components.diskConfirmation.onStatus(sender);
         components.election.onStatus(sender);
         components.commitTracker.onStatus(sender);
     }

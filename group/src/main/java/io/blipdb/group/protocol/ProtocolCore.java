@@ -66,6 +66,7 @@ final class ProtocolCore implements HostedProtocol {
         components.outbox.onTick();
         // The session must close in the same step that suspends delivery, because a snapshot skips local messages.
         components.snapshots.onTick();
+        components.diskConfirmation.onTick();
         components.primaryTracker.onTick();
         statusPublisher.publishChanges();
         components.planner.onTick();

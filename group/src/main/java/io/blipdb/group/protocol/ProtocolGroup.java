@@ -15,12 +15,14 @@ import io.blipdb.group.GroupListener;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.LogPin;
 import io.blipdb.group.Member;
+import io.blipdb.group.StartMode;
 import io.blipdb.group.VersionRange;
 import io.blipdb.group.View;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.log.Log;
 import io.blipdb.group.state.NodeContext;
+import io.blipdb.group.state.Witness;
 import io.blipdb.group.transport.TransferPath;
 import io.blipdb.group.transport.Transport;
 import java.nio.ByteBuffer;
@@ -52,6 +54,7 @@ public final class ProtocolGroup implements Group, HostedProtocol {
     public ProtocolGroup(
             GroupConfig config,
             Log log,
+            Witness witness,
             Transport transport,
             TransferPath transferPath,
             Executor coreThread,
@@ -60,7 +63,7 @@ public final class ProtocolGroup implements Group, HostedProtocol {
         this.config = config;
         this.transferPath = transferPath;
         this.coreThread = coreThread;
-        this.contextLoader = position -> NodeContext.load(config, log, transport, random, events, position);
+        this.contextLoader = position -> NodeContext.load(config, log, witness, transport, random, events, position);
         List<GroupStatus.MemberStatus> members = config.members().stream()
                 .map(member -> new GroupStatus.MemberStatus(member, false, false, 0, 0, VersionRange.UNKNOWN))
                 .toList();
@@ -148,6 +151,25 @@ public final class ProtocolGroup implements Group, HostedProtocol {
         CompletableFuture<Void> result = new CompletableFuture<>();
         coreThread.execute(() -> getComponents().reconfigurer.addRequest(validated, result));
         return result;
+    }
+
+    /** Takes the operator's word that the local disk was not rolled back, so that its vote counts fully. */
+    public CompletableFuture<Void> confirmDisk() {
+        return CompletableFuture.runAsync(() -> getComponents().diskConfirmation.confirmByOperator(), coreThread);
+    }
+
+    /** Has the effect of {@link StartMode#FOUND} on a running member. Fails if the member knows of a cluster. */
+    public CompletableFuture<Void> permitFounding() {
+        return CompletableFuture.runAsync(
+                () -> {
+                    long clusterId = getComponents().context.replica().getClusterId();
+                    checkState(
+                            clusterId == Membership.NO_CLUSTER,
+                            "this member already belongs to cluster %s",
+                            Long.toHexString(clusterId));
+                    getComponents().context.peers().permitFounding();
+                },
+                coreThread);
     }
 
     @Override

@@ -57,18 +57,36 @@ final class WaitingReasons {
 
     private String describeMissingQuorum() {
         String absent = listNames(peer -> !isPresent(peer));
-        if (context.replica().getMembership().clusterId() == Membership.NO_CLUSTER) {
-            if (absent.isEmpty()) {
-                return "waiting for the cluster to form; every member is present";
-            }
-            return "waiting for %s, because this member's disk is empty: it needs a running cluster, or every member to form a new one"
-                    .formatted(absent);
+        Membership membership = context.replica().getMembership();
+        if (membership.clusterId() == Membership.NO_CLUSTER) {
+            return describeEmptyDisk(absent);
+        }
+        Predicate<Peer> isPresentVoter = peer -> isPresent(peer) && peers.isVoter(peer);
+        String unconfirmed = listNames(isPresentVoter.and(peer -> !peers.isConfirmed(peer)));
+        String awaited = absent.isEmpty() ? "an operator" : absent;
+        if (!unconfirmed.isEmpty() && peers.isMajority(isPresentVoter)) {
+            return ("waiting for %s, because a disk that was rolled back looks like a reboot; if the disks of %s were"
+                            + " not restored, run `blipdb node confirm-disk` on each")
+                    .formatted(awaited, unconfirmed);
         }
         String nonVoting = listNames(peer -> isPresent(peer) && !peers.isVoter(peer));
-        return "waiting for %s, because the reachable voters are not a majority of both members and weight%s"
+        return "waiting for %s, because the reachable voters are not a majority of both members and weight%s%s"
                 .formatted(
-                        absent,
-                        nonVoting.isEmpty() ? "" : "; a new, restored or damaged disk has no vote: " + nonVoting);
+                        awaited,
+                        nonVoting.isEmpty() ? "" : "; a new, restored or damaged disk has no vote: " + nonVoting,
+                        absent.isEmpty() ? "; see `blipdb node recover`" : "");
+    }
+
+    private String describeEmptyDisk(String absent) {
+        if (peers.mayFoundCluster()) {
+            return absent.isEmpty()
+                    ? "waiting for the cluster to form; every member is present"
+                    : "waiting for %s, because this member's disk is empty: it needs a running cluster, or every member to form a new one"
+                            .formatted(absent);
+        }
+        return ("waiting for %s, because this member's disk is empty and it has no founding permit; if this cluster"
+                        + " has never run, run `blipdb node found-cluster`")
+                .formatted(absent.isEmpty() ? "a running cluster" : absent);
     }
 
     /** A member with an empty disk echoes nothing until it has learned the cluster id. */

@@ -10,6 +10,7 @@ import io.blipdb.group.log.LogExecutors;
 import io.blipdb.group.log.LogOptions;
 import io.blipdb.group.log.SegmentedLog;
 import io.blipdb.group.protocol.ProtocolGroup;
+import io.blipdb.group.state.Witness;
 import io.blipdb.group.transport.Topology;
 import io.blipdb.group.transport.tcp.PeerTls;
 import java.io.Closeable;
@@ -32,7 +33,8 @@ public final class GroupRuntime implements Closeable {
     private static final Duration DISK_SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
     /** Where the member keeps its log and listens for peers. */
-    public record Options(Path logDirectory, LogOptions logOptions, InetSocketAddress address, PeerTls tls) {}
+    public record Options(
+            Path logDirectory, LogOptions logOptions, Witness witness, InetSocketAddress address, PeerTls tls) {}
 
     /** The newest entry of the log. */
     public record LogEnd(long epoch, long seqno) {}
@@ -64,12 +66,19 @@ public final class GroupRuntime implements Closeable {
             throw e;
         }
         group = new ProtocolGroup(
-                config, log, loop.getTransport(), loop.getTransferPath(), loop, new SecureRandom(), events);
+                config,
+                log,
+                options.witness(),
+                loop.getTransport(),
+                loop.getTransferPath(),
+                loop,
+                new SecureRandom(),
+                events);
         loop.attachProtocol(group);
         allocator.scheduleWithFixedDelay(() -> measureFreeSpace(options.logDirectory()), 0, 1, TimeUnit.SECONDS);
     }
 
-    public Group getGroup() {
+    public ProtocolGroup getGroup() {
         return group;
     }
 

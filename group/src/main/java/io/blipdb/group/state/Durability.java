@@ -8,7 +8,8 @@ import java.util.Deque;
 
 /**
  * What is known to be on disk. This is the one rule for what may leave a member: incarnations, promises,
- * acknowledgements and barrier replies are read from here, never from {@link Replica}.
+ * acknowledgements and barrier replies are read from here, never from {@link Replica}. The {@link Witness} gets
+ * them first.
  */
 public final class Durability {
     /** A member with a stalled disk keeps delivering from memory until this much is waiting to be written. */
@@ -17,6 +18,7 @@ public final class Durability {
     private record PendingSync(Metadata metadata, LogPosition last, long startNanos) {}
 
     private final Log log;
+    private final Witness witness;
     private final ProtocolClock clock;
     private final Deque<PendingSync> pendingSyncs = new ArrayDeque<>();
     private final Runnable syncCallback = this::onSynced;
@@ -25,8 +27,13 @@ public final class Durability {
     private long promisedEpoch;
     private LogPosition highestDurable = LogPosition.ZERO;
     private LogPosition acknowledged = LogPosition.ZERO;
+    private LogPosition committed = LogPosition.ZERO;
 
-    Durability(Log log, ProtocolClock clock) {
+    /** The incarnation that is known to have forgotten nothing that it reported, or 0. */
+    private long confirmedIncarnation;
+
+    Durability(Log log, Witness witness, ProtocolClock clock) {
+        this.witness = witness;
         this.log = log;
         this.clock = clock;
     }
@@ -56,6 +63,23 @@ public final class Durability {
                 && clock.hasElapsed(pendingSyncs.getFirst().startNanos(), timeoutNanos);
     }
 
+    boolean isConfirmed(long queriedIncarnation) {
+        return confirmedIncarnation == queriedIncarnation;
+    }
+
+    void confirmIncarnation(long newIncarnation) {
+        confirmedIncarnation = newIncarnation;
+        writeWitness();
+    }
+
+    /** The log does not store the commit position, and after a restart only this keeps a commit from truncation. */
+    void recordCommitted(LogPosition position) {
+        if (position.seqno() > committed.seqno()) {
+            committed = position;
+            writeWitness();
+        }
+    }
+
     void markDirty() {
         dirty = true;
     }
@@ -78,6 +102,15 @@ public final class Durability {
         // An entry copied after a higher promise must not count: that epoch's sequencer may never have seen it.
         if (sync.last().epoch() == promisedEpoch) {
             acknowledged = sync.last();
+        }
+        writeWitness();
+    }
+
+    private void writeWitness() {
+        // Until the first sync, the state of the previous process is the valid one.
+        if (incarnation != 0) {
+            witness.writeState(
+                    new Witness.State(incarnation, isConfirmed(incarnation), promisedEpoch, acknowledged, committed));
         }
     }
 }

@@ -4,6 +4,7 @@ import io.blipdb.group.Channel;
 import io.blipdb.group.format.Frame;
 import io.blipdb.group.format.FrameEncoder;
 import io.blipdb.group.format.Message;
+import io.blipdb.group.format.Role;
 import io.blipdb.group.transport.TrafficClass;
 import io.blipdb.group.transport.Transport;
 import java.util.ArrayDeque;
@@ -41,8 +42,11 @@ public final class Messenger {
     }
 
     public byte[] encodeMessage(Message message) {
+        // A starting member does not know the releases of its peers yet. They take its role for "unconfirmed".
+        boolean confirmed =
+                replica.isConfirmed() || (replica.getRole() == Role.STARTING && message instanceof Message.Heartbeat);
         return FrameEncoder.encode(
-                new Frame(replica.getClusterId(), replica.getDurability().getIncarnation(), message));
+                new Frame(replica.getClusterId(), replica.getDurability().getIncarnation(), confirmed, message));
     }
 
     public void sendBulkFrame(long memberMask, byte[] frame) {

@@ -6,6 +6,7 @@ import io.blipdb.group.GroupEvent;
 import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.ResumePoint;
 import io.blipdb.group.format.Role;
+import io.blipdb.group.format.Voter;
 import io.blipdb.group.log.Log;
 import io.blipdb.group.transport.Transport;
 import java.util.function.Consumer;
@@ -31,15 +32,16 @@ public record NodeContext(
     public static NodeContext load(
             GroupConfig config,
             Log log,
+            Witness witness,
             Transport transport,
             RandomGenerator random,
             Consumer<GroupEvent> eventConsumer,
             DeliveryPosition storePosition) {
-        LongSupplier idGenerator = () -> random.nextLong(1L << 32, 1L << 62);
+        LongSupplier idGenerator = () -> random.nextLong(1L << 32, Voter.COPIED_LOG_BIT);
         EventSink events = new EventSink(eventConsumer);
         Timeouts timeouts = Timeouts.deriveFrom(config);
         ProtocolClock clock = new ProtocolClock(timeouts, idGenerator.getAsLong());
-        Replica replica = new ReplicaLoader(config, log, idGenerator, events)
+        Replica replica = new ReplicaLoader(config, log, witness, idGenerator, events)
                 .loadReplica(ResumePoint.decode(storePosition, config.members()), clock);
         Peers peers = new Peers(config, replica, transport, clock, timeouts);
         peers.refreshMembers();

@@ -1,5 +1,6 @@
 package io.blipdb.group.state;
 
+import io.blipdb.group.format.Frame;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
@@ -7,6 +8,8 @@ import io.blipdb.group.format.Status;
 
 /** What this member knows about one incarnation of a member, which may be the local one. */
 public final class Peer {
+    private static final Message.BarrierReply NO_BARRIER_REPLY = new Message.BarrierReply(0, LogPosition.ZERO);
+
     private final int id;
     private final long incarnation;
     private final boolean local;
@@ -21,8 +24,9 @@ public final class Peer {
     private long heardNanos = ProtocolClock.NEVER;
     private long contactNanos = ProtocolClock.NEVER;
     private long echoNanos = ProtocolClock.NEVER;
+    private boolean confirmed;
     private long grantedNonce;
-    private Message.BarrierReply barrierReply = new Message.BarrierReply(0, LogPosition.ZERO);
+    private Message.BarrierReply barrierReply = NO_BARRIER_REPLY;
 
     Peer(int id, long incarnation, boolean local, ProtocolClock clock, Timeouts timeouts) {
         this.id = id;
@@ -76,8 +80,18 @@ public final class Peer {
         return echoNanos;
     }
 
+    /** Returns whether every promise, acknowledgement and reply recorded here came from a confirmed process. */
+    boolean hasReportedConfirmation() {
+        return confirmed;
+    }
+
+    /** Call it before recording anything from a frame that is not {@link Frame#confirmed}. */
+    public void markUnconfirmed() {
+        confirmed = false;
+    }
+
     /** Records {@code heartbeat} unless a later one has overtaken it. */
-    public void recordHeartbeat(Message.Heartbeat heartbeat) {
+    public void recordHeartbeat(Message.Heartbeat heartbeat, boolean senderConfirmed) {
         if (heartbeat.processId() == processId && heartbeat.sequenceNumber() <= sequenceNumber) {
             return;
         }
@@ -89,6 +103,13 @@ public final class Peer {
         if (sentNanos > contactNanos) {
             contactNanos = sentNanos;
             echoNanos = heardNanos;
+        }
+        if (senderConfirmed && !confirmed) {
+            // What the peer said before its confirmation must not gain weight afterwards.
+            confirmed = true;
+            acknowledged = LogPosition.ZERO;
+            grantedNonce = 0;
+            barrierReply = NO_BARRIER_REPLY;
         }
         recordStatus(heartbeat.status());
     }

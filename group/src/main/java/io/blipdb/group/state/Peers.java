@@ -3,9 +3,11 @@ package io.blipdb.group.state;
 import com.google.common.collect.Sets;
 import io.blipdb.group.GroupConfig;
 import io.blipdb.group.Member;
+import io.blipdb.group.StartMode;
 import io.blipdb.group.VersionRange;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Voter;
+import io.blipdb.group.format.VoterSet;
 import io.blipdb.group.transport.PeerAddress;
 import io.blipdb.group.transport.Transport;
 import java.util.Arrays;
@@ -33,6 +35,7 @@ public final class Peers {
     private List<Peer> remotes = List.of();
     private @Nullable Membership connectedMembership;
     private boolean logCurrent;
+    private boolean foundingPermitted;
 
     Peers(GroupConfig config, Replica replica, Transport transport, ProtocolClock clock, Timeouts timeouts) {
         this.config = config;
@@ -40,6 +43,7 @@ public final class Peers {
         this.transport = transport;
         this.clock = clock;
         this.timeouts = timeouts;
+        this.foundingPermitted = config.startMode() == StartMode.FOUND;
         Arrays.setAll(peersById, id -> new Peer(id, 0, id == config.localId(), clock, timeouts));
     }
 
@@ -86,10 +90,24 @@ public final class Peers {
         return replica.getMembership().isVoter(peer.getId(), peer.getIncarnation());
     }
 
+    /** Returns false if the member's disk may have been rolled back. */
+    public boolean isConfirmed(Peer peer) {
+        return peer.isLocal() ? replica.isConfirmed() : peer.hasReportedConfirmation();
+    }
+
     public boolean isQuorum(Predicate<Peer> condition) {
         return replica.isMembershipKnown()
-                && replica.getMembership()
-                        .isQuorum(voter -> isCurrent(voter) && condition.test(peersById[voter.memberId()]));
+                && replica.getMembership().isQuorum(voter -> satisfies(voter, condition), this::isConfirmed);
+    }
+
+    /** Returns whether the members that satisfy {@code condition} would be a quorum if all were confirmed. */
+    public boolean isMajority(Predicate<Peer> condition) {
+        return replica.getMembership().isQuorum(voter -> satisfies(voter, condition), _ -> true);
+    }
+
+    /** Evaluates {@code voters} in place of the current ones. */
+    public boolean isQuorum(VoterSet voters, Predicate<Peer> condition) {
+        return voters.isQuorum(voter -> satisfies(voter, condition), this::isConfirmed);
     }
 
     /** Returns the highest value that a quorum has reached, or {@link ProtocolClock#NEVER} if there is no quorum. */
@@ -98,18 +116,21 @@ public final class Peers {
             return ProtocolClock.NEVER;
         }
         return replica.getMembership()
-                .findQuorumValue(voter -> isCurrent(voter)
-                        ? valueFunction.applyAsLong(peersById[voter.memberId()])
-                        : ProtocolClock.NEVER);
+                .findQuorumValue(
+                        voter -> isCurrent(voter)
+                                ? valueFunction.applyAsLong(peersById[voter.memberId()])
+                                : ProtocolClock.NEVER,
+                        this::isConfirmed);
     }
 
     /**
-     * Returns whether {@code condition} holds for every member that has a vote, in whichever incarnation. Members that
-     * only the configuration file lists count too, because a restored log may predate their addition.
+     * Returns whether the votes may be assigned anew, and {@code condition} holds for every member that has one. Members
+     * that only the configuration file lists count too, because a copied log may predate their addition.
      */
     public boolean isUnanimous(Predicate<Peer> condition) {
         Membership membership = replica.getMembership();
         return replica.isMembershipKnown()
+                && mayAssignVotes(membership)
                 && membership.isUnanimous(voter -> condition.test(peersById[voter.memberId()]))
                 && remotes.stream().allMatch(peer -> membership.isConfigured(peer.getId()) || condition.test(peer));
     }
@@ -117,6 +138,14 @@ public final class Peers {
     /** Returns whether the members that satisfy {@code condition} can elect a sequencer. */
     public boolean canElect(Predicate<Peer> condition) {
         return isQuorum(condition) || isUnanimous(condition);
+    }
+
+    public boolean mayFoundCluster() {
+        return foundingPermitted && replica.getClusterId() == Membership.NO_CLUSTER;
+    }
+
+    public void permitFounding() {
+        foundingPermitted = true;
     }
 
     /** Returns whether every member that the log lists is present and advertises this release's newest version. */
@@ -184,6 +213,26 @@ public final class Peers {
                 .map(this::getPeer)
                 .filter(peer -> !peer.isLocal())
                 .toList();
+    }
+
+    /**
+     * The presence of all members proves nothing by itself, because their list may be outdated and an empty disk is no
+     * evidence. It suffices to found a cluster, after a forced recovery, and if the whole cluster was moved.
+     */
+    private boolean mayAssignVotes(Membership membership) {
+        if (membership.clusterId() == Membership.NO_CLUSTER) {
+            return mayFoundCluster();
+        }
+        return membership.isUnanimous(voter -> voter.incarnation() == Voter.UNASSIGNED_INCARNATION
+                || (!isCurrent(voter) && (peersById[voter.memberId()].getIncarnation() & Voter.COPIED_LOG_BIT) != 0));
+    }
+
+    private boolean satisfies(Voter voter, Predicate<Peer> condition) {
+        return isCurrent(voter) && condition.test(peersById[voter.memberId()]);
+    }
+
+    private boolean isConfirmed(Voter voter) {
+        return isConfirmed(peersById[voter.memberId()]);
     }
 
     private boolean isCurrent(Voter voter) {

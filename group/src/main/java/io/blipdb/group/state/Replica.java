@@ -2,6 +2,7 @@ package io.blipdb.group.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.blipdb.group.DivergenceException;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Metadata;
@@ -96,6 +97,22 @@ public final class Replica {
                 && log.getEpoch(seqno) == position.epoch();
     }
 
+    /** Returns false while the disk may have been rolled back, which looks like an earlier crash. */
+    public boolean isConfirmed() {
+        return durability.isConfirmed(getIncarnation());
+    }
+
+    /** Returns whether the log is older than a promise and an acknowledgement that this incarnation has reported. */
+    public boolean isOlderThan(long promisedEpoch, LogPosition acknowledged) {
+        // A log only grows while its promised epoch stays the same.
+        return promisedEpoch > getPromisedEpoch()
+                || (acknowledged.epoch() >= getPromisedEpoch() && acknowledged.isAfter(getLast()));
+    }
+
+    public void confirmDisk() {
+        durability.confirmIncarnation(getIncarnation());
+    }
+
     public void changeRole(Role next) {
         checkState(role.canBecome(next), "illegal role transition from %s to %s", role, next);
         role = next;
@@ -113,9 +130,10 @@ public final class Replica {
         writeMetadata(clusterId, metadata.incarnation(), metadata.promisedEpoch());
     }
 
-    /** Gives up the vote of the current incarnation. */
+    /** Gives up the vote of the current incarnation. The new one has reported nothing, so it is confirmed. */
     public void assignIncarnation(long incarnation) {
         writeMetadata(metadata.clusterId(), incarnation, metadata.promisedEpoch());
+        confirmDisk();
         abandonClaim();
     }
 
@@ -147,6 +165,15 @@ public final class Replica {
         durability.markDirty();
     }
 
+    /** Commits the local entries that are known to be at or before the committed {@code position}. */
+    public void learnCommitted(LogPosition position) {
+        if (containsPosition(position)) {
+            commitThrough(position.seqno());
+        } else if (position.epoch() == lastEpoch && position.seqno() > log.getLastSeqno()) {
+            commitThrough(log.getLastSeqno());
+        }
+    }
+
     /** Records that the local entries through {@code seqno} are committed. */
     public void commitThrough(long seqno) {
         if (seqno <= committed.seqno()) {
@@ -169,11 +196,10 @@ public final class Replica {
         if (position.seqno() < log.getFirstSeqno() - 1 || containsPosition(position)) {
             history.replacePrefix(position.seqno(), point.decodeMembership());
         } else {
-            checkState(
-                    position.seqno() > committed.seqno(),
-                    "the store at %s conflicts with the log, which is committed through %s",
-                    position,
-                    committed);
+            if (position.seqno() <= committed.seqno()) {
+                throw new DivergenceException("the store at %s conflicts with the log, which is committed through %s"
+                        .formatted(position, committed));
+            }
             log.reset(position.seqno(), position.epoch());
             lastEpoch = position.epoch();
             history.resetTo(position.seqno(), point.decodeMembership());
@@ -184,6 +210,7 @@ public final class Replica {
 
     /** Starts making all earlier mutations durable. */
     public void syncMutations() {
+        durability.recordCommitted(committed);
         if (durability.isDirty()) {
             durability.startSync(metadata, getLast());
         }

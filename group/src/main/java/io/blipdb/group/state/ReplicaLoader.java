@@ -4,18 +4,21 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.group.GroupConfig;
 import io.blipdb.group.GroupEvent;
+import io.blipdb.group.StartMode;
 import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.MembershipCodec;
 import io.blipdb.group.format.Metadata;
 import io.blipdb.group.format.Payloads;
 import io.blipdb.group.format.ResumePoint;
+import io.blipdb.group.format.Voter;
 import io.blipdb.group.log.Log;
 import io.blipdb.group.log.LogEntry;
 import io.blipdb.group.log.LogRecovery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the {@link Replica} at start from what the log and the store hold. */
 final class ReplicaLoader {
@@ -26,10 +29,12 @@ final class ReplicaLoader {
 
     private final GroupConfig config;
     private final Log log;
+    private final Witness witness;
     private final LongSupplier idGenerator;
     private final EventSink events;
 
-    ReplicaLoader(GroupConfig config, Log log, LongSupplier idGenerator, EventSink events) {
+    ReplicaLoader(GroupConfig config, Log log, Witness witness, LongSupplier idGenerator, EventSink events) {
+        this.witness = witness;
         this.config = config;
         this.log = log;
         this.idGenerator = idGenerator;
@@ -41,26 +46,44 @@ final class ReplicaLoader {
         List<LogEntry> membershipEntries =
                 scanMembershipEntries(point.position().seqno() + 1);
         checkSameCluster(metadata, point);
-        Replica replica = new Replica(log, metadata, new Durability(log, clock));
-        LogRecovery recovery = log.getRecovery();
-        if (recovery.verdict() != LogRecovery.Verdict.INTACT) {
-            // This is the first mutation, because any durable metadata clears the verdict.
-            replica.assignIncarnation(idGenerator.getAsLong());
-            if (recovery.verdict() != LogRecovery.Verdict.EMPTY) {
-                events.emit(
-                        GroupEvent.Kind.WARNING,
-                        "the log is %s (%s); this member votes again once it has caught up"
-                                .formatted(recovery.verdict(), recovery.detail()));
-            }
-        }
+        Replica replica = new Replica(log, metadata, new Durability(log, witness, clock));
+        Witness.State state = witness.readState();
+        Witness.State witnessed = state != null && state.incarnation() == metadata.incarnation() ? state : null;
+        // A new incarnation is the first mutation, because any durable metadata clears the log's verdict.
+        verifyDisk(replica, witnessed);
         replica.promiseEpoch(replica.getLast().epoch());
         replica.alignWithStore(point);
         replica.restoreHistory(membershipEntries, log.getFirstSeqno() - 1);
-        if (config.forceNewCluster()) {
+        if (witnessed != null) {
+            replica.learnCommitted(witnessed.committed());
+        }
+        if (config.startMode() == StartMode.FORCE_NEW_CLUSTER) {
             forceNewCluster(replica);
         }
         checkNotForeignSingleMember(replica.getMembership(), replica.getIncarnation());
         return replica;
+    }
+
+    /** Takes a new incarnation unless the disk may hold all that it reported, and confirms it if it provably does. */
+    private void verifyDisk(Replica replica, Witness.@Nullable State witnessed) {
+        LogRecovery recovery = log.getRecovery();
+        boolean rolledBack =
+                witnessed != null && replica.isOlderThan(witnessed.promisedEpoch(), witnessed.acknowledged());
+        if (recovery.verdict() == LogRecovery.Verdict.INTACT && !rolledBack) {
+            if (witnessed != null && witnessed.confirmed()) {
+                replica.confirmDisk();
+            }
+            return;
+        }
+        boolean mayBeCurrent = recovery.verdict() == LogRecovery.Verdict.RESTORED_COPY && !rolledBack;
+        replica.assignIncarnation(idGenerator.getAsLong() | (mayBeCurrent ? Voter.COPIED_LOG_BIT : 0));
+        if (recovery.verdict() != LogRecovery.Verdict.EMPTY) {
+            String cause = recovery.verdict() == LogRecovery.Verdict.INTACT
+                    ? "the disk was rolled back: the log ends at seqno %d, and is older than the witness"
+                            .formatted(log.getLastSeqno())
+                    : "the log is %s (%s)".formatted(recovery.verdict(), recovery.detail());
+            events.emit(GroupEvent.Kind.WARNING, cause + "; this member votes again once it has caught up");
+        }
     }
 
     private Metadata readMetadata() {
@@ -123,6 +146,7 @@ final class ReplicaLoader {
         replica.promiseEpoch(Epochs.createNext(replica.getPromisedEpoch(), config.localId()));
         // The id changes first, so that a crash in between cannot leak the entry into the old cluster.
         replica.assignClusterId(clusterId);
+        replica.confirmDisk();
         replica.appendEntry(new LogEntry(seqno + 1, replica.getPromisedEpoch(), MembershipCodec.encode(unformed)));
         events.emit(
                 GroupEvent.Kind.WARNING,

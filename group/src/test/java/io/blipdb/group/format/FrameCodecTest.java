@@ -53,7 +53,7 @@ class FrameCodecTest {
     void everyMessageTypeSurvivesARoundTrip() {
         assertThat(MESSAGES).hasSameSizeAs(Message.class.getPermittedSubclasses());
         for (Message message : MESSAGES) {
-            Frame frame = new Frame(11, 12, message);
+            Frame frame = new Frame(11, 12, message instanceof Message.Heartbeat, message);
             assertThat(FrameDecoder.decode(ByteBuffer.wrap(FrameEncoder.encode(frame))))
                     .usingRecursiveComparison()
                     .isEqualTo(frame);
@@ -63,7 +63,7 @@ class FrameCodecTest {
     @Test
     void everyTruncatedFrameIsRejected() {
         for (Message message : MESSAGES) {
-            byte[] encoded = FrameEncoder.encode(new Frame(11, 12, message));
+            byte[] encoded = FrameEncoder.encode(new Frame(11, 12, true, message));
             for (int length = 0; length < encoded.length; length++) {
                 ByteBuffer truncated = ByteBuffer.wrap(encoded, 0, length);
                 assertThatThrownBy(() -> FrameDecoder.decode(truncated)).isInstanceOf(IllegalArgumentException.class);
@@ -74,7 +74,7 @@ class FrameCodecTest {
     @Property(tries = 2000)
     void corruptFrameIsDecodedOrRejectedAsMalformed(@ForAll @IntRange(max = 255) int offset, @ForAll byte value) {
         for (Message message : MESSAGES) {
-            byte[] encoded = FrameEncoder.encode(new Frame(11, 12, message));
+            byte[] encoded = FrameEncoder.encode(new Frame(11, 12, true, message));
             encoded[offset % encoded.length] = value;
             Throwable failure = catchThrowable(() -> FrameDecoder.decode(ByteBuffer.wrap(encoded)));
             if (failure != null) {

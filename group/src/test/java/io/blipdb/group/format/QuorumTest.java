@@ -28,14 +28,32 @@ class QuorumTest {
         assertThat(set.isQuorum(side) && set.isQuorum(side.negate())).isFalse();
     }
 
+    @Property
+    void quorumIsAcceptedExactlyIfItMeetsEveryOtherWithoutAnyOneUnconfirmedVoter(
+            @ForAll @Size(min = 1, max = 7) List<@IntRange(max = 3) Integer> weights,
+            @ForAll @IntRange(max = 127) int presentMask,
+            @ForAll @IntRange(max = 127) int confirmedMask) {
+        VoterSet set = createVoterSet(weights);
+        boolean canBeBypassed = IntStream.range(0, weights.size())
+                .filter(id -> (presentMask & ~confirmedMask & (1 << id)) != 0)
+                .anyMatch(id -> set.isQuorum(selectVoters(~presentMask | (1 << id))));
+
+        assertThat(set.isQuorum(selectVoters(presentMask), selectVoters(confirmedMask)))
+                .isEqualTo(set.isQuorum(selectVoters(presentMask)) && !canBeBypassed);
+    }
+
+    private static Predicate<Voter> selectVoters(int mask) {
+        return voter -> (mask & (1 << voter.memberId())) != 0;
+    }
+
     @Test
     void jointQuorumValueIsTheLowerOfBothSets() {
         VoterSet three = createVoterSet(List.of(1, 1, 1));
         VoterSet five = createVoterSet(List.of(1, 1, 1, 1, 1));
         Membership joint = Membership.createUnformed(1, List.of(), 0).withVoterSets(List.of(five, three));
-        assertThat(five.findQuorumValue(Voter::memberId)).isEqualTo(2);
-        assertThat(joint.findQuorumValue(Voter::memberId)).isEqualTo(1);
-        assertThat(joint.isQuorum(voter -> voter.memberId() >= 2)).isFalse();
+        assertThat(five.findQuorumValue(Voter::memberId, _ -> true)).isEqualTo(2);
+        assertThat(joint.findQuorumValue(Voter::memberId, _ -> true)).isEqualTo(1);
+        assertThat(joint.isQuorum(voter -> voter.memberId() >= 2, _ -> true)).isFalse();
     }
 
     private static VoterSet createVoterSet(List<Integer> weights) {

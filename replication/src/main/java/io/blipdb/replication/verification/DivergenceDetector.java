@@ -1,7 +1,6 @@
 package io.blipdb.replication.verification;
 
-import static com.google.common.base.Preconditions.checkState;
-
+import io.blipdb.group.DivergenceException;
 import io.blipdb.group.Group;
 import io.blipdb.group.GroupStatus;
 import java.util.Map;
@@ -42,14 +41,13 @@ final class DivergenceDetector {
         uncheckedReports.putIfAbsent(senderId, report);
     }
 
-    /** Throws {@link IllegalStateException} if this node has diverged. */
+    /** Throws {@link DivergenceException} if this node has diverged. */
     void onTick(long nowNanos) {
         uncheckedReports.entrySet().removeIf(entry -> tryCheckReport(entry.getKey(), entry.getValue()));
         GroupStatus status = group.getStatus();
-        checkState(
-                2 * disagreeingMemberIds.size() <= status.members().size(),
-                "This node's verdicts differ from those of members %s. Delete its store directory and restart it",
-                disagreeingMemberIds);
+        if (2 * disagreeingMemberIds.size() > status.members().size()) {
+            throw new DivergenceException("This node's verdicts differ from those of members " + disagreeingMemberIds);
+        }
         if (lastSeqno > 0 && nowNanos - lastReportNanos >= REPORT_INTERVAL_NANOS) {
             lastReportNanos = nowNanos;
             var report = new VerificationMessage.RunningHash(lastSeqno, hashes[getSlot(lastSeqno)]);

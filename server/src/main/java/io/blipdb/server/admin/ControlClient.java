@@ -35,8 +35,18 @@ public final class ControlClient implements NodeControl {
     }
 
     @Override
-    public void changeMembers(MemberChange change) throws IOException {
-        client.postJson(ControlEndpoint.MEMBERS_PATH, token, change);
+    public boolean changeMembers(MemberChange change) throws IOException {
+        return Boolean.parseBoolean(client.postJson(ControlEndpoint.MEMBERS_PATH, token, change));
+    }
+
+    @Override
+    public void confirmDisk() throws IOException {
+        client.postJson(ControlEndpoint.DISK_CONFIRMATION_PATH, token, Map.of());
+    }
+
+    @Override
+    public void permitFounding() throws IOException {
+        client.postJson(ControlEndpoint.FOUNDING_PERMIT_PATH, token, Map.of());
     }
 
     @Override

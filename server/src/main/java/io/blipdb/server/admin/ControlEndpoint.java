@@ -19,6 +19,8 @@ import tools.jackson.databind.json.JsonMapper;
 public final class ControlEndpoint {
     static final String PATH_PREFIX = "/control/";
     static final String MEMBERS_PATH = PATH_PREFIX + "members";
+    static final String DISK_CONFIRMATION_PATH = PATH_PREFIX + "disk-confirmation";
+    static final String FOUNDING_PERMIT_PATH = PATH_PREFIX + "founding-permit";
     static final String BACKUP_PATH = PATH_PREFIX + "backup";
     static final String CHECKSUMS_PATH = PATH_PREFIX + "checksums";
     static final String ROOT_ACCOUNT_PATH = PATH_PREFIX + "root-account";
@@ -42,9 +44,15 @@ public final class ControlEndpoint {
             return Response.ofText(HttpURLConnection.HTTP_FORBIDDEN, "the control token is missing or wrong");
         }
         return switch (exchange.getRequestURI().getPath()) {
-            case MEMBERS_PATH -> {
-                control.changeMembers(readRequest(exchange, NodeControl.MemberChange.class));
-                yield Response.ofText(HttpURLConnection.HTTP_OK, "committed");
+            case MEMBERS_PATH ->
+                Response.ofJson(control.changeMembers(readRequest(exchange, NodeControl.MemberChange.class)));
+            case DISK_CONFIRMATION_PATH -> {
+                control.confirmDisk();
+                yield Response.ofText(HttpURLConnection.HTTP_OK, "confirmed");
+            }
+            case FOUNDING_PERMIT_PATH -> {
+                control.permitFounding();
+                yield Response.ofText(HttpURLConnection.HTTP_OK, "permitted");
             }
             case BACKUP_PATH -> Response.ofJson(control.createBackup(Path.of(readRequest(exchange, String.class))));
             case CHECKSUMS_PATH -> {

@@ -11,7 +11,14 @@ public interface NodeControl {
     /** Replaces the configured members with {@code members}, provided that they are still {@code expectedMembers}. */
     record MemberChange(List<Member> expectedMembers, List<Member> members) {}
 
-    void changeMembers(MemberChange change) throws IOException;
+    /** Returns true once the change is in force, and false if it is committed but waits for an unreachable member. */
+    boolean changeMembers(MemberChange change) throws IOException;
+
+    /** States that the node's disk was not restored or rolled back since the node last ran. */
+    void confirmDisk() throws IOException;
+
+    /** States that the cluster has never run, so the node may found it once all members are present and empty. */
+    void permitFounding() throws IOException;
 
     /** Creates {@code directory} on the node's machine with a consistent backup, and returns its seqno. */
     long createBackup(Path directory) throws IOException;

@@ -42,7 +42,8 @@ public final class ConfigCommand {
         RootPassword password = RootPassword.readOrGenerate();
         ConfigGenerator.generateCluster(outputDirectory, members, password.value(), Map.of());
         password.printIfGenerated();
-        System.out.println("Copy each directory to its host and start it. The cluster forms once all members run.");
+        System.out.println(
+                "Copy each directory to its host and start it within a day. The cluster forms once all members run.");
         TextTable table = new TextTable("HOST", "COMMAND");
         for (MemberConfig member : members) {
             table.addRow(

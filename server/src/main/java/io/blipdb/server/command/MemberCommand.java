@@ -55,7 +55,8 @@ public final class MemberCommand {
 
     @Command(
             name = "add",
-            description = "Add a member, which votes once it has caught up. `config add-member` prints the arguments.")
+            description =
+                    "Add a member, and wait until it has caught up and votes. `config add-member` prints the arguments.")
     void addMember(
             @Mixin ConfigOption configOption,
             @Option(
@@ -102,9 +103,19 @@ public final class MemberCommand {
                 client.fetchStatus().members().stream().map(MemberState::member).toList();
         List<Member> changed = new ArrayList<>(current);
         edit.accept(changed);
-        client.changeMembers(new MemberChange(current, Member.validateAll(changed)));
-        System.out.println(
-                "The change is committed. Votes follow once every new member has caught up; see `member list`.");
+        System.out.println("The change takes effect once its quorum is reachable and every new member has caught up.");
+        if (client.changeMembers(new MemberChange(current, Member.validateAll(changed)))) {
+            System.out.println("The change is in force.");
+            return;
+        }
+        String message =
+                "The change is NOT in force yet. It takes effect by itself when the unreachable members run and"
+                        + " have caught up; see `member list`.";
+        // A member may be added before it is started. Every other change is followed by steps that rely on it.
+        if (!changed.containsAll(current)) {
+            throw new IOException(message + " Until then the previous votes apply, so keep removed members running.");
+        }
+        System.out.println(message);
     }
 
     private static Member findMember(List<Member> members, String name) {

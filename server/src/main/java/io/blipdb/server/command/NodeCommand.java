@@ -20,6 +20,28 @@ public final class NodeCommand {
     }
 
     @Command(
+            name = "confirm-disk",
+            description = {
+                "Tell a running node that its disk was not restored or rolled back since it last ran.",
+                "A bare quorum needs this after a reboot. If it is not true, commits can be lost."
+            })
+    void confirmDisk(@Mixin ConfigOption configOption) throws IOException {
+        configOption.connectToNode().confirmDisk();
+        System.out.println("The disk is confirmed. If the cluster still waits, `/ready` says for whom.");
+    }
+
+    @Command(
+            name = "found-cluster",
+            description = {
+                "Let a running node without a valid founding permit found the cluster.",
+                "Use it only if the cluster has never run; otherwise it can create a second one."
+            })
+    void permitFounding(@Mixin ConfigOption configOption) throws IOException {
+        configOption.connectToNode().permitFounding();
+        System.out.println("The cluster forms once all members run, with empty data directories.");
+    }
+
+    @Command(
             name = "recover",
             description = "After the permanent loss of a majority, make a stopped node the origin of a new cluster.")
     int recoverCluster(

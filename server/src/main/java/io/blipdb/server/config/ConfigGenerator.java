@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ public final class ConfigGenerator {
         Files.writeString(outputDirectory.resolve(MEMBERS_FILE_NAME), formatMembers(members));
         for (MemberConfig member : members) {
             writeMemberDirectory(outputDirectory, authority, member, formatConfig(member, members, settings));
+            new FoundingPermit(outputDirectory.resolve(member.name())).issue(Instant.now());
         }
     }
 
@@ -64,6 +66,10 @@ public final class ConfigGenerator {
         members.add(added);
         ConfigReader.validateMembers(members);
         checkAbsent(outputDirectory, added);
+        // The files of the existing members are about to have an outdated member list.
+        for (MemberConfig member : readMembers(outputDirectory)) {
+            new FoundingPermit(outputDirectory.resolve(member.name())).revoke();
+        }
         writeMemberDirectory(
                 outputDirectory,
                 CertificateAuthority.load(outputDirectory),

@@ -11,6 +11,7 @@ import io.blipdb.server.config.NodeConfig.ResourceLimits;
 import io.blipdb.server.config.NodeConfig.SqlSettings;
 import io.blipdb.storage.rocks.Compression;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +27,7 @@ public final class ConfigReader {
     static final List<String> KEYS = List.of(
             "name",
             "data_dir",
+            "runtime_dir",
             "compression",
             "bind_address",
             "require_tls",
@@ -61,7 +63,7 @@ public final class ConfigReader {
 
     private static <T> T parseFile(Path file, Function<TomlTable, T> parser) throws IOException {
         checkArgument(Files.isRegularFile(file), "no configuration file at %s", file);
-        String text = BYTE_ORDER_MARK.trimLeadingFrom(Files.readString(file));
+        String text = BYTE_ORDER_MARK.trimLeadingFrom(readUtf8(file));
         try {
             return parser.apply(new TomlTable(MAPPER.readTree(text), KEYS));
         } catch (JacksonException e) {
@@ -70,6 +72,14 @@ public final class ConfigReader {
             throw new IllegalArgumentException(file + line + ": " + e.getOriginalMessage(), e);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static String readUtf8(Path file) throws IOException {
+        try {
+            return Files.readString(file);
+        } catch (CharacterCodingException e) {
+            throw new IllegalArgumentException(file + " is not valid UTF-8; save it in that encoding", e);
         }
     }
 
@@ -113,6 +123,7 @@ public final class ConfigReader {
                 local,
                 members,
                 file.resolveSibling(table.getString("data_dir", "data")),
+                table.findString("runtime_dir").map(file::resolveSibling),
                 parseCompression(table.getString("compression", "lz4")),
                 table.getString("bind_address", local.host()),
                 handoverTimeout,

@@ -1,11 +1,13 @@
 package io.blipdb.server.config;
 
 import io.blipdb.group.GroupConfig;
+import io.blipdb.group.StartMode;
 import io.blipdb.storage.rocks.Compression;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 
@@ -15,6 +17,7 @@ public record NodeConfig(
         MemberConfig local,
         List<MemberConfig> members,
         Path dataDirectory,
+        Optional<Path> runtimeDirectory,
         Compression compression,
         String bindAddress,
         Duration handoverTimeout,
@@ -44,6 +47,10 @@ public record NodeConfig(
         return new CredentialFiles(file.resolveSibling(""));
     }
 
+    public FoundingPermit getFoundingPermit() {
+        return new FoundingPermit(file.resolveSibling(""));
+    }
+
     public InetSocketAddress resolveListenAddress(int port) {
         InetSocketAddress address = new InetSocketAddress(bindAddress, port);
         if (address.isUnresolved()) {
@@ -53,12 +60,12 @@ public record NodeConfig(
         return address;
     }
 
-    public GroupConfig toGroupConfig(boolean forceNewCluster) {
+    public GroupConfig toGroupConfig(StartMode startMode) {
         return new GroupConfig(
                 local.id(),
                 members.stream().map(MemberConfig::toMember).toList(),
                 handoverTimeout,
                 evictionTimeout,
-                forceNewCluster);
+                startMode);
     }
 }

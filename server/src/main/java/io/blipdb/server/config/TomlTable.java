@@ -7,6 +7,7 @@ import com.google.common.math.LongMath;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
@@ -38,6 +39,10 @@ final class TomlTable {
 
     String getString(String key, String defaultValue) {
         return table.has(key) ? getString(key) : defaultValue;
+    }
+
+    Optional<String> findString(String key) {
+        return table.has(key) ? Optional.of(getString(key)) : Optional.empty();
     }
 
     boolean getBoolean(String key) {

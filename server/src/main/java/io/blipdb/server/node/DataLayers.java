@@ -2,6 +2,7 @@ package io.blipdb.server.node;
 
 import com.google.common.io.Closer;
 import io.blipdb.group.GroupEvent;
+import io.blipdb.group.StartMode;
 import io.blipdb.group.log.LogOptions;
 import io.blipdb.group.runtime.GroupRuntime;
 import io.blipdb.group.transport.tcp.PeerTls;
@@ -56,7 +57,7 @@ final class DataLayers implements Closeable {
         return failure;
     }
 
-    GroupRuntime openGroup(boolean forceNewCluster, Consumer<GroupEvent> events) throws IOException {
+    GroupRuntime openGroup(StartMode startMode, Consumer<GroupEvent> events) throws IOException {
         CredentialFiles credentials = config.getCredentials();
         SecretFiles.checkOwnerOnly(credentials.getKeyFile());
         int segmentBytes = (int)
@@ -64,11 +65,11 @@ final class DataLayers implements Closeable {
         GroupRuntime.Options options = new GroupRuntime.Options(
                 logDirectory,
                 new LogOptions(segmentBytes, resources.logRetentionBytes(), resources.getLogTailBytes()),
+                WitnessFile.openWitness(config),
                 config.resolveListenAddress(config.local().ports().peer()),
                 PeerTls.load(
                         credentials.getAuthorityFile(), credentials.getCertificateFile(), credentials.getKeyFile()));
-        return closer.register(new GroupRuntime(
-                config.toGroupConfig(forceNewCluster), options, events, failure::completeExceptionally));
+        return closer.register(new GroupRuntime(config.toGroupConfig(startMode), options, events, this::reportFailure));
     }
 
     /** Opens the store and starts the group at its position. */
@@ -81,8 +82,8 @@ final class DataLayers implements Closeable {
         ReplicaOptions options = new ReplicaOptions(
                 config.dataDirectory().resolve("transfer"),
                 config.limits().snapshotBytesPerSecond().orElse(ReplicaOptions.DEFAULT_TRANSFER_BYTES_PER_SECOND));
-        Replica replica = Replica.start(
-                store, runtime.getGroup(), new RowDeltaEvaluator(), options, failure::completeExceptionally);
+        Replica replica =
+                Replica.start(store, runtime.getGroup(), new RowDeltaEvaluator(), options, this::reportFailure);
         closer.register(replica::close);
         return replica;
     }
@@ -94,6 +95,10 @@ final class DataLayers implements Closeable {
                     config.dataDirectory() + " already holds data; restore needs an empty data directory");
         }
         return RocksStore.restoreCheckpoint(backupDirectory, storeDirectory);
+    }
+
+    private void reportFailure(Throwable cause) {
+        failure.completeExceptionally(new DivergenceMarker(config.dataDirectory()).recordFailure(cause));
     }
 
     @Override

@@ -3,30 +3,60 @@ package io.blipdb.server.node;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import io.blipdb.group.Group;
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.group.GroupStatus.MemberStatus;
 import io.blipdb.group.Member;
+import io.blipdb.group.protocol.ProtocolGroup;
 import io.blipdb.replication.node.Replica;
 import io.blipdb.replication.verification.ChecksumReport;
 import io.blipdb.server.admin.NodeControl;
 import io.blipdb.sql.ddl.CatalogService;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Performs an operator's requests on this process's node, and logs them. */
-record LocalControl(Group group, Replica replica, CatalogService catalog) implements NodeControl {
+record LocalControl(ProtocolGroup group, Replica replica, CatalogService catalog) implements NodeControl {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeControl.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+    /** Outlasts a blip, and the start of a newcomer's process. */
+    private static final Duration ABSENCE_TIMEOUT = Duration.ofSeconds(10);
 
     @Override
-    public void changeMembers(MemberChange change) {
-        List<Member> current =
-                group.getStatus().members().stream().map(MemberStatus::member).toList();
+    public boolean changeMembers(MemberChange change) {
         checkState(
-                current.equals(change.expectedMembers()), "the members were changed concurrently; list them and retry");
-        group.reconfigure(change.members()).join();
+                listMembers().equals(change.expectedMembers()),
+                "the members were changed concurrently; list them and retry");
+        CompletableFuture<Void> inForce = group.reconfigure(change.members());
+        Stopwatch absence = Stopwatch.createStarted();
+        while (!inForce.isDone()) {
+            if (!listMembers().equals(change.members()) || areAllNewcomersCatchingUp()) {
+                absence.reset().start();
+            } else if (absence.elapsed().compareTo(ABSENCE_TIMEOUT) > 0) {
+                LOGGER.warn("The change to the members {} waits for an unreachable member", change.members());
+                return false;
+            }
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
+        inForce.join();
         LOGGER.info("Changed the configured members to {}", change.members());
+        return true;
+    }
+
+    @Override
+    public void confirmDisk() {
+        group.confirmDisk().join();
+    }
+
+    @Override
+    public void permitFounding() {
+        group.permitFounding().join();
+        LOGGER.warn("A local operator has permitted founding the cluster");
     }
 
     @Override
@@ -46,5 +76,16 @@ record LocalControl(Group group, Replica replica, CatalogService catalog) implem
         checkArgument(!password.isEmpty(), "the root password must not be empty");
         catalog.resetRootAccount(password);
         LOGGER.warn("Reset the password and privileges of root at the request of a local operator");
+    }
+
+    private List<Member> listMembers() {
+        return group.getStatus().members().stream().map(MemberStatus::member).toList();
+    }
+
+    private boolean areAllNewcomersCatchingUp() {
+        List<MemberStatus> newcomers = group.getStatus().members().stream()
+                .filter(status -> !status.voting())
+                .toList();
+        return !newcomers.isEmpty() && newcomers.stream().allMatch(MemberStatus::reachable);
     }
 }

@@ -1,6 +1,8 @@
 package io.blipdb.server.node;
 
 import com.google.common.io.Closer;
+import io.blipdb.group.GroupEvent;
+import io.blipdb.group.StartMode;
 import io.blipdb.group.runtime.GroupRuntime;
 import io.blipdb.mysql.MySqlServer;
 import io.blipdb.mysql.MySqlServerOptions;
@@ -22,6 +24,7 @@ import io.blipdb.sql.session.SqlEngineOptions;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -33,6 +36,7 @@ public final class Node {
     private static final long LEAVE_TIMEOUT_SECONDS = 5;
 
     private final Closer closer = Closer.create();
+    private final CompletableFuture<Void> firstView = new CompletableFuture<>();
     private final NodeConfig config;
     private final DataLayers layers;
     private final GroupRuntime runtime;
@@ -44,6 +48,7 @@ public final class Node {
     public Node(NodeConfig config) throws IOException {
         this.config = config;
         layers = closer.register(new DataLayers(config));
+        new DivergenceMarker(config.dataDirectory()).checkAbsent();
         NodeResources resources = layers.getResources();
         NativeMemoryTrimmer.startThread(resources.memoryBytes());
         HeapSizer.setTargetBytes(resources.getHeapTargetBytes());
@@ -51,7 +56,14 @@ public final class Node {
         SqlEngineOptions engineOptions = createEngineOptions(config, resources);
         MySqlServerOptions serverOptions = createServerOptions(config, resources);
         Timeline timeline = new Timeline();
-        runtime = layers.openGroup(false, timeline::recordGroupEvent);
+        StartMode startMode = config.getFoundingPermit().isValidAt(Instant.now()) ? StartMode.FOUND : StartMode.JOIN;
+        runtime = layers.openGroup(startMode, event -> {
+            timeline.recordGroupEvent(event);
+            if (event.kind() == GroupEvent.Kind.VIEW) {
+                firstView.complete(null);
+            }
+        });
+        firstView.thenRunAsync(this::revokeFoundingPermit, Thread::startVirtualThread);
         replica = layers.startReplica(runtime);
         closer.register(this::leaveGroup);
 
@@ -86,6 +98,14 @@ public final class Node {
         sqlServer.drain(config.sql().drainTimeout());
         closer.close();
         LOGGER.info("Stopped");
+    }
+
+    private void revokeFoundingPermit() {
+        try {
+            config.getFoundingPermit().revoke();
+        } catch (IOException e) {
+            LOGGER.warn("The cluster exists, but its founding permit cannot be deleted; delete it ({})", e.toString());
+        }
     }
 
     private void startAdminServer(SqlEngine engine, Timeline timeline) throws IOException {

@@ -2,6 +2,7 @@ package io.blipdb.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.blipdb.group.StartMode;
 import io.blipdb.group.runtime.GroupRuntime;
 import io.blipdb.group.runtime.GroupRuntime.LogEnd;
 import io.blipdb.server.config.NodeConfig;
@@ -17,7 +18,7 @@ public final class OfflineRecovery {
     /** Returns the end of the node's log. Among survivors, the highest epoch and then seqno loses the least. */
     public static LogEnd readLogEnd(NodeConfig config) throws IOException {
         try (DataLayers layers = openLayers(config)) {
-            return syncLog(layers, layers.openGroup(false, _ -> {}));
+            return syncLog(layers, layers.openGroup(StartMode.JOIN, _ -> {}));
         }
     }
 
@@ -25,6 +26,7 @@ public final class OfflineRecovery {
     public static void forceNewCluster(NodeConfig config) throws IOException {
         try (DataLayers layers = openLayers(config)) {
             assignNewClusterId(layers);
+            new DivergenceMarker(config.dataDirectory()).delete();
         }
     }
 
@@ -49,7 +51,7 @@ public final class OfflineRecovery {
     }
 
     private static void assignNewClusterId(DataLayers layers) throws IOException {
-        GroupRuntime runtime = layers.openGroup(true, _ -> {});
+        GroupRuntime runtime = layers.openGroup(StartMode.FORCE_NEW_CLUSTER, _ -> {});
         layers.startReplica(runtime);
         syncLog(layers, runtime);
     }

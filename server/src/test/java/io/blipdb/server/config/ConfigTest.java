@@ -3,10 +3,14 @@ package io.blipdb.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.blipdb.group.StartMode;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,7 +73,7 @@ class ConfigTest {
 
         NodeConfig explicit = ConfigReader.readConfig(file);
         assertThat(explicit.sql()).isEqualTo(defaults.sql());
-        assertThat(explicit.toGroupConfig(false)).isEqualTo(defaults.toGroupConfig(false));
+        assertThat(explicit.toGroupConfig(StartMode.JOIN)).isEqualTo(defaults.toGroupConfig(StartMode.JOIN));
         assertThat(NodeResources.detect(explicit)).isEqualTo(new NodeResources(8, 8L << 30, 40L << 30));
     }
 
@@ -151,5 +155,27 @@ class ConfigTest {
     void existingCredentialsAreNeverOverwritten() {
         assertThatThrownBy(() -> ConfigGenerator.generateCluster(directory, MEMBERS, "other", Map.of()))
                 .hasMessageContaining("already holds");
+    }
+
+    @Test
+    void foundingPermitExpiresAndIsRevokedWhenAMemberIsAdded() throws IOException {
+        FoundingPermit permit =
+                new FoundingPermit(directory.resolve(MEMBERS.getFirst().name()));
+        assertThat(permit.isValidAt(Instant.now())).isTrue();
+        assertThat(permit.isValidAt(Instant.now().plus(Duration.ofHours(25)))).isFalse();
+
+        ConfigGenerator.generateMember(directory, "added=added.example.com", null);
+
+        assertThat(permit.isValidAt(Instant.now())).isFalse();
+        assertThat(new FoundingPermit(directory.resolve("added")).isValidAt(Instant.now()))
+                .isFalse();
+    }
+
+    @Test
+    void fileInAnotherEncodingIsRefusedWithTheCause() throws IOException {
+        Path file = Files.writeString(directory.resolve("utf16.toml"), "name = \"db1\"", StandardCharsets.UTF_16);
+
+        assertThatThrownBy(() -> ConfigReader.readConfig(file))
+                .hasMessageContainingAll("utf16.toml", "not valid UTF-8");
     }
 }

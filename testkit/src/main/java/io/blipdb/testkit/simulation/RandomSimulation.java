@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class RandomSimulation {
     private static final Duration FAULT_PHASE = Duration.ofSeconds(5);
     /** Long enough for the restarts that end the last faults. */
-    private static final Duration RESTART_PHASE = Duration.ofMillis(400);
+    private static final Duration RESTART_PHASE = Duration.ofMillis(800);
     /** How long the sequencer may take a stopped newcomer for running: the handover timeout plus packets in flight. */
     private static final Duration ADMISSION_RACE_WINDOW = Duration.ofMillis(200);
 
@@ -71,6 +71,7 @@ public final class RandomSimulation {
         scheduler.runFor(RESTART_PHASE);
         checkProgressOfBareQuorum(simulation, faults.getBudget());
         simulation.startAllNodes();
+        confirmDisksIfNeeded(simulation.getCluster(), faults.getBudget(), Set.of());
         simulation.awaitCommits();
         simulation.verifyHistory();
     }
@@ -107,6 +108,17 @@ public final class RandomSimulation {
                 return;
             }
         }
+        confirmDisksIfNeeded(cluster, budget, stoppedIds);
         simulation.awaitCommits();
+    }
+
+    /** The operator vouches for the intact disks, but only if the running nodes cannot prove that they suffice. */
+    private static void confirmDisksIfNeeded(SimulatedCluster cluster, FailureBudget budget, Set<Integer> stoppedIds) {
+        if (!budget.canProveCommitsWithout(stoppedIds)) {
+            cluster.getContext().trace().recordEvent("operator confirms the intact disks");
+            cluster.getNodes().stream()
+                    .filter(node -> node.isRunning() && node.isDiskIntact())
+                    .forEach(node -> node.getProcess().getGroup().confirmDisk());
+        }
     }
 }

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.Closer;
+import io.blipdb.server.admin.ControlClient;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
+import io.blipdb.server.node.WitnessFile;
 import io.blipdb.testkit.fault.host.LoopVolume;
 import io.blipdb.testkit.fault.host.SystemCommands;
 import java.io.IOException;
@@ -48,14 +50,23 @@ class DiskFailureTest {
     }
 
     @Test
-    void bareQuorumResumesWithEveryAcknowledgedCommitAfterAllNodesLosePower() throws Exception {
+    void confirmedBareQuorumResumesWithEveryAcknowledgedCommitAfterAllNodesLosePower() throws Exception {
         cluster.kill();
         for (LoopVolume volume : volumes) {
             volume.dropUnsyncedWrites();
         }
 
-        cluster.getNode("node3").start();
-        cluster.getNode("node2").start();
+        List<LocalNode> quorum = List.of(cluster.getNode("node3"), cluster.getNode("node2"));
+        for (LocalNode node : quorum) {
+            Files.delete(WitnessFile.getPath(node.getConfig()));
+            node.start();
+        }
+        for (LocalNode node : quorum) {
+            Operator.waitForLogMessage(node, "run `blipdb node confirm-disk`");
+        }
+        for (LocalNode node : quorum) {
+            new ControlClient(node.getConfig()).confirmDisk();
+        }
         cluster.getNode("node3").awaitReady(LocalCluster.READY_TIMEOUT);
 
         writer.waitForCommits();

@@ -80,24 +80,24 @@ class EnvironmentFaultTest {
         affected.kill();
         Files.writeString(hostsFile, "");
         waitForLogMessage(healthy, "Cannot resolve the peer host node3.test");
-        affected.start();
-        assertThatThrownBy(() -> affected.awaitReady(LocalCluster.READY_TIMEOUT))
-                .hasMessageContaining("cannot resolve 'node3.test'");
+        moved.start();
+        waitForLogMessage(moved, "Waiting until 'node3.test' resolves");
         writer.waitForCommits();
         Files.writeString(hostsFile, "127.0.0.2 node3.test\n");
 
+        moved.awaitReady(LocalCluster.READY_TIMEOUT);
         assertRejoins(moved);
     }
 
     @Test
     void memberWithAnotherClustersDataDirectoryIsNamedAndServesNothing() throws Exception {
-        cluster.start();
-        BookingWriter.createTable(affected);
-        cluster.kill();
         Path dataDirectory = affected.getConfig().dataDirectory();
-        Path foreignDirectory = Files.move(dataDirectory, directory.resolve("foreign"));
-        cluster.getNodes()
-                .forEach(node -> Directories.deleteRecursively(node.getConfig().dataDirectory()));
+        Path foreignDirectory;
+        try (LocalCluster other = Operator.createCluster(directory.resolve("other"), 3)) {
+            other.start();
+            BookingWriter.createTable(other.getNode("node3"));
+            foreignDirectory = other.getNode("node3").getConfig().dataDirectory();
+        }
         startUnderLoad();
 
         affected.kill();

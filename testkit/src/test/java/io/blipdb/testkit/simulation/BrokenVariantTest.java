@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.reflect.Reflection;
 import io.blipdb.group.BarrierCallback;
 import io.blipdb.group.Group;
+import io.blipdb.group.Member;
+import io.blipdb.group.StartMode;
+import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.log.Log;
 import io.blipdb.group.log.LogRecovery;
+import io.blipdb.group.state.Witness;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
@@ -15,19 +19,25 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.ForwardingGroup;
 import io.blipdb.testkit.simulation.cluster.ForwardingLog;
+import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.cluster.Variant;
 import io.blipdb.testkit.simulation.invariant.ConsistentSnapshots;
 import io.blipdb.testkit.simulation.invariant.FreshReads;
 import io.blipdb.testkit.simulation.invariant.InvariantViolation;
 import io.blipdb.testkit.simulation.invariant.QuorumDurability;
+import io.blipdb.testkit.simulation.invariant.ReportedMembers;
 import io.blipdb.testkit.simulation.invariant.SequencerCompleteness;
 import io.blipdb.testkit.simulation.invariant.Serializability;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -109,7 +119,7 @@ class BrokenVariantTest {
 
     @Test
     void lettingARestoredDiskVoteViolatesSequencerCompleteness() {
-        Variant trustingEveryDisk = new Variant() {
+        Variant trustingEveryDisk = new ConfirmingEveryDisk() {
             @Override
             public Log decorateLog(int nodeId, Log log) {
                 return new ForwardingLog(log) {
@@ -129,7 +139,7 @@ class BrokenVariantTest {
     @Test
     void lettingAWipedNodeVoteViolatesSequencerCompleteness() {
         Map<Integer, LogRecovery> recoveryByNodeId = new HashMap<>();
-        Variant keepingTheIncarnation = new Variant() {
+        Variant keepingTheIncarnation = new ConfirmingEveryDisk() {
             @Override
             public Log decorateLog(int nodeId, Log log) {
                 return new ForwardingLog(log) {
@@ -157,12 +167,64 @@ class BrokenVariantTest {
         }
     }
 
-    private static void assertLostCommits(Variant variant, SimulatedDiskLossTest.Replacement replacement) {
-        try (var test = new ScriptedCluster(ClusterProfile.createDefault(5), variant)) {
-            assertThatThrownBy(() -> SimulatedDiskLossTest.loseCommitsOfNodeTwo(test, replacement))
+    @Test
+    void trustingARebootedDiskViolatesSequencerCompleteness() {
+        assertViolation(
+                SequencerCompleteness.class,
+                new ConfirmingEveryDisk(),
+                5,
+                test -> SimulatedRecoveryTest.rollBackNodeTwo(test, true));
+    }
+
+    @Test
+    void foundingWithoutAPermitViolatesFreshReads() {
+        Variant alwaysFounding = new Variant() {
+            @Override
+            public StartMode decorateStartMode(StartMode startMode) {
+                return StartMode.FOUND;
+            }
+        };
+        assertViolation(FreshReads.class, alwaysFounding, 1, SimulatedRecoveryTest::replaceFounderOfGrownCluster);
+    }
+
+    @Test
+    void reportingAChangeBeforeItIsInForceViolatesReportedMembers() {
+        Variant reportingAtOnce = new Variant() {
+            @Override
+            public Group decorateGroup(Group group) {
+                return new ForwardingGroup(group) {
+                    @Override
+                    public CompletableFuture<Void> reconfigure(List<Member> members) {
+                        super.reconfigure(members);
+                        return CompletableFuture.allOf();
+                    }
+                };
+            }
+        };
+        assertViolation(ReportedMembers.class, reportingAtOnce, 5, test -> {
+            test.network.partitionNodes(Set.of(3, 4));
+            test.cluster.changeMembers(
+                    test.cluster.getNode(0),
+                    test.cluster.findConfiguredMembers().subList(2, 5));
+            test.runForMillis(1000);
+        });
+    }
+
+    private static void assertViolation(
+            Class<?> invariant, Variant variant, int nodeCount, Consumer<ScriptedCluster> script) {
+        try (var test = new ScriptedCluster(ClusterProfile.createDefault(nodeCount), variant)) {
+            assertThatThrownBy(() -> script.accept(test))
                     .isInstanceOf(InvariantViolation.class)
-                    .hasMessageStartingWith(SequencerCompleteness.class.getSimpleName());
+                    .hasMessageStartingWith(invariant.getSimpleName());
         }
+    }
+
+    private static void assertLostCommits(Variant variant, SimulatedDiskLossTest.Replacement replacement) {
+        assertViolation(
+                SequencerCompleteness.class,
+                variant,
+                5,
+                test -> SimulatedDiskLossTest.loseCommitsOfNodeTwo(test, replacement));
     }
 
     private static void assertViolation(Class<?> invariant, Variant variant) {
@@ -173,5 +235,22 @@ class BrokenVariantTest {
         assertThat(failure.orElseThrow())
                 .isInstanceOf(InvariantViolation.class)
                 .hasMessageStartingWith(invariant.getSimpleName());
+    }
+
+    /** Starts each process with a witness that confirms any state of the previous incarnation. */
+    private static class ConfirmingEveryDisk implements Variant {
+        private final Map<SimulatedNode, Witness> witnessesByNode = new HashMap<>();
+
+        @Override
+        public Witness decorateWitness(SimulatedNode node, Witness witness) {
+            Witness.State previous =
+                    witnessesByNode.getOrDefault(node, Witness.NONE).readState();
+            witnessesByNode.put(node, witness);
+            if (previous != null) {
+                witness.writeState(
+                        new Witness.State(previous.incarnation(), true, 0, LogPosition.ZERO, LogPosition.ZERO));
+            }
+            return witness;
+        }
     }
 }

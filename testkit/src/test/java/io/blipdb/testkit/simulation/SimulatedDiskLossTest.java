@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.blipdb.group.Member;
+import io.blipdb.group.StartMode;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;
@@ -42,9 +43,9 @@ class SimulatedDiskLossTest {
         NodeStorage storage = replacement == Replacement.EMPTY_DISK
                 ? NodeStorage.createEmpty(random)
                 : targetNode.getStorage().copyFiles(random);
-        test.getNodes(3, 4).forEach(SimulatedNode::losePower);
+        test.getNodes(3, 4).forEach(SimulatedNode::kill);
         test.simulation.awaitCommits();
-        test.cluster.getNodes().forEach(SimulatedNode::losePower);
+        test.cluster.getNodes().forEach(SimulatedNode::kill);
         test.runForMillis(100);
         targetNode.replaceStorage(storage);
         test.getNodes(2, 3, 4).forEach(test.cluster::startNode);
@@ -57,6 +58,7 @@ class SimulatedDiskLossTest {
             SimulatedNode targetNode = test.getFollowers().getFirst();
             NodeStorage snapshot = targetNode.getStorage().snapshotVolume();
             test.runForMillis(500);
+            targetNode.losePower();
             targetNode.replaceStorage(snapshot);
             test.cluster.startNode(targetNode);
             test.verifyRecovery();
@@ -72,12 +74,30 @@ class SimulatedDiskLossTest {
             NodeStorage snapshot = targetNode.getStorage().snapshotVolume();
             test.cluster.getNode(2).losePower();
             test.simulation.awaitCommits();
-            test.cluster.getNode(0).losePower();
+            test.getNodes(0, 1).forEach(SimulatedNode::losePower);
             targetNode.replaceStorage(snapshot);
             test.runForMillis(100);
             test.getNodes(1, 2).forEach(test.cluster::startNode);
             test.runForMillis(500);
             test.simulation.startAllNodes();
+            test.verifyRecovery();
+        }
+    }
+
+    @Test
+    void entriesOfAFailedSyncSurviveARestartAndThenAPowerLoss() {
+        try (var test = new ScriptedCluster(1)) {
+            SimulatedNode node = test.cluster.getNode(0);
+            // A commit is a write, a sync and the write of a marker, so each of them fails several times.
+            for (int operationCount = 0; operationCount < 12; operationCount++) {
+                node.getStorage().disk().failAfter(operationCount);
+                test.simulation.awaitCondition("the node has stopped", () -> !node.isRunning());
+                test.cluster.startNode(node);
+                test.simulation.awaitCommits();
+                node.losePower();
+                test.cluster.startNode(node);
+                test.simulation.awaitCommits();
+            }
             test.verifyRecovery();
         }
     }
@@ -152,7 +172,9 @@ class SimulatedDiskLossTest {
             test.cluster.getNodes().forEach(SimulatedNode::kill);
             test.getNodes(1, 2)
                     .forEach(node -> node.replaceStorage(NodeStorage.createEmpty(test.scheduler.getRandom())));
-            test.getNodes(0, 1, 2).forEach(node -> test.cluster.startNode(node, newMembers, node.getId() == 0));
+            test.getNodes(0, 1, 2)
+                    .forEach(node -> test.cluster.startNode(
+                            node, newMembers, node.getId() == 0 ? StartMode.FORCE_NEW_CLUSTER : StartMode.JOIN));
             test.startLoad();
             test.simulation.awaitCondition("the new cluster has formed", test.cluster.getNode(2)::isPrimary);
             test.verifyRecovery();

@@ -16,6 +16,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulatedOperationsTest {
     @Test
@@ -47,12 +49,15 @@ class SimulatedOperationsTest {
         try (var test = new ScriptedCluster(1)) {
             List<Member> members = List.of(
                     test.cluster.findConfiguredMembers().getFirst(), test.cluster.addNode(1), test.cluster.addNode(1));
-            test.getSequencer().getProcess().getGroup().reconfigure(members);
-            test.runForMillis(1000);
+            CompletableFuture<Void> result = test.cluster.changeMembers(test.getSequencer(), members);
+            test.cluster.startNode(test.cluster.getNode(1));
+            test.runForMillis(3000);
             assertThat(test.getStatus().members())
                     .extracting(GroupStatus.MemberStatus::voting)
-                    .containsExactly(true, false, false);
+                    .containsExactly(true, true, false);
+            assertThat(result).isNotDone();
             test.simulation.startAllNodes();
+            test.simulation.awaitCondition("the change is in force", result::isDone);
             test.simulation.awaitCommits();
             test.cluster.getNode(0).losePower();
             test.verifyRecovery();
@@ -126,6 +131,45 @@ class SimulatedOperationsTest {
     }
 
     @Test
+    void changesWhoseQuorumIsUnreachableAreRefusedAndChangeNothing() {
+        try (var test = new ScriptedCluster(5)) {
+            List<Member> members = test.cluster.findConfiguredMembers();
+            Member last = members.getLast();
+            List<Member> reweighted = new ArrayList<>(members.subList(0, 4));
+            reweighted.add(new Member(last.id(), last.name(), last.host(), last.port(), last.zone(), 10));
+            Runnable endPartition = test.network.partitionNodes(Set.of(3, 4));
+
+            List<CompletableFuture<Void>> results = List.of(
+                    test.cluster.changeMembers(test.cluster.getNode(0), members.subList(2, 5)),
+                    test.cluster.changeMembers(test.cluster.getNode(1), reweighted));
+            test.runForMillis(11_000);
+            endPartition.run();
+            test.verifyRecovery();
+
+            assertThat(results)
+                    .allSatisfy(result -> assertThat(result.exceptionNow())
+                            .hasMessageContainingAll("nothing was changed", "[node3, node4]"));
+            assertThat(test.cluster.findConfiguredMembers()).isEqualTo(members);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void memberReportsItsOwnRemoval(boolean isSequencer) {
+        try (var test = new ScriptedCluster(3)) {
+            SimulatedNode removed =
+                    isSequencer ? test.getSequencer() : test.getFollowers().getFirst();
+            List<Member> members = new ArrayList<>(test.cluster.findConfiguredMembers());
+            members.removeIf(member -> member.id() == removed.getId());
+            CompletableFuture<Void> result = test.cluster.changeMembers(removed, members);
+            test.simulation.awaitCondition("the change is answered", result::isDone);
+            assertThat(result).isCompleted();
+            removed.losePower();
+            test.verifyRecovery();
+        }
+    }
+
+    @Test
     void oneOfTwoConcurrentReconfigurationsFails() {
         try (var test = new ScriptedCluster(3)) {
             List<CompletableFuture<Void>> results = new ArrayList<>();
@@ -134,7 +178,8 @@ class SimulatedOperationsTest {
                 members.add(test.cluster.addNode(1));
                 results.add(node.getProcess().getGroup().reconfigure(members));
             }
-            test.runForMillis(1000);
+            test.simulation.startAllNodes();
+            test.runForMillis(2000);
             assertThat(results)
                     .extracting(CompletableFuture::state)
                     .containsExactlyInAnyOrder(Future.State.SUCCESS, Future.State.FAILED);

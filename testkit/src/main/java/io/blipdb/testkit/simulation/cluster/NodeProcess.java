@@ -51,6 +51,7 @@ public final class NodeProcess {
         group = new ProtocolGroup(
                 config,
                 openLog(),
+                context.variant().decorateWitness(node, node.getWitness()),
                 transport.getTransport(),
                 TransferPath.NONE,
                 coreThread,
@@ -64,7 +65,7 @@ public final class NodeProcess {
         scheduleTick();
     }
 
-    public Group getGroup() {
+    public ProtocolGroup getGroup() {
         return group;
     }
 

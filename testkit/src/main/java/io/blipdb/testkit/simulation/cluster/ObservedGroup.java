@@ -68,8 +68,7 @@ final class ObservedGroup extends ForwardingGroup {
         batch.deliveries().forEach(delivery -> events.put(delivery.seqno(), describeDelivery(delivery)));
         long lastSeqno = batch.position().seqno();
         if (lastSeqno > invariants.oneOrder().getHighestSeqno()) {
-            invariants.checkDurability(
-                    ResumePoint.decode(batch.position(), List.of()).position());
+            invariants.checkDurability(ResumePoint.decode(batch.position(), List.of()));
         }
         invariants
                 .oneOrder()

@@ -9,6 +9,7 @@ import io.blipdb.group.format.Voter;
 import io.blipdb.group.log.Log;
 import io.blipdb.group.log.LogEntry;
 import io.blipdb.testkit.simulation.invariant.DiskLedger;
+import io.blipdb.testkit.simulation.invariant.DurableSyncs;
 import io.blipdb.testkit.simulation.invariant.OverlappingQuorums;
 
 /** Reports completed syncs and structural changes of one node's log. */
@@ -24,6 +25,8 @@ final class ObservedLog extends ForwardingLog {
         this.context = context;
         this.ledger = context.invariants().ledger();
         this.metadata = Metadata.decode(log.getRecovery().metadata(), node.getId());
+        DurableSyncs.checkRecovery(
+                node.getId(), log.getRecovery(), node.getStorage().disk().wasCorrupted());
         context.trace()
                 .recordEvent(
                         "log opened as " + log.getRecovery().verdict(), node, log.getFirstSeqno(), log.getLastSeqno());
@@ -74,11 +77,11 @@ final class ObservedLog extends ForwardingLog {
     private void checkMembership(LogEntry entry, Membership membership) {
         boolean forcedByOperator = membership.isUnanimous(voter -> voter.incarnation() == Voter.UNASSIGNED_INCARNATION);
         if (forcedByOperator) {
-            ledger.recordMembership(membership);
+            ledger.recordMembership(entry.seqno(), membership);
             return;
         }
         OverlappingQuorums.checkMembership(ledger, membership);
-        ledger.recordMembership(membership);
+        ledger.recordMembership(entry.seqno(), membership);
         checkEpoch(entry);
     }
 

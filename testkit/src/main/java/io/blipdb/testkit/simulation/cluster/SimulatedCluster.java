@@ -6,6 +6,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.group.GroupConfig;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.Member;
+import io.blipdb.group.StartMode;
+import io.blipdb.testkit.simulation.invariant.ReportedMembers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystem;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** The nodes of one simulation, and the member list that the operator has put in their configuration files. */
@@ -22,9 +25,20 @@ public final class SimulatedCluster implements AutoCloseable {
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<Member> listedMembers = new ArrayList<>();
 
+    /** By node id: the members that existed when its file was generated. */
+    private final List<List<Member>> generatedMemberLists = new ArrayList<>();
+
+    private boolean areFilesUpdated = true;
+
     public SimulatedCluster(SimulationContext context) {
         this.context = context;
         context.profile().weights().forEach(this::addNode);
+        generatedMemberLists.replaceAll(_ -> List.copyOf(listedMembers));
+    }
+
+    /** From now on, each node starts with the file that was generated for it, whoever was added since. */
+    public void keepConfigurationFilesStale() {
+        areFilesUpdated = false;
     }
 
     public SimulationContext getContext() {
@@ -47,23 +61,29 @@ public final class SimulatedCluster implements AutoCloseable {
         SimulatedNode node = new SimulatedNode(id, context, fileSystem.getPath("/transfer" + id));
         nodes.add(node);
         listedMembers.add(new Member(id, node.toString(), "simulated", id, "zone" + id / 2, weight));
+        generatedMemberLists.add(List.copyOf(listedMembers));
         return listedMembers.getLast();
     }
 
     /** Starts {@code node} unless it is running. */
     public void startNode(SimulatedNode node) {
         if (!node.isRunning()) {
-            startNode(node, listedMembers, false);
+            // The operator's copies hold the founding permit until a member is added; here it never expires.
+            boolean hasPermit = nodes.size() == context.profile().weights().size();
+            startNode(
+                    node,
+                    areFilesUpdated ? listedMembers : generatedMemberLists.get(node.getId()),
+                    hasPermit ? StartMode.FOUND : StartMode.JOIN);
         }
     }
 
-    public void startNode(SimulatedNode node, List<Member> members, boolean forceNewCluster) {
+    public void startNode(SimulatedNode node, List<Member> members, StartMode startMode) {
         node.startProcess(new GroupConfig(
                 node.getId(),
                 members,
                 GroupConfig.DEFAULT_HANDOVER_TIMEOUT,
                 context.profile().evictionTimeout(),
-                forceNewCluster));
+                context.variant().decorateStartMode(startMode)));
     }
 
     /** Returns the members according to the running node that has applied the most. */
@@ -76,6 +96,20 @@ public final class SimulatedCluster implements AutoCloseable {
                         .map(GroupStatus.MemberStatus::member)
                         .toList())
                 .orElse(List.copyOf(listedMembers));
+    }
+
+    /** Asks {@code node} for a change of members, and tells the invariants when it reports the change as done. */
+    @CanIgnoreReturnValue
+    public CompletableFuture<Void> changeMembers(SimulatedNode node, List<Member> members) {
+        ReportedMembers invariant = context.invariants().reportedMembers();
+        int requestId = invariant.recordRequest();
+        return context.variant()
+                .decorateGroup(node.getProcess().getGroup())
+                .reconfigure(members)
+                .thenRun(() -> {
+                    context.trace().recordEvent("reconfiguration in force", members);
+                    invariant.recordCompletion(requestId, members);
+                });
     }
 
     public List<SimulatedNode> findConfiguredNodes() {

@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import io.blipdb.group.GroupConfig;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.GroupStatus;
+import io.blipdb.group.state.Witness;
 import io.blipdb.testkit.simulation.environment.Gate;
 import io.blipdb.testkit.simulation.environment.InjectedIoException;
 import java.io.IOException;
@@ -25,7 +26,9 @@ public final class SimulatedNode {
     private NodeStorage storage;
     private Gate processGate = new Gate();
     private @Nullable NodeProcess process;
+    private Witness witness = new SimulatedWitness();
     private boolean diskIntact = true;
+    private boolean rebooted;
 
     SimulatedNode(int id, SimulationContext context, Path transferDirectory) {
         this.id = id;
@@ -75,6 +78,15 @@ public final class SimulatedNode {
         return diskIntact;
     }
 
+    /** Returns true from a reboot until the node is primary again. */
+    public boolean wasRebooted() {
+        return rebooted;
+    }
+
+    public Witness getWitness() {
+        return witness;
+    }
+
     /** Kills the process. The page cache survives. */
     public void kill() {
         processGate.terminate();
@@ -88,9 +100,11 @@ public final class SimulatedNode {
     public void losePower() {
         kill();
         storage.disk().losePower(context.scheduler().getRandom());
+        witness = new SimulatedWitness();
+        rebooted = true;
     }
 
-    /** Kills the process and substitutes storage that may lack synced data. */
+    /** Kills the process and substitutes storage that may lack synced data. The witness survives. */
     public void replaceStorage(NodeStorage replacement) {
         storage = replacement;
         diskIntact = false;
@@ -117,6 +131,7 @@ public final class SimulatedNode {
 
     void markDiskIntact() {
         diskIntact = true;
+        rebooted = false;
     }
 
     void recordGroupEvent(GroupEvent event) {
@@ -124,11 +139,15 @@ public final class SimulatedNode {
         context.trace().recordEvent("event " + event.kind(), this, event.message());
     }
 
-    /** After a failed write the kernel may have dropped any dirty page, which is what a power loss does. */
+    /** The process exits at a failed write. Either the machine goes down too, or the page cache survives. */
     void onLogFailure(Throwable failure) {
         if (Throwables.getRootCause(failure) instanceof InjectedIoException) {
             context.trace().recordEvent("stopped in the middle of a write", this);
-            losePower();
+            if (context.scheduler().drawChance(0.3)) {
+                losePower();
+            } else {
+                kill();
+            }
         } else {
             reportUnexpectedFailure(failure);
         }

@@ -1,7 +1,9 @@
 package io.blipdb.testkit.simulation.cluster;
 
 import io.blipdb.group.Group;
+import io.blipdb.group.StartMode;
 import io.blipdb.group.log.Log;
+import io.blipdb.group.state.Witness;
 import io.blipdb.replication.Transaction;
 
 /** Lets a test break the system on purpose, to show that the invariants notice. */
@@ -10,6 +12,14 @@ public interface Variant {
 
     default Log decorateLog(int nodeId, Log log) {
         return log;
+    }
+
+    default Witness decorateWitness(SimulatedNode node, Witness witness) {
+        return witness;
+    }
+
+    default StartMode decorateStartMode(StartMode startMode) {
+        return startMode;
     }
 
     default Group decorateGroup(Group group) {

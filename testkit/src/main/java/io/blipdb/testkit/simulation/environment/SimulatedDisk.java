@@ -14,6 +14,7 @@ public final class SimulatedDisk implements LogDirectory {
     private Map<String, SimulatedFile> files = new TreeMap<>();
     private Map<String, SimulatedFile> durableFiles = new TreeMap<>();
     private long remainingOperationCount = Long.MAX_VALUE;
+    private boolean corrupted;
 
     /** {@code identity} stands for the inode numbers: a file copy changes it, a volume snapshot does not. */
     public SimulatedDisk(long identity) {
@@ -24,10 +25,15 @@ public final class SimulatedDisk implements LogDirectory {
         return identity;
     }
 
+    public boolean wasCorrupted() {
+        return corrupted;
+    }
+
     public SimulatedDisk copyWithIdentity(long copyIdentity) {
         SimulatedDisk copy = new SimulatedDisk(copyIdentity);
         files.forEach((name, file) -> copy.files.put(name, file.copyTo(copy)));
         copy.durableFiles.putAll(copy.files);
+        copy.corrupted = corrupted;
         return copy;
     }
 
@@ -47,6 +53,7 @@ public final class SimulatedDisk implements LogDirectory {
 
     /** Inverts one byte in each of a random subset of the files. */
     public void corruptFiles(RandomGenerator random) {
+        corrupted = true;
         double probability = random.nextDouble();
         files.values().stream()
                 .filter(_ -> random.nextDouble() < probability)

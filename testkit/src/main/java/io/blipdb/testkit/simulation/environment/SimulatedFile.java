@@ -4,16 +4,17 @@ import io.blipdb.group.log.LogFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.random.RandomGenerator;
 
-/** A file with a page cache. A power loss keeps an arbitrary subset of its unsynced sectors. */
+/** A file with a page cache. A power loss keeps an arbitrary subset of its dirty sectors. As on Linux, a failed sync leaves its sectors readable, but clean and unwritten. */
 final class SimulatedFile implements LogFile {
     private static final int SECTOR_BYTES = 64;
 
     private final SimulatedDisk disk;
+    private final BitSet dirtySectors = new BitSet();
     private byte[] cached = {};
     private byte[] durable = {};
-    private int dirtyStart = Integer.MAX_VALUE;
 
     SimulatedFile(SimulatedDisk disk) {
         this.disk = disk;
@@ -28,11 +29,7 @@ final class SimulatedFile implements LogFile {
 
     void losePower(RandomGenerator random) {
         byte[] kept = Arrays.copyOf(durable, random.nextBoolean() ? durable.length : cached.length);
-        for (int offset = dirtyStart / SECTOR_BYTES * SECTOR_BYTES; offset < kept.length; offset += SECTOR_BYTES) {
-            if (random.nextInt(4) > 0) {
-                System.arraycopy(cached, offset, kept, offset, Math.min(SECTOR_BYTES, kept.length - offset));
-            }
-        }
+        dirtySectors.stream().filter(_ -> random.nextInt(4) > 0).forEach(sector -> copySector(sector, kept));
         replaceContent(kept);
     }
 
@@ -69,18 +66,20 @@ final class SimulatedFile implements LogFile {
             cached = Arrays.copyOf(cached, endOffset);
         }
         source.get(cached, (int) offset, source.remaining());
-        dirtyStart = Math.min(dirtyStart, (int) offset);
+        dirtySectors.set((int) offset / SECTOR_BYTES, Math.ceilDiv(endOffset, SECTOR_BYTES));
     }
 
     @Override
     public void sync() throws IOException {
-        disk.countOperation();
-        if (durable.length != cached.length) {
-            durable = cached.clone();
-        } else if (dirtyStart < cached.length) {
-            System.arraycopy(cached, dirtyStart, durable, dirtyStart, cached.length - dirtyStart);
+        try {
+            disk.countOperation();
+            if (durable.length != cached.length) {
+                durable = Arrays.copyOf(durable, cached.length);
+            }
+            dirtySectors.stream().forEach(sector -> copySector(sector, durable));
+        } finally {
+            dirtySectors.clear();
         }
-        dirtyStart = Integer.MAX_VALUE;
     }
 
     @Override
@@ -89,6 +88,13 @@ final class SimulatedFile implements LogFile {
     private void replaceContent(byte[] content) {
         cached = content;
         durable = content.clone();
-        dirtyStart = Integer.MAX_VALUE;
+        dirtySectors.clear();
+    }
+
+    private void copySector(int sector, byte[] target) {
+        int offset = sector * SECTOR_BYTES;
+        if (offset < target.length) {
+            System.arraycopy(cached, offset, target, offset, Math.min(SECTOR_BYTES, target.length - offset));
+        }
     }
 }

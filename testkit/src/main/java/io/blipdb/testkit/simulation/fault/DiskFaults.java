@@ -1,20 +1,28 @@
 package io.blipdb.testkit.simulation.fault;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.storage.memory.MemoryStore;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedCluster;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
+import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.SimulatedDisk;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Losses of synced data. They are injected only while the intact disks remain a quorum, as the promises assume. */
 final class DiskFaults {
+    private static final long LATE_START_MILLIS = 800;
+
     private final SimulatedCluster cluster;
     private final FailureBudget budget;
     private final RandomGenerator random;
+    private @Nullable SimulatedNode rolledBackNode;
 
     DiskFaults(SimulatedCluster cluster, FailureBudget budget) {
         this.cluster = cluster;
@@ -34,9 +42,13 @@ final class DiskFaults {
                         node -> damageStorage(node, old -> new NodeStorage(old.disk(), new MemoryStore()))),
                 new Fault("corruption", node -> damageStorage(node, this::corruptLog)),
                 new Fault("restored copy", this::restoreCopyLater),
+                new Fault("rolled-back volume", node -> rollBackLater(node, List.of(node))),
+                new Fault("rolled-back volume in an outage", node -> rollBackLater(node, cluster.getNodes())),
+                new Fault("empty disks in an outage", _ -> emptyDisksInOutage()),
                 new Fault("all directories moved", _ -> moveAllDirectories()));
     }
 
+    @CanIgnoreReturnValue
     private Runnable damageStorage(SimulatedNode node, UnaryOperator<NodeStorage> damage) {
         if (!budget.toleratesLossOf(Set.of(node.getId()))) {
             return Fault.NO_REPAIR;
@@ -53,11 +65,57 @@ final class DiskFaults {
 
     private Runnable restoreCopyLater(SimulatedNode node) {
         NodeStorage backup = node.getStorage().copyFiles(random);
-        return () -> damageStorage(node, _ -> backup).run();
+        return () -> {
+            if (budget.toleratesOldCopyOf(node.getId())) {
+                damageStorage(node, _ -> backup).run();
+            }
+        };
+    }
+
+    /** One rollback at a time is tolerated. Mostly its witness is lost, and in an outage no peer remembers either. */
+    private Runnable rollBackLater(SimulatedNode node, List<SimulatedNode> stoppedNodes) {
+        NodeStorage snapshot = node.getStorage().snapshotVolume();
+        return () -> {
+            boolean isAnotherRolledBack = rolledBackNode != null && !rolledBackNode.isDiskIntact();
+            if (isAnotherRolledBack || !budget.toleratesOldCopyOf(node.getId())) {
+                return;
+            }
+            rolledBackNode = node;
+            stoppedNodes.forEach(SimulatedNode::kill);
+            if (random.nextInt(4) > 0) {
+                node.losePower();
+            }
+            cluster.getContext().trace().recordEvent("volume rolled back", node);
+            node.replaceStorage(snapshot);
+            startInRandomOrder(stoppedNodes);
+        };
+    }
+
+    /** Replaces as many disks as the configuration in force tolerates, the oldest members' first. */
+    private Runnable emptyDisksInOutage() {
+        for (SimulatedNode node : cluster.getNodes()) {
+            node.kill();
+            damageStorage(node, _ -> NodeStorage.createEmpty(random));
+        }
+        return () -> startInRandomOrder(cluster.getNodes());
+    }
+
+    /** Some start at once, and the others so late that those have stopped waiting for them. */
+    private void startInRandomOrder(List<SimulatedNode> nodes) {
+        Scheduler scheduler = cluster.getContext().scheduler();
+        for (SimulatedNode node : nodes) {
+            scheduler.scheduleAfter(
+                    random.nextInt(3) == 0 ? MILLISECONDS.toNanos(LATE_START_MILLIS) : 0,
+                    () -> cluster.startNode(node));
+        }
     }
 
     private Runnable moveAllDirectories() {
         List<SimulatedNode> nodes = cluster.getNodes();
+        // The copy of a disk that is still catching up is no evidence.
+        if (!nodes.stream().allMatch(SimulatedNode::isDiskIntact)) {
+            return Fault.NO_REPAIR;
+        }
         nodes.forEach(node -> node.replaceStorage(node.getStorage().copyFiles(random)));
         return () -> nodes.forEach(cluster::startNode);
     }

@@ -1,7 +1,6 @@
 package io.blipdb.testkit.simulation.fault;
 
 import io.blipdb.group.Member;
-import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Voter;
 import io.blipdb.group.format.VoterSet;
 import io.blipdb.testkit.simulation.cluster.SimulatedCluster;
@@ -12,23 +11,38 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** Decides which failures stay within the fault model, conservatively over every configuration so far. */
+/** Decides which failures stay within the fault model, over the configuration in force and all that may follow. */
 public final class FailureBudget {
     private final SimulatedCluster cluster;
     private final List<VoterSet> requestedSets = new ArrayList<>();
 
     FailureBudget(SimulatedCluster cluster) {
         this.cluster = cluster;
-        requestedSets.add(createVoterSet(cluster.findConfiguredMembers()));
+        requestedSets.add(VoterSet.createUnassigned(cluster.findConfiguredMembers()));
     }
 
     /** Returns whether the intact disks outside {@code nodeIds} are a quorum. */
     public boolean toleratesLossOf(Set<Integer> nodeIds) {
-        Predicate<Voter> survives = voter -> isIntact(voter) && !nodeIds.contains(voter.memberId());
-        List<VoterSet> sets =
-                new ArrayList<>(cluster.getContext().invariants().ledger().getVoterSets());
-        sets.addAll(requestedSets);
-        return sets.stream().allMatch(set -> DiskLedger.isQuorum(set, survives));
+        return listPossibleSets().stream().allMatch(set -> DiskLedger.isQuorum(set, selectSurvivors(nodeIds)));
+    }
+
+    /** Like {@link #toleratesLossOf}, also for past configurations, to which an old copy of a disk can return. */
+    boolean toleratesOldCopyOf(int nodeId) {
+        return toleratesLossOf(Set.of(nodeId))
+                && getLedger().getVoterSets().stream()
+                        .allMatch(set -> DiskLedger.isQuorum(set, selectSurvivors(Set.of(nodeId))));
+    }
+
+    /**
+     * Returns whether the intact disks outside {@code nodeIds} must resume without an operator: whichever rebooted one
+     * was rolled back, the others hold every commit.
+     */
+    public boolean canProveCommitsWithout(Set<Integer> nodeIds) {
+        Predicate<Voter> isLost = selectSurvivors(nodeIds).negate();
+        return listPossibleSets().stream()
+                .allMatch(set -> set.voters().stream()
+                        .filter(voter -> cluster.getNode(voter.memberId()).wasRebooted())
+                        .noneMatch(rebooted -> DiskLedger.isQuorum(set, isLost.or(rebooted::equals))));
     }
 
     /**
@@ -36,13 +50,13 @@ public final class FailureBudget {
      * voters may have no quorum, which is outside the fault model.
      */
     public boolean isAwaitingVote(SimulatedNode node) {
-        return cluster.getContext().invariants().ledger().getVoterSets().stream()
-                .allMatch(set -> set.findVoter(node.getId()) == null);
+        return getLedger().listCurrentVoterSets().stream().allMatch(set -> set.findVoter(node.getId()) == null);
     }
 
     /** Registers {@code members} as a possible configuration, unless its intact disks are no quorum. */
     boolean tryAddConfiguration(List<Member> members) {
-        VoterSet set = createVoterSet(members);
+        VoterSet set = VoterSet.createUnassigned(members);
+        discardReplacedRequests();
         return DiskLedger.isQuorum(set, this::isIntact) && requestedSets.add(set);
     }
 
@@ -50,9 +64,26 @@ public final class FailureBudget {
         return cluster.getNode(voter.memberId()).isDiskIntact();
     }
 
-    private static VoterSet createVoterSet(List<Member> members) {
-        return Membership.createUnformed(Membership.NO_CLUSTER, members, 0)
-                .voterSets()
-                .getFirst();
+    private Predicate<Voter> selectSurvivors(Set<Integer> lostIds) {
+        return voter -> isIntact(voter) && !lostIds.contains(voter.memberId());
+    }
+
+    private List<VoterSet> listPossibleSets() {
+        discardReplacedRequests();
+        List<VoterSet> sets = new ArrayList<>(getLedger().listCurrentVoterSets());
+        sets.addAll(requestedSets);
+        return sets;
+    }
+
+    private void discardReplacedRequests() {
+        VoterSet reported = cluster.getContext().invariants().reportedMembers().getReportedVoters();
+        if (reported != null) {
+            requestedSets.clear();
+            requestedSets.add(reported);
+        }
+    }
+
+    private DiskLedger getLedger() {
+        return cluster.getContext().invariants().ledger();
     }
 }

@@ -61,6 +61,10 @@ public final class FaultSchedule {
     }
 
     public void start() {
+        if (scheduler.drawChance(0.5)) {
+            cluster.getContext().trace().recordEvent("configuration files stay stale");
+            cluster.keepConfigurationFilesStale();
+        }
         double interruptionProbability = scheduler.drawElement(List.of(0.0, 0.05, 0.2, 0.5));
         cluster.getContext().protocolStepListeners().add(node -> {
             if (scheduler.drawChance(interruptionProbability)) {

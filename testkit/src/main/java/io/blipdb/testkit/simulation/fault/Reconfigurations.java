@@ -25,6 +25,10 @@ final class Reconfigurations {
     List<Fault> listFaults() {
         return List.of(
                 createFault("member added", (members, _) -> addMember(members)),
+                createFault("members added", (members, _) -> {
+                    addMember(members);
+                    addMember(members);
+                }),
                 createFault("member removed", Reconfigurations::removeMember),
                 createFault("member replaced", (members, node) -> {
                     addMember(members);
@@ -41,13 +45,7 @@ final class Reconfigurations {
                 List<Member> members = new ArrayList<>(cluster.findConfiguredMembers());
                 edit.accept(members, target);
                 if (budget.tryAddConfiguration(members)) {
-                    scheduler
-                            .drawElement(primaryNodes)
-                            .getProcess()
-                            .getGroup()
-                            .reconfigure(members)
-                            .thenRun(() ->
-                                    cluster.getContext().trace().recordEvent("reconfiguration committed", members));
+                    cluster.changeMembers(scheduler.drawElement(primaryNodes), members);
                 }
             }
             return Fault.NO_REPAIR;

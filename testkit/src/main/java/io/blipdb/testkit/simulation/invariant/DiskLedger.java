@@ -3,14 +3,19 @@ package io.blipdb.testkit.simulation.invariant;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Metadata;
+import io.blipdb.group.format.ResumePoint;
 import io.blipdb.group.format.Voter;
 import io.blipdb.group.format.VoterSet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What each incarnation has ever synced, as observed below the protocol core, and the voter sets that logs have held.
@@ -23,6 +28,8 @@ public final class DiskLedger {
     private final Set<VoterSet> voterSets = new HashSet<>();
     private final Map<Incarnation, Long> promisedEpochs = new HashMap<>();
     private final Map<Acceptor, Long> acceptedSeqnos = new HashMap<>();
+    private final NavigableMap<Long, Set<VoterSet>> voterSetsBySeqno = new TreeMap<>();
+    private @Nullable ResumePoint delivered;
 
     /** Restates the quorum rule, so that the checks do not depend on the code under test. */
     public static boolean isQuorum(VoterSet set, Predicate<Voter> condition) {
@@ -34,7 +41,30 @@ public final class DiskLedger {
         return voterSets;
     }
 
-    public void recordMembership(Membership membership) {
+    /** Returns the voter sets of the last delivered membership, and of all that any log has held after it. */
+    public List<VoterSet> listCurrentVoterSets() {
+        if (delivered == null) {
+            return List.copyOf(voterSets);
+        }
+        List<VoterSet> sets = new ArrayList<>(delivered.decodeMembership().voterSets());
+        voterSetsBySeqno.tailMap(delivered.position().seqno(), false).values().forEach(sets::addAll);
+        return sets;
+    }
+
+    void recordDelivered(ResumePoint point) {
+        delivered = point;
+    }
+
+    /** Returns whether any incarnation of the node has synced the seqno of {@code position}, in its epoch or later. */
+    boolean hasSynced(int nodeId, LogPosition position) {
+        return acceptedSeqnos.entrySet().stream()
+                .anyMatch(entry -> entry.getKey().incarnation().nodeId() == nodeId
+                        && entry.getKey().epoch() >= position.epoch()
+                        && entry.getValue() >= position.seqno());
+    }
+
+    public void recordMembership(long seqno, Membership membership) {
+        voterSetsBySeqno.computeIfAbsent(seqno, _ -> new HashSet<>()).addAll(membership.voterSets());
         voterSets.addAll(membership.voterSets());
     }
 

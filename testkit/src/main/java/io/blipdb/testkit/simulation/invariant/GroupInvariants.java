@@ -2,6 +2,7 @@ package io.blipdb.testkit.simulation.invariant;
 
 import io.blipdb.group.View;
 import io.blipdb.group.format.LogPosition;
+import io.blipdb.group.format.ResumePoint;
 
 /** The invariants that watch the group layer while it runs. */
 public record GroupInvariants(
@@ -11,6 +12,7 @@ public record GroupInvariants(
         ExactlyOnce exactlyOnce,
         DurablePromises durablePromises,
         SequencerCompleteness sequencerCompleteness,
+        ReportedMembers reportedMembers,
         DiskLedger ledger) {
     public GroupInvariants() {
         this(
@@ -20,12 +22,16 @@ public record GroupInvariants(
                 new ExactlyOnce(),
                 new DurablePromises(),
                 new SequencerCompleteness(),
+                new ReportedMembers(),
                 new DiskLedger());
     }
 
-    public void checkDurability(LogPosition delivered) {
+    public void checkDurability(ResumePoint point) {
+        LogPosition delivered = point.position();
+        ledger.recordDelivered(point);
         sequencerCompleteness.recordDelivered(delivered);
         QuorumDurability.checkDelivered(ledger, delivered, durablePromises.getEpochsFrom(delivered.epoch()));
+        reportedMembers.checkDelivered(ledger, delivered);
     }
 
     /** Checks an event when the first node delivers it. */

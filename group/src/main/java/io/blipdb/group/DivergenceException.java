@@ -1,0 +1,10 @@
+package io.blipdb.group;
+
+/** The local data contradicts the cluster's. The node must stop, keep its data, and not serve it after a restart. */
+public final class DivergenceException extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    public DivergenceException(String message) {
+        super(message);
+    }
+}

@@ -1,0 +1,68 @@
+package io.blipdb.group.runtime;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.blipdb.group.format.LogPosition;
+import io.blipdb.group.state.Witness;
+import java.io.IOException;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Witness} in a mapped file on a memory file system, so a write needs no system call. The first byte selects
+ * one of two slots, or neither, and changes only after the slot is complete.
+ */
+public final class MappedWitness implements Witness {
+    private static final int SLOT_BYTES = 64;
+    private static final int FILE_BYTES = 3 * SLOT_BYTES;
+    private static final byte FIRST_SLOT = 1;
+    private static final byte SECOND_SLOT = 2;
+
+    private final ByteBuffer memory;
+
+    public MappedWitness(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
+            if (channel.size() != FILE_BYTES) {
+                // This allocates the page. On a full file system, a store to a hole would end the process.
+                channel.truncate(0).write(ByteBuffer.allocate(FILE_BYTES));
+            }
+            memory = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
+        }
+    }
+
+    @Override
+    public @Nullable State readState() {
+        byte slotIndex = memory.get(0);
+        if (slotIndex != FIRST_SLOT && slotIndex != SECOND_SLOT) {
+            return null;
+        }
+        memory.position(slotIndex * SLOT_BYTES);
+        return new State(
+                memory.getLong(),
+                memory.getLong() != 0,
+                memory.getLong(),
+                new LogPosition(memory.getLong(), memory.getLong()),
+                new LogPosition(memory.getLong(), memory.getLong()));
+    }
+
+    @Override
+    public void writeState(State state) {
+        byte slotIndex = memory.get(0) == FIRST_SLOT ? SECOND_SLOT : FIRST_SLOT;
+        memory.position(slotIndex * SLOT_BYTES)
+                .putLong(state.incarnation())
+                .putLong(state.confirmed() ? 1 : 0)
+                .putLong(state.promisedEpoch())
+                .putLong(state.acknowledged().epoch())
+                .putLong(state.acknowledged().seqno())
+                .putLong(state.committed().epoch())
+                .putLong(state.committed().seqno());
+        VarHandle.releaseFence();
+        memory.put(0, slotIndex);
+        VarHandle.storeStoreFence();
+    }
+}

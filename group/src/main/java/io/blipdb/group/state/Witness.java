@@ -1,0 +1,36 @@
+package io.blipdb.group.state;
+
+import io.blipdb.group.format.LogPosition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Memory outside the data volume that outlives the process and is lost at a reboot. It shows whether the disk still
+ * holds everything that the member has reported to its peers. Only the protocol's thread uses it.
+ */
+public interface Witness {
+    /** For a machine without such memory, where every start is like a reboot. */
+    Witness NONE = new Witness() {
+        @Override
+        public @Nullable State readState() {
+            return null;
+        }
+
+        @Override
+        public void writeState(State state) {}
+    };
+
+    /**
+     * What the member may have reported.
+     *
+     * @param confirmed whether the incarnation was known to have forgotten nothing
+     */
+    record State(
+            long incarnation, boolean confirmed, long promisedEpoch, LogPosition acknowledged, LogPosition committed) {}
+
+    /** Returns the last state that was written since the boot. */
+    @Nullable
+    State readState();
+
+    /** Replaces the state atomically with respect to a crash of the process, without blocking. */
+    void writeState(State state);
+}
