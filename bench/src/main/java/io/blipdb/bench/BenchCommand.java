@@ -26,7 +26,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** The {@code bench} command. */
 @Command(
         name = "bench",
-        subcommands = {HotEventCommand.class, StatementsCommand.class},
+        subcommands = {HotEventCommand.class, AbortsCommand.class, StatementsCommand.class},
         sortOptions = false,
         description =
                 "Runs the on-sale against any MySQL-protocol cluster and verifies every node. Exits with 1 after a failed request or a wrong answer.")
