@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import static java.util.Objects.requireNonNull;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
@@ -36,8 +37,8 @@ final class StatementAttempt implements ResultSink {
 
     private final boolean initialAutocommit;
 
-    /** Null for a statement that is not recorded. */
-    private final @Nullable ResponseDigest digest;
+    /** The response of the last execution, or null if that is not recorded. */
+    private @Nullable ResponseDigest digest;
 
     private int columnCount;
     private UpdateResult updateResult = UpdateResult.EMPTY;
@@ -51,7 +52,7 @@ final class StatementAttempt implements ResultSink {
         context = new ExecutionContext(session, control);
         initialAutocommit = state.getVariables().isEnabled(SystemVariable.AUTOCOMMIT);
         initialLastInsertId = state.getVariables().getValue(SystemVariable.LAST_INSERT_ID);
-        digest = session.getRecorder().beginStatement();
+        session.getRecorder().beginStatement();
         StatementTrace originalTrace = request.findOriginalTrace();
         if (originalTrace != null) {
             context.replayInputs(originalTrace);
@@ -162,11 +163,11 @@ final class StatementAttempt implements ResultSink {
             // The client has received some of the rows.
             recorder.discardRecord();
         }
-        if (digest == null || recorder.findRecord() == null) {
+        if (recorder.findRecord() == null) {
             return null;
         }
         StatementInputs inputs = context.findInputs();
-        ByteBuffer hash = ByteBuffer.wrap(finishDigest(digest, error));
+        ByteBuffer hash = ByteBuffer.wrap(finishDigest(error));
         StatementTrace trace = new StatementTrace(
                 request.getOffset(),
                 hash.getLong(),
@@ -198,7 +199,7 @@ final class StatementAttempt implements ResultSink {
 
     @Override
     public void addRow(@Nullable Object[] values) {
-        if (digest != null && session.getRecorder().findRecord() != null) {
+        if (digest != null) {
             digest.addRow(values, columnCount);
         }
         if (context.isReplay()) {
@@ -226,9 +227,7 @@ final class StatementAttempt implements ResultSink {
             throw originalTrace.transientError();
         }
         try {
-            if (digest != null) {
-                digest.reset();
-            }
+            digest = session.getRecorder().findRecord() == null ? null : new ResponseDigest();
             if (plan.hasResultSet()) {
                 startResultSet(request.getResultDescription());
             }
@@ -249,9 +248,9 @@ final class StatementAttempt implements ResultSink {
         }
     }
 
-    private byte[] finishDigest(ResponseDigest response, @Nullable SqlException error) {
+    private byte[] finishDigest(@Nullable SqlException error) {
+        ResponseDigest response = error == null ? requireNonNull(digest) : new ResponseDigest();
         if (error != null) {
-            response.reset();
             response.addError(error);
         } else if (!request.getPlan().hasResultSet()) {
             response.addUpdateResult(

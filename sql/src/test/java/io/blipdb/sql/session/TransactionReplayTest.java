@@ -213,6 +213,14 @@ class TransactionReplayTest {
     }
 
     @Test
+    void changeAtTheStartOfALargeResultFailsTheTransaction() {
+        first.execute("BEGIN; SELECT amount, REPEAT('x', 10000) FROM item; INSERT INTO note () VALUES ()");
+        second.execute("UPDATE item SET amount = 11 WHERE id = 1");
+
+        assertThat(first.getErrorNumber("COMMIT")).isEqualTo(1213);
+    }
+
+    @Test
     void writeThatPrecedesASchemaChangeIsReplayedOnTheNewSchema() {
         first.execute("BEGIN; INSERT INTO item VALUES (3, 30, '3')");
         second.execute("CREATE INDEX amount ON item (amount)");
