@@ -1,6 +1,5 @@
 package io.blipdb.sql.session;
 
-import static java.util.Objects.requireNonNull;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
@@ -37,8 +36,8 @@ final class StatementAttempt implements ResultSink {
 
     private final boolean initialAutocommit;
 
-    /** The response of the last execution, or null if that is not recorded. */
-    private @Nullable ResponseDigest digest;
+    /** Null for a statement that is not recorded. */
+    private final @Nullable ResponseDigest digest;
 
     private int columnCount;
     private UpdateResult updateResult = UpdateResult.EMPTY;
@@ -52,7 +51,7 @@ final class StatementAttempt implements ResultSink {
         context = new ExecutionContext(session, control);
         initialAutocommit = state.getVariables().isEnabled(SystemVariable.AUTOCOMMIT);
         initialLastInsertId = state.getVariables().getValue(SystemVariable.LAST_INSERT_ID);
-        session.getRecorder().beginStatement();
+        digest = session.getRecorder().beginStatement();
         StatementTrace originalTrace = request.findOriginalTrace();
         if (originalTrace != null) {
             context.replayInputs(originalTrace);
@@ -163,11 +162,11 @@ final class StatementAttempt implements ResultSink {
             // The client has received some of the rows.
             recorder.discardRecord();
         }
-        if (recorder.findRecord() == null) {
+        if (digest == null || recorder.findRecord() == null) {
             return null;
         }
         StatementInputs inputs = context.findInputs();
-        ByteBuffer hash = ByteBuffer.wrap(finishDigest(error));
+        ByteBuffer hash = ByteBuffer.wrap(finishDigest(digest, error));
         StatementTrace trace = new StatementTrace(
                 request.getOffset(),
                 hash.getLong(),
@@ -199,7 +198,7 @@ final class StatementAttempt implements ResultSink {
 
     @Override
     public void addRow(@Nullable Object[] values) {
-        if (digest != null) {
+        if (digest != null && session.getRecorder().findRecord() != null) {
             digest.addRow(values, columnCount);
         }
         if (context.isReplay()) {
@@ -227,7 +226,9 @@ final class StatementAttempt implements ResultSink {
             throw originalTrace.transientError();
         }
         try {
-            digest = session.getRecorder().findRecord() == null ? null : new ResponseDigest();
+            if (digest != null) {
+                digest.reset();
+            }
             if (plan.hasResultSet()) {
                 startResultSet(request.getResultDescription());
             }
@@ -248,9 +249,9 @@ final class StatementAttempt implements ResultSink {
         }
     }
 
-    private byte[] finishDigest(@Nullable SqlException error) {
-        ResponseDigest response = error == null ? requireNonNull(digest) : new ResponseDigest();
+    private byte[] finishDigest(ResponseDigest response, @Nullable SqlException error) {
         if (error != null) {
+            response.reset();
             response.addError(error);
         } else if (!request.getPlan().hasResultSet()) {
             response.addUpdateResult(

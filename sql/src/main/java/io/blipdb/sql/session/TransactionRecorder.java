@@ -22,6 +22,7 @@ final class TransactionRecorder {
     private static final RecordAdditions NO_ADDITIONS = new RecordAdditions(false, null, new byte[0]);
 
     private final Session session;
+    private @Nullable ResponseDigest digest;
 
     /** Whether a statement of the transaction has begun. Without a {@link #record}, it is then not replayable. */
     private boolean isActive;
@@ -36,8 +37,9 @@ final class TransactionRecorder {
         this.session = session;
     }
 
-    /** Precedes each statement. */
-    void beginStatement() {
+    /** Precedes each statement. Returns the digest for its response, or null if it is not recorded. */
+    @Nullable
+    ResponseDigest beginStatement() {
         clearIfEnded();
         SessionTransaction transaction = session.getState().getTransaction();
         if (!isActive && !transaction.isAutocommitted()) {
@@ -49,6 +51,13 @@ final class TransactionRecorder {
                         session.copySettings(), session.getState().copyStatus());
             }
         }
+        if (record == null) {
+            return null;
+        }
+        if (digest == null) {
+            digest = new ResponseDigest();
+        }
+        return digest;
     }
 
     /** Follows each statement, and drops the record of a transaction that has ended. */

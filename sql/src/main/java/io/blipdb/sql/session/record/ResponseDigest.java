@@ -14,14 +14,9 @@ import org.jspecify.annotations.Nullable;
  * choose the data, and a collision would commit a transaction that read a stale value.
  */
 public final class ResponseDigest {
-    private static final int INITIAL_BUFFER_BYTES = 128;
-    private static final int MAX_BUFFER_BYTES = 4096;
-
-    /** The state of a session is seldom in the cache, so each thread has one. It holds nothing between calls. */
-    private static final ThreadLocal<MessageDigest> HASH = ThreadLocal.withInitial(ResponseDigest::createHash);
+    private static final int BUFFER_BYTES = 256;
 
     private enum Part {
-        PREFIX_DIGEST,
         COLUMNS,
         ROW,
         UPDATE_RESULT,
@@ -29,7 +24,22 @@ public final class ResponseDigest {
         END
     }
 
-    private final ByteWriter buffer = new ByteWriter(INITIAL_BUFFER_BYTES);
+    private final MessageDigest hash;
+    private ByteWriter buffer = new ByteWriter(BUFFER_BYTES);
+
+    public ResponseDigest() {
+        try {
+            hash = MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException missing) {
+            throw new IllegalStateException(missing);
+        }
+    }
+
+    /** Discards the unfinished response. */
+    public void reset() {
+        hash.reset();
+        buffer.clear();
+    }
 
     public void addColumns(ResultDescription description) {
         buffer.writeByte(Part.COLUMNS.ordinal());
@@ -62,30 +72,23 @@ public final class ResponseDigest {
         buffer.writeByte(Part.END.ordinal());
         buffer.writeLong(warningCount, Long.BYTES);
         buffer.writeByte((isInTransaction ? 1 : 0) | (isAutocommitted ? 2 : 0));
-        return hashBuffer();
+        flushBuffer();
+        return hash.digest();
     }
 
     private void addValue(@Nullable Object value) {
         TaggedValues.writeValue(buffer, value);
-        if (buffer.getSize() >= MAX_BUFFER_BYTES) {
-            byte[] prefixDigest = hashBuffer();
-            buffer.clear();
-            buffer.writeByte(Part.PREFIX_DIGEST.ordinal());
-            TaggedValues.writeValue(buffer, prefixDigest);
+        if (buffer.getSize() >= BUFFER_BYTES / 2) {
+            flushBuffer();
         }
     }
 
-    private byte[] hashBuffer() {
-        MessageDigest hash = HASH.get();
+    private void flushBuffer() {
         buffer.writeTo(hash);
-        return hash.digest();
-    }
-
-    private static MessageDigest createHash() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException missing) {
-            throw new IllegalStateException(missing);
+        if (buffer.getSize() > 4 * BUFFER_BYTES) {
+            // An idle session must not retain the space of a large value.
+            buffer = new ByteWriter(BUFFER_BYTES);
         }
+        buffer.clear();
     }
 }
