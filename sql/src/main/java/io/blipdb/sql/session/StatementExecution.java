@@ -224,8 +224,8 @@ final class StatementExecution {
             refreshCatalog();
             return Phase.PLAN;
         }
-        if (plan.commitsFirst()) { // The recorded transaction has committed, so a conflict of this statement must not
-            // replay it.
+        if (plan.commitsFirst()) {
+            // The recorded transaction has committed, so a conflict of this statement must not replay it.
             session.getRecorder().clear();
         }
         boolean predictsLongExecution = plan.workHistory().predictsLongExecution();

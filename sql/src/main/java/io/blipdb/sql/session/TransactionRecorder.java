@@ -62,10 +62,15 @@ final class TransactionRecorder {
 
     /** Follows each statement, and drops the record of a transaction that has ended. */
     void clearIfEnded() {
-        SessionTransaction transaction = session.getState().getTransaction();
-        if (isActive && (transaction.getNumber() != transactionNumber || !transaction.hasState())) {
+        if (isActive && !isCurrent()) {
             clear();
         }
+    }
+
+    /** Returns whether this describes the open transaction, and not one that has ended or is committing. */
+    private boolean isCurrent() {
+        SessionTransaction transaction = session.getState().getTransaction();
+        return isActive && transaction.getNumber() == transactionNumber && transaction.hasState();
     }
 
     void clear() {
@@ -107,23 +112,20 @@ final class TransactionRecorder {
     }
 
     boolean hasOnlyRead() {
-        clearIfEnded();
-        return hasOnlyRead;
+        return hasOnlyRead || !isCurrent();
     }
 
     /** Returns whether the open transaction, if there is one, can be executed again. */
     boolean isReplayable() {
-        clearIfEnded();
-        return isActive ? record != null : !session.getState().getTransaction().hasSnapshot();
+        return isCurrent() ? record != null : !session.getState().getTransaction().hasSnapshot();
     }
 
     /** See {@link Session#takeRecordAdditions}. */
     @Nullable
     RecordAdditions takeAdditions() {
-        clearIfEnded();
         long previousSettingsVersion = exportedSettingsVersion;
         markSettingsExported();
-        if (record == null) {
+        if (record == null || !isCurrent()) {
             return isReplayable() ? null : NO_ADDITIONS;
         }
         List<RecordedStatement> statements = record.getStatements();

@@ -190,6 +190,17 @@ class SessionMoveTest {
         assertThat(root.queryRow("SELECT ROW_COUNT(), LAST_INSERT_ID()")).isEqualTo("1|1");
     }
 
+    @Test
+    void commitHookSeesNoTransactionAndIsCalledAgainAfterAReplay() {
+        List<Boolean> observations = new ArrayList<>();
+        execute("BEGIN; SELECT * FROM note WHERE body = 'absent'; INSERT INTO note () VALUES ()");
+        root.execute("INSERT INTO note () VALUES ()");
+        connection.setCommitListener((session, _) -> observations.add(session.isMovable() && session.hasOnlyRead() && session.takeRecordAdditions() == null));
+        execute("COMMIT");
+
+        assertThat(observations).containsExactly(true, true);
+    }
+
     private List<String> execute(String sql) {
         List<String> rows = connection.query(sql);
         collectAdditions(sql);
