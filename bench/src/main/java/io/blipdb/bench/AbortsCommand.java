@@ -16,23 +16,35 @@ import picocli.CommandLine.Option;
 @Command(
         name = "aborts",
         sortOptions = false,
-        description = "Measures how often the transactions of general applications get error 1213. Replaces tables named tpcc_* and app_*.")
+        description =
+                "Measures how often the transactions of general applications get error 1213. Replaces tables named tpcc_* and app_*.")
 final class AbortsCommand implements Callable<Integer> {
     @Mixin
     private TargetOptions targetOptions = new TargetOptions();
 
-    @Option(names = "--workloads", split = ",", paramLabel = "WORKLOAD", description = "Any of ${COMPLETION-CANDIDATES} (default: all).")
+    @Option(
+            names = "--workloads",
+            split = ",",
+            paramLabel = "WORKLOAD",
+            description = "Any of ${COMPLETION-CANDIDATES} (default: all).")
     private ApplicationWorkload[] workloads = ApplicationWorkload.values();
 
     @Option(names = "--terminals", description = "Connections to all nodes together (default: ${DEFAULT-VALUE}).")
     private int terminalCount = 48;
 
-    @Option(names = "--duration", paramLabel = "SECONDS", description = "Time per workload (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--duration",
+            paramLabel = "SECONDS",
+            description = "Time per workload (default: ${DEFAULT-VALUE}).")
     private int durationSeconds = 30;
 
     @Override
     public Integer call() throws SQLException, IOException, InterruptedException {
-        checkArgument(terminalCount > 0 && durationSeconds > 0, "--terminals (%s) and --duration (%s) must be positive", terminalCount, durationSeconds);
+        checkArgument(
+                terminalCount > 0 && durationSeconds > 0,
+                "--terminals (%s) and --duration (%s) must be positive",
+                terminalCount,
+                durationSeconds);
         boolean isCorrect = true;
         for (ApplicationWorkload workload : workloads) {
             AbortMeter meter = new AbortMeter(targetOptions.createTarget(), workload, terminalCount);

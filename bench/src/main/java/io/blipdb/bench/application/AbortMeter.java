@@ -53,7 +53,11 @@ public final class AbortMeter {
                 getAbortPercent(aborts.size(), commits.size()),
                 commits.elementSet().stream()
                         .sorted()
-                        .map(name -> String.format(Locale.ROOT, "%s %.2f%%", name, getAbortPercent(aborts.count(name), commits.count(name))))
+                        .map(name -> String.format(
+                                Locale.ROOT,
+                                "%s %.2f%%",
+                                name,
+                                getAbortPercent(aborts.count(name), commits.count(name))))
                         .collect(Collectors.joining(", ")));
     }
 
@@ -65,7 +69,8 @@ public final class AbortMeter {
     }
 
     private void runTerminal(int index, long endNanos) throws SQLException {
-        try (Connection connection = target.openConnection(index % target.endpoints().size());
+        try (Connection connection =
+                        target.openConnection(index % target.endpoints().size());
                 Statement statement = connection.createStatement()) {
             Terminal terminal = new Terminal(index, statement);
             ApplicationWorkload.Transaction transaction = workload.chooseTransaction(terminal, terminalCount);

@@ -51,7 +51,8 @@ public enum ApplicationWorkload {
         @Override
         Transaction chooseTransaction(Terminal terminal, int terminalCount) {
             if (ThreadLocalRandom.current().nextInt(10) == 0) {
-                return new Transaction("purchase", () -> terminal.execute("UPDATE app_product SET stock = stock - 1 WHERE id = 1"));
+                return new Transaction(
+                        "purchase", () -> terminal.execute("UPDATE app_product SET stock = stock - 1 WHERE id = 1"));
             }
             int cart = 1 + ThreadLocalRandom.current().nextInt(CART_COUNT);
             return new Transaction("add to cart", () -> {
@@ -63,7 +64,9 @@ public enum ApplicationWorkload {
 
         @Override
         boolean isConsistent(Terminal checker, long commitCount) throws SQLException {
-            return checker.queryNumber("SELECT SUM(total) + %d - (SELECT stock FROM app_product) FROM app_cart", INITIAL_STOCK) == commitCount;
+            return checker.queryNumber(
+                            "SELECT SUM(total) + %d - (SELECT stock FROM app_product) FROM app_cart", INITIAL_STOCK)
+                    == commitCount;
         }
     };
 

@@ -34,9 +34,15 @@ final class TpccTransactions {
             loader.execute("INSERT INTO tpcc_warehouse VALUES (%d, 'warehouse', 0.1, 0)", w);
             loader.execute("INSERT INTO tpcc_stock SELECT %d, n, 10 + MOD(n, 91), 0, 0 FROM app_number", w);
             for (int d = 1; d <= DISTRICT_COUNT; d++) {
-                loader.execute("INSERT INTO tpcc_district VALUES (%d, %d, 'district', 0.1, 0, %d)", w, d, INITIAL_ORDER_COUNT + 1);
-                loader.execute("INSERT INTO tpcc_customer SELECT %d, %d, n, MOD(n, 1000), 0.1, 0, 0, 0 FROM app_number WHERE n <= %d", w, d, CUSTOMER_COUNT);
-                loader.execute("INSERT INTO tpcc_order SELECT %d, %d, n, n, NOW(), NULL, 10 FROM app_number WHERE n <= %d", w, d, INITIAL_ORDER_COUNT);
+                loader.execute(
+                        "INSERT INTO tpcc_district VALUES (%d, %d, 'district', 0.1, 0, %d)",
+                        w, d, INITIAL_ORDER_COUNT + 1);
+                loader.execute(
+                        "INSERT INTO tpcc_customer SELECT %d, %d, n, MOD(n, 1000), 0.1, 0, 0, 0 FROM app_number WHERE n <= %d",
+                        w, d, CUSTOMER_COUNT);
+                loader.execute(
+                        "INSERT INTO tpcc_order SELECT %d, %d, n, n, NOW(), NULL, 10 FROM app_number WHERE n <= %d",
+                        w, d, INITIAL_ORDER_COUNT);
             }
             loader.execute("INSERT INTO tpcc_new_order SELECT w, d, o FROM tpcc_order WHERE w = %d", w);
             loader.execute("""
@@ -72,21 +78,29 @@ final class TpccTransactions {
 
     private void enterOrder() throws SQLException {
         int customer = pickSkewed(1023, 1, CUSTOMER_COUNT);
-        int[] items = IntStream.range(0, pickUniformly(5, 15)).map(_ -> pickSkewed(8191, 1, ITEM_COUNT)).sorted().toArray();
+        int[] items = IntStream.range(0, pickUniformly(5, 15))
+                .map(_ -> pickSkewed(8191, 1, ITEM_COUNT))
+                .sorted()
+                .toArray();
         terminal.execute("SELECT discount, last FROM tpcc_customer WHERE %s AND c = %d", matchDistrict(), customer);
         terminal.execute("SELECT tax FROM tpcc_warehouse WHERE w = %d", warehouse);
         long order = terminal.queryNumber("SELECT next_o, tax FROM tpcc_district WHERE %s FOR UPDATE", matchDistrict());
         terminal.execute("UPDATE tpcc_district SET next_o = next_o + 1 WHERE %s", matchDistrict());
-        terminal.execute("INSERT INTO tpcc_order VALUES (%d, %d, %d, %d, NOW(), NULL, %d)", warehouse, district, order, customer, items.length);
+        terminal.execute(
+                "INSERT INTO tpcc_order VALUES (%d, %d, %d, %d, NOW(), NULL, %d)",
+                warehouse, district, order, customer, items.length);
         terminal.execute("INSERT INTO tpcc_new_order VALUES (%d, %d, %d)", warehouse, district, order);
         for (int line = 0; line < items.length; line++) {
             int supplier = pickWarehouse(1);
             int quantity = pickUniformly(1, 10);
             long price = terminal.queryNumber("SELECT price, name FROM tpcc_item WHERE i = %d", items[line]);
-            long stock = terminal.queryNumber("SELECT quantity FROM tpcc_stock WHERE w = %d AND i = %d FOR UPDATE", supplier, items[line]);
-            terminal.execute("UPDATE tpcc_stock SET quantity = %d, ytd = ytd + %d, order_count = order_count + 1 WHERE w = %d AND i = %d",
+            long stock = terminal.queryNumber(
+                    "SELECT quantity FROM tpcc_stock WHERE w = %d AND i = %d FOR UPDATE", supplier, items[line]);
+            terminal.execute(
+                    "UPDATE tpcc_stock SET quantity = %d, ytd = ytd + %d, order_count = order_count + 1 WHERE w = %d AND i = %d",
                     stock - quantity + (stock - quantity < 10 ? 91 : 0), quantity, supplier, items[line]);
-            terminal.execute("INSERT INTO tpcc_order_line VALUES (%d, %d, %d, %d, %d, %d, NULL, %d, %d)",
+            terminal.execute(
+                    "INSERT INTO tpcc_order_line VALUES (%d, %d, %d, %d, %d, %d, NULL, %d, %d)",
                     warehouse, district, order, line + 1, items[line], supplier, quantity, quantity * price);
         }
     }
@@ -99,15 +113,21 @@ final class TpccTransactions {
         terminal.execute("SELECT name FROM tpcc_district WHERE %s", matchDistrict());
         String home = matchDistrict(pickWarehouse(15), district);
         long customer = findCustomer(home);
-        long balance = terminal.queryNumber("SELECT balance, payment_count FROM tpcc_customer WHERE %s AND c = %d", home, customer);
-        terminal.execute("UPDATE tpcc_customer SET balance = %d, payment_count = payment_count + 1 WHERE %s AND c = %d", balance - amount, home, customer);
-        terminal.execute("INSERT INTO tpcc_history VALUES (%d, %d, %d, NOW(), %d)", warehouse, district, customer, amount);
+        long balance = terminal.queryNumber(
+                "SELECT balance, payment_count FROM tpcc_customer WHERE %s AND c = %d", home, customer);
+        terminal.execute(
+                "UPDATE tpcc_customer SET balance = %d, payment_count = payment_count + 1 WHERE %s AND c = %d",
+                balance - amount, home, customer);
+        terminal.execute(
+                "INSERT INTO tpcc_history VALUES (%d, %d, %d, NOW(), %d)", warehouse, district, customer, amount);
     }
 
     private void readOrderStatus() throws SQLException {
         long customer = findCustomer(matchDistrict());
         terminal.execute("SELECT balance, last FROM tpcc_customer WHERE %s AND c = %d", matchDistrict(), customer);
-        long order = terminal.queryNumber("SELECT o, carrier, created FROM tpcc_order WHERE %s AND c = %d ORDER BY o DESC LIMIT 1", matchDistrict(), customer);
+        long order = terminal.queryNumber(
+                "SELECT o, carrier, created FROM tpcc_order WHERE %s AND c = %d ORDER BY o DESC LIMIT 1",
+                matchDistrict(), customer);
         terminal.execute("SELECT * FROM tpcc_order_line WHERE %s AND o = %d", matchDistrict(), order);
     }
 
@@ -119,8 +139,11 @@ final class TpccTransactions {
                 long customer = terminal.queryNumber("SELECT c FROM tpcc_order WHERE %s AND o = %d", match, order);
                 terminal.execute("UPDATE tpcc_order SET carrier = 1 WHERE %s AND o = %d", match, order);
                 terminal.execute("UPDATE tpcc_order_line SET delivered = NOW() WHERE %s AND o = %d", match, order);
-                long total = terminal.queryNumber("SELECT SUM(amount) FROM tpcc_order_line WHERE %s AND o = %d", match, order);
-                terminal.execute("UPDATE tpcc_customer SET balance = balance + %d, delivery_count = delivery_count + 1 WHERE %s AND c = %d", total, match, customer);
+                long total = terminal.queryNumber(
+                        "SELECT SUM(amount) FROM tpcc_order_line WHERE %s AND o = %d", match, order);
+                terminal.execute(
+                        "UPDATE tpcc_customer SET balance = balance + %d, delivery_count = delivery_count + 1 WHERE %s AND c = %d",
+                        total, match, customer);
             }
         }
     }
@@ -136,7 +159,9 @@ final class TpccTransactions {
         if (pickUniformly(1, 100) > 60) {
             return pickSkewed(1023, 1, CUSTOMER_COUNT);
         }
-        List<Long> customers = terminal.queryNumbers("SELECT c, balance FROM tpcc_customer WHERE %s AND last = '%d' ORDER BY c", match, pickSkewed(255, 0, 999));
+        List<Long> customers = terminal.queryNumbers(
+                "SELECT c, balance FROM tpcc_customer WHERE %s AND last = '%d' ORDER BY c",
+                match, pickSkewed(255, 0, 999));
         return customers.get(customers.size() / 2);
     }
 

@@ -117,7 +117,9 @@ final class TransactionRecorder {
 
     /** Returns whether the open transaction, if there is one, can be executed again. */
     boolean isReplayable() {
-        return isCurrent() ? record != null : !session.getState().getTransaction().hasSnapshot();
+        return isCurrent()
+                ? record != null
+                : !session.getState().getTransaction().hasSnapshot();
     }
 
     /** See {@link Session#takeRecordAdditions}. */

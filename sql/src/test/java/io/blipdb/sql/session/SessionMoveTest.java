@@ -195,7 +195,8 @@ class SessionMoveTest {
         List<Boolean> observations = new ArrayList<>();
         execute("BEGIN; SELECT * FROM note WHERE body = 'absent'; INSERT INTO note () VALUES ()");
         root.execute("INSERT INTO note () VALUES ()");
-        connection.setCommitListener((session, _) -> observations.add(session.isMovable() && session.hasOnlyRead() && session.takeRecordAdditions() == null));
+        connection.setCommitListener((session, _) -> observations.add(
+                session.isMovable() && session.hasOnlyRead() && session.takeRecordAdditions() == null));
         execute("COMMIT");
 
         assertThat(observations).containsExactly(true, true);
