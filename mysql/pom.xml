@@ -15,6 +15,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>io.blipdb</groupId>
+      <artifactId>blipdb-router</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>com.mysql</groupId>
       <artifactId>mysql-connector-j</artifactId>
       <scope>test</scope>
@@ -25,4 +30,33 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <!-- Everything that works on a direct connection has to work through a router. -->
+          <execution>
+            <id>routed</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>AuthenticationTest</include>
+                <include>ConnectionLimitsTest</include>
+                <include>ProtocolFuzzTest</include>
+                <include>StaleSnapshotTest</include>
+                <include>StatementProtocolTest</include>
+              </includes>
+              <reportNameSuffix>routed</reportNameSuffix>
+              <systemPropertyVariables>
+                <blipdb.routed>true</blipdb.routed>
+              </systemPropertyVariables>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

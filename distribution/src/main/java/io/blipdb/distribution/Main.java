@@ -8,6 +8,7 @@ import io.blipdb.server.command.ClusterCommand;
 import io.blipdb.server.command.ConfigCommand;
 import io.blipdb.server.command.MemberCommand;
 import io.blipdb.server.command.NodeCommand;
+import io.blipdb.server.command.RouterCommand;
 import io.blipdb.server.command.VerifyCommand;
 import io.blipdb.server.node.HeapSizer;
 import io.blipdb.testkit.comparison.CompareCommand;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Command;
             ConfigCommand.class,
             CertificateCommand.class,
             NodeCommand.class,
+            RouterCommand.class,
             MemberCommand.class,
             BackupCommand.class,
             VerifyCommand.class,

@@ -34,6 +34,8 @@ class ArchitectureTest {
                 .definedBy("io.blipdb.server..")
                 .layer("mysql")
                 .definedBy("io.blipdb.mysql..")
+                .layer("router")
+                .definedBy("io.blipdb.router..")
                 .layer("sql")
                 .definedBy("io.blipdb.sql..")
                 .layer("replication")
@@ -50,10 +52,12 @@ class ArchitectureTest {
                 .mayOnlyBeAccessedByLayers("tools")
                 .whereLayer("mysql")
                 .mayOnlyBeAccessedByLayers("tools", "server")
+                .whereLayer("router")
+                .mayOnlyBeAccessedByLayers("tools", "server", "mysql")
                 .whereLayer("sql")
                 .mayOnlyBeAccessedByLayers("tools", "server", "mysql")
                 .whereLayer("replication")
-                .mayOnlyBeAccessedByLayers("tools", "server", "sql")
+                .mayOnlyBeAccessedByLayers("tools", "server", "mysql", "sql")
                 .whereLayer("group")
                 .mayOnlyBeAccessedByLayers("tools", "server", "replication")
                 .whereLayer("storage")
@@ -91,13 +95,28 @@ class ArchitectureTest {
     }
 
     @Test
+    void routerCoreHasNoIoClockOrThreads() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.blipdb.router.core..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "java.nio.file..", "java.nio.channels..", "io.netty.channel..", "io.blipdb.router.net..")
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(Thread.class, System.class)
+                .check(CLASSES);
+    }
+
+    @Test
     void packagesFormNoCycle() {
         slices().matching("io.blipdb.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test
     void packageTreesOutsideTheSqlModuleFormNoCycle() {
-        for (String module : List.of("group", "storage", "replication", "mysql", "server")) {
+        for (String module : List.of("group", "storage", "replication", "router", "mysql", "server")) {
             slices().matching("io.blipdb." + module + ".(*)..")
                     .should()
                     .beFreeOfCycles()

@@ -5,6 +5,7 @@ import io.blipdb.mysql.authentication.Challenge;
 import io.blipdb.mysql.authentication.LoginRequest;
 import io.blipdb.mysql.packet.Capabilities;
 import io.blipdb.mysql.packet.PayloadReader;
+import io.blipdb.router.protocol.ChannelHandshake;
 import io.blipdb.sql.account.AuthenticationPlugin;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -18,13 +19,16 @@ import java.util.function.Function;
  * connection.
  */
 final class Authenticator {
+    /** What the connection phase has established, and COM_CHANGE_USER depends on. */
+    record Handshake(int capabilityFlags, boolean isEncrypted, boolean hasSentKeyRequest, byte[] nonce) {}
+
     /** utf8mb4_uca1400_ai_ci. The handshake has room only for its low byte, which is 0. */
     private static final int MARIADB_DEFAULT_COLLATION_ID = 2304;
 
     private final Connection connection;
     private final ConnectionOutput output;
     private final MySqlServerOptions options;
-    private final Challenge challenge = new Challenge();
+    private Challenge challenge = new Challenge();
     private Runnable onAuthenticated = () -> {};
     private Collation collation = Collation.DEFAULT;
     private boolean isEncrypted;
@@ -41,11 +45,24 @@ final class Authenticator {
         return isAuthenticated;
     }
 
+    Handshake getHandshake() {
+        return new Handshake(getCapabilities().flags(), isEncrypted, hasSentKeyRequest, challenge.getNonce());
+    }
+
+    /** Continues a connection that another node has authenticated. */
+    void restoreHandshake(Handshake handshake) {
+        output.getResponses().setCapabilities(new Capabilities(handshake.capabilityFlags()));
+        isEncrypted = handshake.isEncrypted();
+        hasSentKeyRequest = handshake.hasSentKeyRequest();
+        challenge = new Challenge(handshake.nonce());
+        isAuthenticated = true;
+    }
+
     void sendGreeting(Runnable authenticationListener) {
         onAuthenticated = authenticationListener;
         challenge.writeGreeting(output.getPackets(), output.getSession().getId(), getServerCapabilityFlags());
         output.sendPackets();
-        connection.expectPayload(this::readHandshakeResponse);
+        connection.requestPayload(this::readHandshakeResponse);
     }
 
     /** Handles COM_CHANGE_USER, which answers the challenge of the greeting again. */
@@ -63,6 +80,11 @@ final class Authenticator {
     }
 
     private void readHandshakeResponse(byte[] payload) {
+        if (options.routerAccess() != null && !isEncrypted && ChannelHandshake.isRequest(payload)) {
+            connection.expectPayload(_ -> {});
+            connection.startChannel(options.routerAccess());
+            return;
+        }
         PayloadReader reader = new PayloadReader(payload);
         Capabilities capabilities = new Capabilities((int) reader.readInteger(4) & getServerCapabilityFlags());
         output.getResponses().setCapabilities(capabilities);
@@ -100,7 +122,7 @@ final class Authenticator {
             // A plugin switch would do too, but the client answers only one, which a key request may need.
             challenge.writeNonce(output.getPackets());
             output.sendPackets();
-            connection.expectPayload(response -> logIn(request, response));
+            connection.requestPayload(response -> logIn(request, response));
         } else {
             logIn(request, request.response());
         }
@@ -150,7 +172,7 @@ final class Authenticator {
             LoginRequest request, String pluginName, byte[] nonce, Function<byte[], PasswordProof> proofFactory) {
         Challenge.writePluginSwitch(output.getPackets(), pluginName, nonce);
         output.sendPackets();
-        connection.expectPayload(response -> logIn(request, proofFactory.apply(response), pluginName));
+        connection.requestPayload(response -> logIn(request, proofFactory.apply(response), pluginName));
     }
 
     private Capabilities getCapabilities() {

@@ -33,6 +33,8 @@ final class CommandDispatcher {
     private static final int COM_SET_OPTION = 0x1B;
     private static final int COM_STMT_FETCH = 0x1C;
     private static final int COM_RESET_CONNECTION = 0x1F;
+    static final int NO_CONTINUATION = -1;
+
     private static final int OPTION_MULTI_STATEMENTS_ON = 0;
 
     private final ConnectionOutput output;
@@ -41,6 +43,8 @@ final class CommandDispatcher {
     private final Authenticator authenticator;
     private final SqlEngine engine;
     private final StatementHandles statements;
+    private int resumeOffset;
+    private int resumeSequenceId = NO_CONTINUATION;
 
     CommandDispatcher(
             ConnectionOutput output, Authenticator authenticator, SqlEngine engine, StatementHandles statements) {
@@ -52,11 +56,27 @@ final class CommandDispatcher {
         this.statements = statements;
     }
 
+    StatementHandles getStatements() {
+        return statements;
+    }
+
+    /** Makes the next request continue after the commits that it has made, and answered, on another node. */
+    void continueNextRequest(int offset, int sequenceId) {
+        resumeOffset = offset;
+        resumeSequenceId = sequenceId;
+    }
+
     void dispatchCommand(byte[] payload) {
+        int offset = resumeOffset;
+        if (resumeSequenceId != NO_CONTINUATION) {
+            output.getPackets().setSequenceId(resumeSequenceId);
+            continueNextRequest(0, NO_CONTINUATION);
+        }
+        statements.forgetExecutedHandle();
         PayloadReader reader = new PayloadReader(payload);
         try {
             switch (reader.readByte()) {
-                case COM_QUERY -> executeText(decodeArgument(payload));
+                case COM_QUERY -> executeText(decodeArgument(payload), offset);
                 case COM_STMT_EXECUTE -> executePrepared(reader);
                 case COM_STMT_PREPARE -> prepareStatement(decodeArgument(payload));
                 case COM_STMT_SEND_LONG_DATA -> appendLongData(reader);
@@ -92,7 +112,11 @@ final class CommandDispatcher {
                     closeStatements();
                     authenticator.changeUser(reader);
                 }
-                default -> throw new SqlException(ErrorCode.UNKNOWN_COM_ERROR, "Unknown command");
+                default -> {
+                    // Not finishWithError, for which this code means that another node might do better.
+                    responses.writeError(new SqlException(ErrorCode.UNKNOWN_COM_ERROR, "Unknown command"));
+                    output.finishRequest();
+                }
             }
         } catch (SqlException error) {
             output.finishWithError(error);
@@ -104,12 +128,16 @@ final class CommandDispatcher {
     }
 
     private void executeText(String sql) {
+        executeText(sql, 0);
+    }
+
+    private void executeText(String sql, int offset) {
         responses.setRowFormat(RowFormat.TEXT);
-        session.executeText(sql);
+        session.executeText(sql, offset);
     }
 
     private void executePrepared(PayloadReader reader) {
-        StatementHandle handle = statements.getHandle(readStatementId(reader), "mysqld_stmt_execute");
+        StatementHandle handle = statements.startExecution(readStatementId(reader));
         responses.setRowFormat(RowFormat.BINARY);
         session.executePrepared(handle.getStatement(), handle.readParameters(reader, getCharacterSet()));
     }
@@ -125,10 +153,8 @@ final class CommandDispatcher {
     }
 
     private void appendLongData(PayloadReader reader) {
-        StatementHandle handle = statements.findHandle(readStatementId(reader));
-        if (handle != null) {
-            handle.appendLongData(reader, (int) session.getVariables().getInteger(SystemVariable.MAX_ALLOWED_PACKET));
-        }
+        statements.appendLongData(readStatementId(reader), reader, (int)
+                session.getVariables().getInteger(SystemVariable.MAX_ALLOWED_PACKET));
         output.finishRequest();
     }
 

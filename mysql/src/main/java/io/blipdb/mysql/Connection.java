@@ -52,14 +52,15 @@ final class Connection implements LoginQueue.PendingLogin {
     private boolean isClosing;
     private boolean isClosed;
 
-    Connection(Transport transport, LoopConnections loop) {
+    /** A {@code connectionId} of 0 selects a new one. */
+    Connection(Transport transport, LoopConnections loop, long connectionId) {
         this.transport = transport;
         this.loop = loop;
         ServerResources resources = loop.getResources();
         requestQueue = loop.getRequestQueue();
         inputBudget = new InputBudget(resources.availableInputBytes());
         assembler = new PacketAssembler(inputBudget);
-        output = new ConnectionOutput(this, transport, resources.engine());
+        output = new ConnectionOutput(this, transport, resources.engine(), connectionId);
         session = output.getSession();
         authenticator = new Authenticator(this, output, resources);
         dispatcher = new CommandDispatcher(
@@ -73,7 +74,25 @@ final class Connection implements LoginQueue.PendingLogin {
         authenticator.sendGreeting(onAuthenticated);
     }
 
-    /** Passes the next payload of the current exchange to {@code handler}. */
+    ConnectionOutput getOutput() {
+        return output;
+    }
+
+    Authenticator getAuthenticator() {
+        return authenticator;
+    }
+
+    CommandDispatcher getDispatcher() {
+        return dispatcher;
+    }
+
+    /** Asks for the next payload of the current exchange, and passes it to {@code handler}. */
+    void requestPayload(Consumer<byte[]> handler) {
+        transport.requestInput(false);
+        expectPayload(handler);
+    }
+
+    /** Passes the next payload, which the client needs no invitation for, to {@code handler}. */
     void expectPayload(Consumer<byte[]> handler) {
         payloadHandler = handler;
         timeouts.recordActivity();
@@ -92,6 +111,7 @@ final class Connection implements LoginQueue.PendingLogin {
     /** Receives the file of LOAD DATA LOCAL. */
     CompletableFuture<List<byte[]>> receiveFile() {
         fileReceiver = new LocalFileReceiver(this);
+        transport.requestInput(true);
         return fileReceiver.receiveFile();
     }
 
@@ -127,9 +147,24 @@ final class Connection implements LoginQueue.PendingLogin {
 
     /** Encrypts the connection from here on. Input that has already arrived is the start of the TLS handshake. */
     void startTls() {
-        ByteBuf encryptedInput = input;
-        input = Unpooled.EMPTY_BUFFER;
-        transport.startTls(encryptedInput);
+        transport.startTls(takeInput());
+    }
+
+    void startChannel(RouterAccess access) {
+        transport.startChannel(takeInput(), access);
+    }
+
+    /** Runs {@code task}, and closes this connection, instead of a whole channel, if that fails. */
+    void runGuarded(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error failure) {
+            closeAfterInternalError(failure);
+        }
+    }
+
+    int getBufferedBytes() {
+        return input.readableBytes();
     }
 
     /** Sends {@code error} and closes the connection. */
@@ -225,22 +260,23 @@ final class Connection implements LoginQueue.PendingLogin {
         if (hasPriority || requestQueue.tryStartRequest()) {
             dispatcher.dispatchCommand(payload);
         } else {
-            requestQueue.addRequest(() -> dispatchQueuedCommand(payload));
+            requestQueue.addRequest(() -> runGuarded(() -> dispatchQueuedCommand(payload)));
         }
     }
 
     private void dispatchQueuedCommand(byte[] payload) {
-        try {
-            if (!isClosing) {
-                dispatcher.dispatchCommand(payload);
-            }
-        } catch (RuntimeException | Error failure) {
-            closeAfterInternalError(failure);
+        if (!isClosing) {
+            dispatcher.dispatchCommand(payload);
         }
     }
 
     private void releaseInput() {
-        input.release();
+        takeInput().release();
+    }
+
+    private ByteBuf takeInput() {
+        ByteBuf bytes = input;
         input = Unpooled.EMPTY_BUFFER;
+        return bytes;
     }
 }

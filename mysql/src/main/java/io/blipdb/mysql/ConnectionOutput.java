@@ -3,9 +3,11 @@ package io.blipdb.mysql;
 import io.blipdb.mysql.packet.Capabilities;
 import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.mysql.result.ResponseWriter;
+import io.blipdb.replication.CommitTag;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.Client;
+import io.blipdb.sql.session.PendingCommit;
 import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.UpdateResult;
@@ -32,11 +34,11 @@ final class ConnectionOutput implements Client {
     /** Whether rows of the current request were sent, or one of its statements has succeeded. */
     private volatile boolean hasPartialResponse;
 
-    ConnectionOutput(Connection connection, Transport transport, SqlEngine engine) {
+    ConnectionOutput(Connection connection, Transport transport, SqlEngine engine, long connectionId) {
         this.connection = connection;
         this.transport = transport;
         eventLoop = transport.getEventLoop();
-        session = engine.openSession(this);
+        session = connectionId == 0 ? engine.openSession(this) : engine.openSession(this, connectionId);
         responses = new ResponseWriter(packets, session);
     }
 
@@ -120,7 +122,7 @@ final class ConnectionOutput implements Client {
     public void finishWithError(SqlException error) {
         responses.discardResultSet();
         responses.writeError(error);
-        finishRequest();
+        finishRequest(error.getCode() == ErrorCode.UNKNOWN_COM_ERROR);
     }
 
     @Override
@@ -135,15 +137,27 @@ final class ConnectionOutput implements Client {
 
     @Override
     public void disconnectWithError(SqlException error) {
+        PacketWriter errorPacket = new PacketWriter();
         if (!hasPartialResponse) {
-            PacketWriter errorPacket = new PacketWriter();
             errorPacket.setSequenceId(connection.getResponseSequenceId());
-            ResponseWriter errorWriter = new ResponseWriter(errorPacket, session);
-            errorWriter.setCapabilities(responses.getCapabilities());
-            errorWriter.writeError(error);
-            transport.sendPackets(errorPacket);
+            createWriter(errorPacket).writeError(error);
         }
-        transport.close();
+        transport.abandonWithError(errorPacket);
+    }
+
+    @Override
+    public void abandon() {
+        transport.abandon();
+    }
+
+    @Override
+    public CompletableFuture<?> pinSession() {
+        return transport.pinSession();
+    }
+
+    @Override
+    public @Nullable CompletableFuture<@Nullable CommitTag> prepareCommit(PendingCommit commit) {
+        return transport.prepareCommit(commit);
     }
 
     @Override
@@ -157,10 +171,33 @@ final class ConnectionOutput implements Client {
 
     /** Sends the response, if the command has one, and accepts the next command. */
     void finishRequest() {
+        finishRequest(false);
+    }
+
+    /** Returns a copy of the output so far, with the response that follows if {@code commit} succeeds. */
+    PacketWriter previewResponse(PendingCommit commit) {
+        PacketWriter preview = new PacketWriter();
+        preview.writeBytes(packets.toByteArray());
+        preview.setSequenceId(packets.getSequenceId());
+        switch (commit.response()) {
+            case UPDATE -> createWriter(preview).writeOk(commit.updateResult(), commit.hasMoreResults());
+            case RESULT_SET -> createWriter(preview).writeEndOfResult(commit.hasMoreResults());
+            case NONE -> {}
+        }
+        return preview;
+    }
+
+    private ResponseWriter createWriter(PacketWriter target) {
+        ResponseWriter writer = new ResponseWriter(target, session);
+        writer.setCapabilities(responses.getCapabilities());
+        return writer;
+    }
+
+    private void finishRequest(boolean isRefused) {
         if (hasPartialResponse) {
             hasPartialResponse = false;
         }
-        transport.finishRequest(packets);
+        transport.finishRequest(packets, isRefused);
         packets.releaseBuffer();
         connection.expectCommand();
     }

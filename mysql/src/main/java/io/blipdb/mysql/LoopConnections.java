@@ -38,12 +38,18 @@ final class LoopConnections {
 
     /** Greets a new connection in its turn, or refuses it if the node has too many. */
     void admitConnection(Connection connection) {
-        connections.add(connection);
-        if (resources.connectionCount().incrementAndGet() <= resources.options().maxConnections()) {
+        addConnection(connection);
+        if (resources.connectionCount().get() <= resources.options().maxConnections()) {
             loginQueue.addLogin(connection);
         } else {
             connection.closeWithError(new SqlException(ErrorCode.CON_COUNT_ERROR));
         }
+    }
+
+    /** Adds a connection beyond any limit, since refusing a session that has moved here would end it. */
+    void addConnection(Connection connection) {
+        connections.add(connection);
+        resources.connectionCount().incrementAndGet();
     }
 
     void removeConnection(Connection connection) {

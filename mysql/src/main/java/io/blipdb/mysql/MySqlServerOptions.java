@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param address the address to listen on; port 0 selects a free port
  * @param tlsContext the server context with which TLS is offered, or null not to offer it
  * @param requireTls whether a login without TLS is refused
+ * @param routerAccess null to refuse routers
  */
 public record MySqlServerOptions(
         InetSocketAddress address,
         int eventLoopThreadCount,
         int maxConnections,
         @Nullable SslContext tlsContext,
-        boolean requireTls) {
+        boolean requireTls,
+        @Nullable RouterAccess routerAccess) {
     public MySqlServerOptions {
         checkArgument(eventLoopThreadCount > 0, "eventLoopThreadCount must be positive: %s", eventLoopThreadCount);
         checkArgument(maxConnections > 0, "maxConnections must be positive: %s", maxConnections);

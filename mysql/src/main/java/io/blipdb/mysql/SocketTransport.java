@@ -3,8 +3,11 @@ package io.blipdb.mysql;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.mysql.packet.PacketWriter;
+import io.blipdb.router.protocol.ChannelHandshake;
+import io.blipdb.router.protocol.FrameHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -28,6 +31,7 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
 
     private final SocketChannel channel;
     private final InetSocketAddress address;
+    private final LoopConnections loop;
     private final ServerResources resources;
     private final Connection connection;
     private @Nullable DirectSocketWriter directWriter;
@@ -38,9 +42,10 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
     SocketTransport(SocketChannel channel, LoopConnections loop) {
         this.channel = channel;
         address = channel.remoteAddress();
+        this.loop = loop;
         resources = loop.getResources();
         directWriter = DirectSocketWriter.forChannel(channel);
-        connection = new Connection(this, loop);
+        connection = new Connection(this, loop, 0);
     }
 
     Connection getConnection() {
@@ -93,7 +98,7 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
     }
 
     @Override
-    public void finishRequest(PacketWriter packets) {
+    public void finishRequest(PacketWriter packets, boolean isRefused) {
         sendPackets(packets);
     }
 
@@ -107,6 +112,17 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
             if (handshake.isSuccess()) {
                 // The handler may still hold records that it has created but not yet written.
                 channel.eventLoop().execute(() -> directWriter = DirectSocketWriter.forChannel(channel));
+            }
+        });
+        channel.pipeline().addFirst(handler).fireChannelRead(pendingInput);
+    }
+
+    @Override
+    public void startChannel(ByteBuf pendingInput, RouterAccess access) {
+        SslHandler handler = access.tlsContext().newHandler(channel.alloc(), resources.handshakeExecutor());
+        handler.handshakeFuture().addListener(handshake -> {
+            if (handshake.isSuccess()) {
+                acceptRouter(handler.engine().getSession().getPeerPrincipal().getName(), access);
             }
         });
         channel.pipeline().addFirst(handler).fireChannelRead(pendingInput);
@@ -159,6 +175,26 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
         } else {
             connection.closeAfterInternalError(cause);
         }
+    }
+
+    /** Replaces the connection, whose timeouts have covered the handshake, by the end of a channel. */
+    private void acceptRouter(String subject, RouterAccess access) {
+        if (!ChannelHandshake.isRouterSubject(subject)) {
+            close();
+            return;
+        }
+        connection.onClosed();
+        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator());
+        ChannelEndpoint.Router router = new ChannelEndpoint.Router(subject, address);
+        channel.pipeline()
+                .replace(
+                        this,
+                        null,
+                        new FrameHandler(
+                                channel,
+                                sink -> new ChannelEndpoint(sink, router, channel.eventLoop(), loop, access.channels()),
+                                failure -> LOG.info(
+                                        "Closing the channel of {} at {}: {}", subject, address, failure.toString())));
     }
 
     private ChannelFuture writeToChannel(PacketWriter packets) {

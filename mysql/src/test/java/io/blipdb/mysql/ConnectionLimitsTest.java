@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 
 class ConnectionLimitsTest extends RawClientFixture {
 
@@ -168,6 +169,7 @@ class ConnectionLimitsTest extends RawClientFixture {
     }
 
     @Test
+    @DisabledIfSystemProperty(named = "blipdb.routed", matches = "true", disabledReason = "A router keeps its clients")
     void drainClosesIdleConnectionsAndLetsTransactionsCommit() throws Exception {
         client.logIn();
         root.execute("CREATE TABLE t (id INT PRIMARY KEY)");

@@ -2,47 +2,35 @@ package io.blipdb.mysql;
 
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.node.StandaloneReplica;
+import io.blipdb.router.net.RouterServer;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
-import io.blipdb.sql.session.SqlEngine;
-import io.blipdb.sql.session.SqlEngineOptions;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.pkitesting.CertificateBuilder;
-import io.netty.pkitesting.X509Bundle;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 
-/** A server on a free loopback port, over an in-memory node with an empty database called {@code test}. */
+/**
+ * A server on a free loopback port, over an in-memory node with an empty database called {@code test}. With the system
+ * property {@code blipdb.routed}, clients reach it through a router.
+ */
 final class TestServer implements AutoCloseable {
     static final String ROOT_PASSWORD = "pässword";
 
     private final StandaloneReplica replica = StandaloneReplica.open(new RowDeltaEvaluator());
-    private final SqlEngine engine;
-    private final MySqlServer server;
+    private final TestNode node;
+    private final RouterServer router;
 
     TestServer(int maxConnections, boolean requireTls, UnaryOperator<TransactionManager> decorator) throws Exception {
-        engine = new SqlEngine(
+        TestCredentials credentials = new TestCredentials();
+        node = new TestNode(
+                "test-node",
                 decorator.apply(replica.getTransactionManager()),
-                new SqlEngineOptions(
-                        "test-node",
-                        ROOT_PASSWORD,
-                        2,
-                        Duration.ofMinutes(1),
-                        Path.of(System.getProperty("java.io.tmpdir"))),
-                Map::of);
-        X509Bundle certificate = new CertificateBuilder()
-                .subject("CN=localhost")
-                .setIsCertificateAuthority(true)
-                .buildSelfSigned();
-        SslContext tlsContext =
-                SslContextBuilder.forServer(certificate.toKeyManagerFactory()).build();
-        InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        server = MySqlServer.start(engine, new MySqlServerOptions(address, 1, maxConnections, tlsContext, requireTls));
+                replica.getChannels(),
+                credentials,
+                maxConnections,
+                requireTls);
+        router = Boolean.getBoolean("blipdb.routed")
+                ? TestRouter.startRouter(credentials, Map.of("test-node", node.getPort()))
+                : null;
         try (JdbcClient client = new JdbcClient(getPort(), "?allowMultiQueries=true", "root", ROOT_PASSWORD)) {
             client.execute("CREATE DATABASE test; CREATE USER guest; GRANT ALL ON test.* TO guest");
         }
@@ -57,7 +45,7 @@ final class TestServer implements AutoCloseable {
     }
 
     int getPort() {
-        return server.getPort();
+        return router == null ? node.getPort() : router.getPort();
     }
 
     /** Connects as root with the Connector/J {@code properties}, which are in URL syntax. */
@@ -66,13 +54,15 @@ final class TestServer implements AutoCloseable {
     }
 
     void drain() {
-        server.drain(Duration.ofMinutes(1));
+        node.drain();
     }
 
     @Override
     public void close() {
-        server.close();
-        engine.close();
+        if (router != null) {
+            router.close();
+        }
+        node.close();
         replica.close();
     }
 }

@@ -30,6 +30,14 @@ public final class Challenge {
         nonce = AuthenticationPlugin.encodeNonce(randomBytes);
     }
 
+    public Challenge(byte[] nonce) {
+        this.nonce = nonce;
+    }
+
+    public byte[] getNonce() {
+        return nonce;
+    }
+
     public void writeGreeting(PacketWriter writer, long connectionId, int capabilityFlags) {
         writer.startPacket();
         writer.writeByte(PROTOCOL_VERSION);

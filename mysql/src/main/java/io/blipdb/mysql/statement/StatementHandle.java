@@ -3,11 +3,16 @@ package io.blipdb.mysql.statement;
 import io.blipdb.mysql.packet.FieldType;
 import io.blipdb.mysql.packet.InputBudget;
 import io.blipdb.mysql.packet.PayloadReader;
+import io.blipdb.router.protocol.Fields;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.type.CharacterSet;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,6 +32,11 @@ public final class StatementHandle {
     /** COM_STMT_SEND_LONG_DATA has no response, so its failure is reported by the next execution. */
     private @Nullable SqlException longDataError;
 
+    /** The latest result of {@link #exportState}, which a transaction needs again with each execution. */
+    private byte @Nullable [] exportedState;
+
+    private boolean isExportCurrent;
+
     StatementHandle(PreparedStatement statement, InputBudget longDataBudget) {
         this.statement = statement;
         this.parameterCount = statement.getParameterCount();
@@ -37,8 +47,38 @@ public final class StatementHandle {
         return statement;
     }
 
+    /** Encodes the statement and its parameter types, for {@link StatementHandles#restoreHandle} on another node. */
+    public byte[] exportState() {
+        if (exportedState == null || !isExportCurrent) {
+            ByteBuf target = Unpooled.buffer();
+            Fields.writeArray(target, statement.exportDefinition());
+            Fields.writeArray(target, parameterTypes);
+            exportedState = ByteBufUtil.getBytes(target);
+            isExportCurrent = true;
+        }
+        return exportedState;
+    }
+
+    void restoreState(byte[] restoredTypes, byte[] state) {
+        parameterTypes = restoredTypes;
+        exportedState = state;
+        isExportCurrent = true;
+    }
+
+    boolean wasExported() {
+        return exportedState != null;
+    }
+
+    boolean isExportCurrent() {
+        return isExportCurrent;
+    }
+
+    boolean hasLongData() {
+        return !longData.isEmpty() || longDataError != null;
+    }
+
     /** Reads COM_STMT_SEND_LONG_DATA from after its statement id. */
-    public void appendLongData(PayloadReader reader, int maxValueBytes) {
+    void appendLongData(PayloadReader reader, int maxValueBytes) {
         try {
             int index = (int) reader.readInteger(2);
             if (index >= parameterCount) {
@@ -91,7 +131,9 @@ public final class StatementHandle {
     private void readValues(PayloadReader reader, CharacterSet characterSet, @Nullable Object[] values) {
         byte[] nullBitmap = reader.readBytes(Math.ceilDiv(values.length, Byte.SIZE));
         if (reader.readByte() != 0) {
-            parameterTypes = reader.readBytes(2L * values.length);
+            byte[] sentTypes = reader.readBytes(2L * values.length);
+            isExportCurrent &= Arrays.equals(sentTypes, parameterTypes);
+            parameterTypes = sentTypes;
         }
         for (int i = 0; i < values.length; i++) {
             ByteArrayOutputStream longValue = longData.isEmpty() ? null : longData.get(i);

@@ -1,11 +1,21 @@
 package io.blipdb.mysql.statement;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.mysql.packet.InputBudget;
+import io.blipdb.mysql.packet.PayloadReader;
+import io.blipdb.router.protocol.Fields;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.plan.PreparedStatement;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.util.collection.IntObjectHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +24,11 @@ public final class StatementHandles {
     private final IntObjectHashMap<StatementHandle> handles = new IntObjectHashMap<>();
     private final AtomicLong availableInputBytes;
     private int lastId;
+    private int executedId;
+    private boolean mayHaveLongData;
+
+    /** The handles whose exported state differs from a router's copy. Null on a direct connection. */
+    private @Nullable Set<Integer> changedIds;
 
     public StatementHandles(AtomicLong availableInputBytes) {
         this.availableInputBytes = availableInputBytes;
@@ -21,8 +36,70 @@ public final class StatementHandles {
 
     /** Returns the id of the new handle. */
     public int addStatement(PreparedStatement statement) {
-        handles.put(++lastId, new StatementHandle(statement, new InputBudget(availableInputBytes)));
+        putHandle(++lastId, statement);
         return lastId;
+    }
+
+    /** Recreates the handle whose {@link StatementHandle#exportState} was {@code state}. */
+    public void restoreHandle(int id, byte[] state, Session session) {
+        closeHandle(id);
+        ByteBuf source = Unpooled.wrappedBuffer(state);
+        putHandle(id, session.restorePreparedStatement(Fields.readArray(source)))
+                .restoreState(Fields.readArray(source), state);
+    }
+
+    public int getLastId() {
+        return lastId;
+    }
+
+    public void setLastId(int id) {
+        lastId = id;
+    }
+
+    /** Returns the handle that COM_STMT_EXECUTE names, or throws error 1243. */
+    public StatementHandle startExecution(int id) {
+        executedId = id;
+        return getHandle(id, "mysqld_stmt_execute");
+    }
+
+    /** Returns the handle that the current request executes, if any. */
+    public @Nullable StatementHandle findExecutedHandle() {
+        return executedId == 0 ? null : handles.get(executedId);
+    }
+
+    public void forgetExecutedHandle() {
+        markParameterTypeChange();
+        executedId = 0;
+    }
+
+    /** Handles COM_STMT_SEND_LONG_DATA, which ignores an unknown {@code id}. */
+    public void appendLongData(int id, PayloadReader reader, int maxValueBytes) {
+        StatementHandle handle = handles.get(id);
+        if (handle != null) {
+            mayHaveLongData = true;
+            handle.appendLongData(reader, maxValueBytes);
+        }
+    }
+
+    public boolean hasLongData() {
+        mayHaveLongData = mayHaveLongData && handles.values().stream().anyMatch(StatementHandle::hasLongData);
+        return mayHaveLongData;
+    }
+
+    public void startTrackingChanges() {
+        changedIds = new LinkedHashSet<>();
+    }
+
+    /** Returns the handles that were added, closed or given other parameter types since {@link #clearChanges}. */
+    public Set<Integer> listChangedIds() {
+        markParameterTypeChange();
+        return requireNonNull(changedIds);
+    }
+
+    public void clearChanges() {
+        if (!requireNonNull(changedIds).isEmpty()) {
+            changedIds = new LinkedHashSet<>();
+        }
     }
 
     public @Nullable StatementHandle findHandle(int id) {
@@ -41,6 +118,10 @@ public final class StatementHandles {
     public void closeHandle(int id) {
         StatementHandle handle = handles.remove(id);
         if (handle != null) {
+            // A handle that was never exported must not stay listed, or an immovable session would grow without bound.
+            if (changedIds != null && (!changedIds.remove(id) || handle.wasExported())) {
+                changedIds.add(id);
+            }
             handle.clearLongData();
             handle.getStatement().close();
         }
@@ -48,5 +129,22 @@ public final class StatementHandles {
 
     public void closeAll() {
         List.copyOf(handles.keySet()).forEach(this::closeHandle);
+    }
+
+    @CanIgnoreReturnValue
+    private StatementHandle putHandle(int id, PreparedStatement statement) {
+        StatementHandle handle = new StatementHandle(statement, new InputBudget(availableInputBytes));
+        handles.put(id, handle);
+        if (changedIds != null) {
+            changedIds.add(id);
+        }
+        return handle;
+    }
+
+    private void markParameterTypeChange() {
+        StatementHandle executed = changedIds == null ? null : findExecutedHandle();
+        if (executed != null && !executed.isExportCurrent()) {
+            requireNonNull(changedIds).add(executedId);
+        }
     }
 }

@@ -35,7 +35,8 @@ class VerdictStabilityTest {
             outcomes.add(outcome);
         }
 
-        assertThat(outcomes).containsExactly(Verdict.Outcome.values());
+        assertThat(outcomes)
+                .containsExactly(Verdict.Outcome.COMMITTED, Verdict.Outcome.CONFLICT, Verdict.Outcome.TOO_OLD);
         assertThat(hasher.putLong(certifier.getRunningHash()).hash().toString())
                 .isEqualTo("62d8189cc716883a068a2c430615a821");
     }

@@ -1,30 +1,25 @@
 package io.blipdb.server.admin;
 
-import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
-import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
-import static java.net.HttpURLConnection.HTTP_OK;
-import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Throwables;
-import com.google.common.io.Resources;
 import com.google.common.net.HttpHeaders;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import io.blipdb.server.monitor.NodeMonitor;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
 
-/** The HTTP server on the admin port. Outside {@code /control/}, it changes nothing and exposes no row data. */
+/** The HTTP server on the admin port of a node or router. */
 public final class AdminServer implements Closeable {
-    /** HAProxy checks with OPTIONS by default. */
-    private static final Set<String> READ_METHODS = Set.of("GET", "HEAD", "OPTIONS");
+    /** Answers the requests of one kind of process. */
+    public interface Endpoint {
+        Response handleRequest(HttpExchange exchange) throws IOException;
+    }
 
     static {
         // The JDK's server takes its limits only from system properties, and has none by default.
@@ -34,29 +29,31 @@ public final class AdminServer implements Closeable {
     }
 
     private final HttpServer server;
-    private final NodeMonitor monitor;
-    private final ControlEndpoint control;
+    private final Endpoint endpoint;
 
-    private AdminServer(HttpServer server, NodeMonitor monitor, ControlEndpoint control) {
+    private AdminServer(HttpServer server, Endpoint endpoint) {
         this.server = server;
-        this.monitor = monitor;
-        this.control = control;
+        this.endpoint = endpoint;
     }
 
-    public static AdminServer start(InetSocketAddress address, NodeMonitor monitor, ControlEndpoint control)
-            throws IOException {
+    public static AdminServer start(InetSocketAddress address, Endpoint endpoint) throws IOException {
         HttpServer server;
         try {
             server = HttpServer.create(address, 0);
         } catch (IOException e) {
             throw new IOException("cannot listen for admin requests on " + address + ": " + e.getMessage(), e);
         }
-        AdminServer adminServer = new AdminServer(server, monitor, control);
+        AdminServer adminServer = new AdminServer(server, endpoint);
         server.setExecutor(Executors.newCachedThreadPool(
                 Thread.ofPlatform().name("admin-http").daemon().factory()));
         server.createContext("/", adminServer::handleExchange);
         server.start();
         return adminServer;
+    }
+
+    /** HAProxy checks with OPTIONS by default. */
+    public static boolean isReadRequest(HttpExchange exchange) {
+        return Set.of("GET", "HEAD", "OPTIONS").contains(exchange.getRequestMethod());
     }
 
     @Override
@@ -67,7 +64,7 @@ public final class AdminServer implements Closeable {
     private void handleExchange(HttpExchange exchange) throws IOException {
         Response response;
         try {
-            response = routeRequest(exchange);
+            response = endpoint.handleRequest(exchange);
         } catch (IOException | RuntimeException e) {
             Throwable cause = Throwables.getRootCause(e);
             response = Response.ofText(
@@ -79,41 +76,6 @@ public final class AdminServer implements Closeable {
         try (exchange) {
             sendResponse(exchange, response);
         }
-    }
-
-    private Response routeRequest(HttpExchange exchange) throws IOException {
-        String path = exchange.getRequestURI().getPath();
-        if (path.startsWith(ControlEndpoint.PATH_PREFIX)) {
-            return control.handleRequest(exchange);
-        }
-        if (!READ_METHODS.contains(exchange.getRequestMethod())) {
-            return Response.ofText(HTTP_BAD_METHOD, "only GET, HEAD and OPTIONS are allowed");
-        }
-        return switch (path) {
-            case "/ready" -> answerCheck(monitor.findReadinessFailure());
-            case "/advisory" -> answerCheck(monitor.findAdvisoryFailure());
-            case "/metrics" ->
-                new Response(HTTP_OK, "text/plain; version=0.0.4; charset=utf-8", monitor.formatMetrics());
-            case "/status" -> Response.ofJson(monitor.getStatus());
-            case "/history" -> Response.ofJson(monitor.getHistory());
-            // Proxies that were set up for clustercheck request the root, so the page carries the readiness code.
-            case "/" ->
-                loadPageFile(answerCheck(monitor.findReadinessFailure()).statusCode(), "status.html", "text/html");
-            case "/status.css" -> loadPageFile(HTTP_OK, "status.css", "text/css");
-            case "/status.js" -> loadPageFile(HTTP_OK, "status.js", "text/javascript");
-            default -> Response.ofText(HTTP_NOT_FOUND, "not found");
-        };
-    }
-
-    private static Response answerCheck(Optional<String> failure) {
-        return Response.ofText(failure.isPresent() ? HTTP_UNAVAILABLE : HTTP_OK, failure.orElse("ready"));
-    }
-
-    private static Response loadPageFile(int statusCode, String name, String mediaType) throws IOException {
-        return new Response(
-                statusCode,
-                mediaType + "; charset=utf-8",
-                Resources.toByteArray(Resources.getResource(AdminServer.class, name)));
     }
 
     private static void sendResponse(HttpExchange exchange, Response response) throws IOException {

@@ -3,14 +3,18 @@ package io.blipdb.server.command;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.net.HostAndPort;
 import io.blipdb.group.Member;
 import io.blipdb.server.config.MemberConfig;
 import io.blipdb.server.config.MemberConfig.Ports;
 import io.blipdb.server.config.NodeConfig;
+import io.blipdb.server.config.RouterConfig;
 import io.blipdb.server.local.CpuAffinity;
 import io.blipdb.server.local.FreePorts;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
+import io.blipdb.server.local.LocalProcess;
+import io.blipdb.server.local.LocalRouter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +32,9 @@ import picocli.CommandLine.ScopeType;
 public final class ClusterCommand {
     private static final int DEFAULT_NODE_COUNT = 5;
     private static final int DEFAULT_BASE_PORT = 3307;
+    private static final int DEFAULT_ROUTER_PORT = 6446;
+    private static final int DEFAULT_ROUTER_ADMIN_PORT = 7446;
+    private static final String ROUTER_NAME = "router";
     private static final String READY = "ready";
     private static final Path SETSID = Path.of("/usr/bin/setsid");
 
@@ -40,7 +47,8 @@ public final class ClusterCommand {
 
     @Command(
             name = "start",
-            description = "Create the cluster if needed, start its stopped nodes and wait until all are ready.")
+            description =
+                    "Create the cluster if needed, start its stopped nodes and its router, and wait until all are ready.")
     int startCluster(
             @Option(names = "--nodes", paramLabel = "N", description = "Nodes in a new cluster. Default: 5.") @Nullable
                     Integer nodeCount,
@@ -59,33 +67,41 @@ public final class ClusterCommand {
         NodeConfig first = cluster.getNodes().getFirst().getConfig();
         checkUnchanged("--nodes", nodeCount, cluster.getNodes().size());
         checkUnchanged("--base-port", basePort, first.local().ports().sql());
-        startStoppedNodes(cluster);
+        LocalRouter router = findRouter().isPresent()
+                ? findRouter().orElseThrow()
+                : createRouter(first.local().ports().sql());
+        startStoppedProcesses(cluster, router);
         int exitCode = printStatus();
         System.out.printf(
                 "%nTo connect:%n  export %s=$(cat '%s')%n",
                 RootPassword.VARIABLE_NAME, first.getCredentials().getRootPasswordFile());
         System.out.printf(
                 "  mysql -h %s -P %d -u root -p\"$%s\"%n",
-                first.local().host(), first.local().ports().sql(), RootPassword.VARIABLE_NAME);
+                router.getConfig().listenAddress().getHost(),
+                router.getConfig().listenAddress().getPort(),
+                RootPassword.VARIABLE_NAME);
         return exitCode;
     }
 
     @Command(name = "status", description = "Show each node's state. The exit code is 0 only if all are ready.")
     int printStatus() throws IOException {
-        TextTable table = new TextTable("NODE", "ZONE", "PID", "SQL", "STATUS PAGE", "STATE");
+        TextTable table = new TextTable("NAME", "ZONE", "PID", "SQL", "STATUS PAGE", "STATE");
         boolean areAllReady = true;
-        for (LocalNode node : LocalCluster.open(directory).getNodes()) {
-            Optional<String> pid = node.findProcess().map(process -> Long.toString(process.pid()));
-            String state = pid.isPresent() ? fetchState(node) : "stopped";
+        List<LocalNode> nodes = LocalCluster.open(directory).getNodes();
+        Optional<LocalRouter> router = findRouter();
+        if (router.isPresent()) {
+            RouterConfig config = router.orElseThrow().getConfig();
+            areAllReady = addStatusRow(
+                    table, router.orElseThrow(), "-", config.listenAddress(), config.adminAddress() + "/metrics");
+        }
+        for (LocalNode node : nodes) {
             MemberConfig member = node.getMember();
-            table.addRow(
-                    member.name(),
+            areAllReady &= addStatusRow(
+                    table,
+                    node,
                     member.zone(),
-                    pid.orElse("-"),
                     member.getSqlAddress(),
-                    "http://" + member.getAdminAddress(),
-                    state);
-            areAllReady &= state.equals(READY);
+                    member.getAdminAddress().toString());
         }
         table.printRows();
         return areAllReady ? 0 : 1;
@@ -93,7 +109,12 @@ public final class ClusterCommand {
 
     @Command(name = "stop", description = "Shut all nodes down gracefully and keep their data.")
     void stopCluster() throws IOException {
-        LocalCluster.open(directory).stop();
+        LocalCluster cluster = LocalCluster.open(directory);
+        Optional<LocalRouter> router = findRouter();
+        if (router.isPresent()) {
+            router.orElseThrow().stop();
+        }
+        cluster.stop();
         System.out.println("Stopped the cluster. Its data remains in " + directory + ".");
     }
 
@@ -134,6 +155,25 @@ public final class ClusterCommand {
         return cluster;
     }
 
+    private Optional<LocalRouter> findRouter() throws IOException {
+        Path file = directory.resolve(ROUTER_NAME).resolve(RouterConfig.FILE_NAME);
+        return Files.exists(file) ? Optional.of(new LocalRouter(RouterConfig.read(file))) : Optional.empty();
+    }
+
+    private LocalRouter createRouter(int basePort) throws IOException {
+        return basePort == DEFAULT_BASE_PORT
+                ? LocalRouter.create(
+                        directory,
+                        ROUTER_NAME,
+                        FreePorts.findPort(DEFAULT_ROUTER_PORT),
+                        FreePorts.findPort(DEFAULT_ROUTER_ADMIN_PORT))
+                : LocalRouter.create(
+                        directory,
+                        ROUTER_NAME,
+                        findPortOutside(basePort, Member.ID_LIMIT),
+                        findPortOutside(basePort, Member.ID_LIMIT));
+    }
+
     private static int findPortOutside(int firstPort, int portCount) throws IOException {
         int port;
         do {
@@ -142,34 +182,50 @@ public final class ClusterCommand {
         return port;
     }
 
-    private static void startStoppedNodes(LocalCluster cluster) throws IOException {
-        List<LocalNode> stoppedNodes = new ArrayList<>();
+    private static void startStoppedProcesses(LocalCluster cluster, LocalRouter router) throws IOException {
+        // Detaches a process from the terminal's signals.
+        List<String> detachPrefix = List.of(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
+        List<LocalProcess> stoppedProcesses = new ArrayList<>();
+        if (router.findProcess().isEmpty()) {
+            router.setCommandPrefix(detachPrefix);
+            stoppedProcesses.add(router);
+        }
         for (LocalNode node : cluster.getNodes()) {
             if (node.findProcess().isEmpty()) {
-                // Detaches the node from the terminal's signals.
-                List<String> prefix =
-                        new ArrayList<>(List.of(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup"));
+                List<String> prefix = new ArrayList<>(detachPrefix);
                 if (node.getConfig().limits().coreCount().isEmpty()) {
                     prefix.addAll(CpuAffinity.getWindowPrefix(
                             cluster.getNodes().indexOf(node), cluster.getNodes().size()));
                 }
                 node.setCommandPrefix(prefix);
-                stoppedNodes.add(node);
+                stoppedProcesses.add(node);
             }
         }
         try {
+            router.start();
             cluster.start();
+            router.awaitReady(LocalCluster.READY_TIMEOUT);
         } catch (IOException e) {
-            for (LocalNode node : stoppedNodes) {
-                node.kill();
+            for (LocalProcess process : stoppedProcesses) {
+                process.kill();
             }
             throw e;
         }
     }
 
-    private static String fetchState(LocalNode node) {
+    /** Returns whether {@code process} is ready. */
+    private static boolean addStatusRow(
+            TextTable table, LocalProcess process, String zone, HostAndPort sqlAddress, String page)
+            throws IOException {
+        Optional<String> pid = process.findProcess().map(handle -> Long.toString(handle.pid()));
+        String state = pid.isPresent() ? fetchState(process) : "stopped";
+        table.addRow(process.getName(), zone, pid.orElse("-"), sqlAddress, "http://" + page, state);
+        return state.equals(READY);
+    }
+
+    private static String fetchState(LocalProcess process) {
         try {
-            node.getAdminClient().fetchText("/ready");
+            process.getAdminClient().fetchText("/ready");
             return READY;
         } catch (IOException e) {
             return "unavailable: " + e.getMessage();

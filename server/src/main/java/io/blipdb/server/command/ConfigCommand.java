@@ -1,13 +1,17 @@
 package io.blipdb.server.command;
 
+import com.google.common.net.HostAndPort;
 import io.blipdb.server.config.ConfigGenerator;
 import io.blipdb.server.config.MemberConfig;
 import io.blipdb.server.config.MemberSpecification;
+import io.blipdb.server.config.RouterConfig;
+import io.blipdb.server.config.RouterConfigGenerator;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -65,5 +69,41 @@ public final class ConfigCommand {
                 member.id(),
                 option.specification,
                 option.replacedName == null ? "" : " --replace " + option.replacedName);
+    }
+
+    @Command(
+            name = "add-router",
+            description = "Write DIR/NAME/router.toml and its credentials. No node has to restart.")
+    void generateRouter(
+            @Mixin OutputDirectoryOption output,
+            @Option(names = "--name", required = true, paramLabel = "NAME", description = "The router's name.")
+                    String name,
+            @Option(
+                            names = "--zone",
+                            paramLabel = "ZONE",
+                            defaultValue = MemberConfig.DEFAULT_ZONE,
+                            description = "The zone whose nodes it prefers.")
+                    String zone,
+            @Option(
+                            names = "--listen",
+                            paramLabel = "HOST:PORT",
+                            defaultValue = RouterConfig.DEFAULT_LISTEN_ADDRESS,
+                            description = "Where clients connect. Default: ${DEFAULT-VALUE}.")
+                    String listen,
+            @Option(
+                            names = "--admin-listen",
+                            paramLabel = "HOST:PORT",
+                            description = "Where /ready and /metrics are served. Default: 1000 ports above --listen.")
+                    @Nullable
+                    String adminListen)
+            throws IOException {
+        HostAndPort listenAddress = RouterConfig.parseAddress("--listen", listen);
+        HostAndPort adminAddress = adminListen == null
+                ? RouterConfigGenerator.getDefaultAdminAddress(listenAddress)
+                : RouterConfig.parseAddress("--admin-listen", adminListen);
+        Path file = RouterConfigGenerator.generateRouter(output.directory, name, zone, listenAddress, adminAddress);
+        System.out.printf(
+                "Copy the new directory to the application's host and start it:%n  blipdb router start --config %s%n",
+                file);
     }
 }

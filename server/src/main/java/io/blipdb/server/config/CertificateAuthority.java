@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
@@ -92,19 +93,22 @@ final class CertificateAuthority {
 
     /** Writes a new key and a certificate with the member's name, for peers, and its host, for SQL clients. */
     void issueCertificate(MemberConfig member, CredentialFiles files) throws IOException {
+        issueCertificate("CN=" + member.name(), member.host(), files);
+    }
+
+    /** {@code subject} has the form in which the JDK prints it, which lists the most specific part first. */
+    void issueCertificate(String subject, String host, CredentialFiles files) throws IOException {
         KeyPair keys = generateKeyPair();
-        int hostKind = InetAddresses.isInetAddress(member.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
+        int hostKind = InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName;
         X509v3CertificateBuilder builder = startCertificate(
-                        certificate.getSubject(), new X500Name("CN=" + member.name()), keys)
+                        certificate.getSubject(), X500Name.getInstance(new X500Principal(subject).getEncoded()), keys)
                 .addExtension(
                         Extension.authorityKeyIdentifier,
                         false,
                         new BcX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(
-                        Extension.subjectAlternativeName,
-                        false,
-                        new GeneralNames(new GeneralName(hostKind, member.host())));
+                        Extension.subjectAlternativeName, false, new GeneralNames(new GeneralName(hostKind, host)));
         PemFiles.writeKey(files.getKeyFile(), keys.getPrivate());
         PemFiles.writeCertificates(files.getCertificateFile(), List.of(signCertificate(builder, key)));
     }

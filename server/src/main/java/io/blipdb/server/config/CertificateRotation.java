@@ -2,6 +2,9 @@ package io.blipdb.server.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.blipdb.server.config.RouterConfigGenerator.RouterIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,12 +23,14 @@ public final class CertificateRotation {
     private final Path nextAuthorityDirectory;
 
     private final List<MemberConfig> members;
+    private final List<RouterIdentity> routers;
 
     public CertificateRotation(Path outputDirectory) throws IOException {
         directory = outputDirectory;
         authorityFile = new CredentialFiles(directory).getAuthorityFile();
         nextAuthorityDirectory = directory.resolve(".next-authority");
         members = ConfigGenerator.readMembers(directory);
+        routers = RouterConfigGenerator.readRouters(directory);
     }
 
     /** Makes every {@code ca.pem} trust a new authority as well. It does not need the current authority's key. */
@@ -44,13 +49,16 @@ public final class CertificateRotation {
                 CertificateAuthority.load(nextAuthorityDirectory).getCertificate()));
     }
 
-    /** Gives every member a new key, and a certificate from the newest authority. */
+    /** Gives every member and router a new key, and a certificate from the newest authority. */
     public void reissueCertificates() throws IOException {
         CertificateAuthority authority =
                 CertificateAuthority.load(isReissuePending() ? nextAuthorityDirectory : directory);
         writeAuthorities(PemFiles.readCertificates(authorityFile));
         for (MemberConfig member : members) {
             authority.issueCertificate(member, getMemberFiles(member));
+        }
+        for (RouterIdentity router : routers) {
+            router.issueCertificate(authority, directory);
         }
         if (isReissuePending()) {
             CertificateAuthority.moveKey(nextAuthorityDirectory, directory);
@@ -73,10 +81,11 @@ public final class CertificateRotation {
 
     private void writeAuthorities(List<X509CertificateHolder> trusted) throws IOException {
         PemFiles.writeCertificates(authorityFile, trusted);
-        for (MemberConfig member : members) {
-            // The member's directory may have been moved to its host.
-            SecretFiles.createPrivateDirectory(getMemberFiles(member).directory());
-            PemFiles.writeCertificates(getMemberFiles(member).getAuthorityFile(), trusted);
+        for (String name : Iterables.concat(
+                Lists.transform(members, MemberConfig::name), Lists.transform(routers, RouterIdentity::name))) {
+            // The directory may have been moved to its host.
+            SecretFiles.createPrivateDirectory(directory.resolve(name));
+            PemFiles.writeCertificates(new CredentialFiles(directory.resolve(name)).getAuthorityFile(), trusted);
         }
     }
 

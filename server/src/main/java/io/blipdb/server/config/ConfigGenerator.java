@@ -52,10 +52,7 @@ public final class ConfigGenerator {
     /** Adds the directory of one more member to a generated cluster, and returns the member with its new id. */
     public static MemberConfig generateMember(Path outputDirectory, String specification, @Nullable String replacedName)
             throws IOException {
-        checkArgument(
-                !new CertificateRotation(outputDirectory).isReissuePending(),
-                "the authority in %s is being replaced; run `certificate reissue` first",
-                outputDirectory);
+        checkNoRotation(outputDirectory);
         List<MemberConfig> members = new ArrayList<>(readMembers(outputDirectory));
         MemberConfig added = MemberSpecification.parseMember(findNextId(members), specification);
         checkArgument(
@@ -81,6 +78,13 @@ public final class ConfigGenerator {
 
     public static Path getConfigFile(Path outputDirectory, String memberName) {
         return outputDirectory.resolve(memberName).resolve(NodeConfig.FILE_NAME);
+    }
+
+    static void checkNoRotation(Path outputDirectory) throws IOException {
+        checkArgument(
+                !new CertificateRotation(outputDirectory).isReissuePending(),
+                "the authority in %s is being replaced; run `certificate reissue` first",
+                outputDirectory);
     }
 
     static List<MemberConfig> readMembers(Path outputDirectory) throws IOException {
@@ -133,7 +137,7 @@ public final class ConfigGenerator {
         return header + formatMembers(members);
     }
 
-    private static String formatMembers(List<MemberConfig> members) {
+    static String formatMembers(List<MemberConfig> members) {
         return members.stream().map(ConfigGenerator::formatMember).collect(Collectors.joining());
     }
 

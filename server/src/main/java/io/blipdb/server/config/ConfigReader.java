@@ -54,18 +54,18 @@ public final class ConfigReader {
 
     /** Throws {@link IllegalArgumentException}, naming the file and key, for an unknown key or an invalid value. */
     public static NodeConfig readConfig(Path file) throws IOException {
-        return parseFile(file, table -> parseNode(file.toAbsolutePath().normalize(), table));
+        return parseFile(file, KEYS, table -> parseNode(file.toAbsolutePath().normalize(), table));
     }
 
     static List<MemberConfig> readMembers(Path file) throws IOException {
-        return parseFile(file, ConfigReader::parseMembers);
+        return parseFile(file, KEYS, ConfigReader::parseMembers);
     }
 
-    private static <T> T parseFile(Path file, Function<TomlTable, T> parser) throws IOException {
+    static <T> T parseFile(Path file, List<String> knownKeys, Function<TomlTable, T> parser) throws IOException {
         checkArgument(Files.isRegularFile(file), "no configuration file at %s", file);
         String text = BYTE_ORDER_MARK.trimLeadingFrom(readUtf8(file));
         try {
-            return parser.apply(new TomlTable(MAPPER.readTree(text), KEYS));
+            return parser.apply(new TomlTable(MAPPER.readTree(text), knownKeys));
         } catch (JacksonException e) {
             String line =
                     e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
@@ -99,7 +99,7 @@ public final class ConfigReader {
         }
     }
 
-    private static List<MemberConfig> parseMembers(TomlTable table) {
+    static List<MemberConfig> parseMembers(TomlTable table) {
         return table.getTables("member", MEMBER_KEYS).stream()
                 .map(ConfigReader::parseMember)
                 .toList();

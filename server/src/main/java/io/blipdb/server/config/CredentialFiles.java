@@ -2,25 +2,41 @@ package io.blipdb.server.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.blipdb.group.transport.tcp.PeerTls;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** The credentials that lie beside a node's configuration file. */
-public record CredentialFiles(Path directory) {
+/** The credentials that lie beside a configuration file. {@code baseName} is that of the certificate and the key. */
+public record CredentialFiles(Path directory, String baseName) {
+    /** Names the files of a node. */
+    public CredentialFiles(Path directory) {
+        this(directory, "node");
+    }
+
+    static CredentialFiles ofRouter(Path directory) {
+        return new CredentialFiles(directory, "router");
+    }
+
     public Path getAuthorityFile() {
         return directory.resolve("ca.pem");
     }
 
     public Path getCertificateFile() {
-        return directory.resolve("node.pem");
+        return directory.resolve(baseName + ".pem");
     }
 
     public Path getKeyFile() {
-        return directory.resolve("node.key");
+        return directory.resolve(baseName + ".key");
     }
 
     public Path getRootPasswordFile() {
         return directory.resolve("root-password");
+    }
+
+    /** Loads the contexts for connections on which both ends have a certificate of the cluster's authority. */
+    public PeerTls loadMutualTls() throws IOException {
+        SecretFiles.checkOwnerOnly(getKeyFile());
+        return PeerTls.load(getAuthorityFile(), getCertificateFile(), getKeyFile());
     }
 
     /** Returns the password that {@code root} has until {@code ALTER USER} changes it. */

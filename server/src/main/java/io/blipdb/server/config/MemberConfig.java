@@ -29,13 +29,18 @@ public record MemberConfig(int id, String name, String host, String zone, int we
     }
 
     public MemberConfig {
-        checkArgument(NAME.matcher(name).matches(), "member name '%s' must match %s", name, NAME);
+        checkName("member name", name);
         checkArgument(NAME.matcher(zone).matches(), "zone '%s' of member %s must match %s", zone, name, NAME);
         checkArgument(
-                HOST.matcher(host).matches(),
-                "host '%s' of member %s must be a name or an IP address, without a port",
-                host,
-                name);
+                isHost(host), "host '%s' of member %s must be a name or an IP address, without a port", host, name);
+    }
+
+    static void checkName(String kind, String name) {
+        checkArgument(NAME.matcher(name).matches(), "%s '%s' must match %s", kind, name, NAME);
+    }
+
+    static boolean isHost(String text) {
+        return HOST.matcher(text).matches();
     }
 
     public Member toMember() {

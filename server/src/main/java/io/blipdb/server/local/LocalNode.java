@@ -1,35 +1,20 @@
 package io.blipdb.server.local;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.blipdb.server.admin.AdminClient;
-import io.blipdb.server.config.DataDirectoryLock;
 import io.blipdb.server.config.MemberConfig;
 import io.blipdb.server.config.NodeConfig;
-import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
-/** One node of a {@link LocalCluster}. Its process may have been started by this object or by anything else. */
-public final class LocalNode {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
-    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
-    private static final int LOG_TAIL_LINE_COUNT = 10;
-
+/** One node of a {@link LocalCluster}. */
+public final class LocalNode extends LocalProcess {
     private final NodeConfig config;
-    private volatile List<String> commandPrefix = List.of();
-    private volatile Map<String, String> environment = Map.of();
-    private volatile @Nullable Process child;
 
     public LocalNode(NodeConfig config) {
+        super(
+                config.local().name(),
+                List.of("node", "start", "--config", config.file().toString()),
+                config.file(),
+                config.dataDirectory(),
+                config.local().getAdminAddress());
         this.config = config;
     }
 
@@ -39,122 +24,5 @@ public final class LocalNode {
 
     public MemberConfig getMember() {
         return config.local();
-    }
-
-    public String getName() {
-        return config.local().name();
-    }
-
-    /** Returns the file that receives the node's output. It is outside the data directory. */
-    public Path getLogFile() {
-        return config.file().resolveSibling("blipdb.log");
-    }
-
-    public AdminClient getAdminClient() {
-        return new AdminClient(config.local().getAdminAddress());
-    }
-
-    /**
-     * Sets a wrapper for later starts, such as {@code taskset} or {@code ip netns exec}. It must exec its arguments.
-     */
-    public void setCommandPrefix(List<String> commandPrefix) {
-        this.commandPrefix = List.copyOf(commandPrefix);
-    }
-
-    /** Sets additional environment variables for later starts. */
-    public void setEnvironment(Map<String, String> environment) {
-        this.environment = Map.copyOf(environment);
-    }
-
-    public Optional<ProcessHandle> findProcess() throws IOException {
-        Process process = child;
-        return process != null && process.isAlive()
-                ? Optional.of(process.toHandle())
-                : DataDirectoryLock.findOwner(config.dataDirectory());
-    }
-
-    public long getPid() throws IOException {
-        return findProcess()
-                .orElseThrow(() -> new IOException(getName() + " is not running"))
-                .pid();
-    }
-
-    /** Starts the process unless it is running, and does not wait for it. */
-    public void start() throws IOException {
-        if (findProcess().isPresent()) {
-            return;
-        }
-        String home = requireNonNull(System.getProperty("blipdb.home"), "system property blipdb.home is not set");
-        List<String> command = new ArrayList<>(commandPrefix);
-        command.addAll(List.of(
-                Path.of(home, "blipdb").toString(),
-                "node",
-                "start",
-                "--config",
-                config.file().toString()));
-        ProcessBuilder builder = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(Redirect.appendTo(getLogFile().toFile()));
-        builder.environment().putAll(environment);
-        Process process = builder.start();
-        process.getOutputStream().close();
-        child = process;
-    }
-
-    /** Waits until the node serves clients. Throws with the end of its output if it exits or the timeout expires. */
-    public void awaitReady(Duration timeout) throws IOException {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        while (true) {
-            try {
-                getAdminClient().fetchText("/ready");
-                return;
-            } catch (IOException e) {
-                checkRunning();
-                if (System.nanoTime() - deadlineNanos > 0) {
-                    throw new IOException(
-                            getName() + " is not ready after " + timeout.toSeconds() + " s: " + e.getMessage()
-                                    + formatLogTail(),
-                            e);
-                }
-            }
-            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-        }
-    }
-
-    /** Shuts the node down gracefully and waits for its exit; kills it if that takes a minute. */
-    public void stop() throws IOException {
-        Optional<ProcessHandle> process = findProcess();
-        process.ifPresent(ProcessHandle::destroy);
-        if (!awaitExit()) {
-            kill();
-        }
-    }
-
-    /** Sends SIGKILL and waits for the exit. */
-    public void kill() throws IOException {
-        findProcess().ifPresent(ProcessHandle::destroyForcibly);
-        if (!awaitExit()) {
-            throw new IOException(getName() + " did not exit within " + STOP_TIMEOUT.toSeconds() + " s of SIGKILL");
-        }
-    }
-
-    private void checkRunning() throws IOException {
-        if (findProcess().isEmpty()) {
-            throw new IOException(getName() + " is not running" + formatLogTail());
-        }
-    }
-
-    private boolean awaitExit() throws IOException {
-        long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
-        while (findProcess().isPresent() && System.nanoTime() - deadlineNanos < 0) {
-            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-        }
-        return findProcess().isEmpty();
-    }
-
-    private String formatLogTail() throws IOException {
-        List<String> lines = Files.exists(getLogFile()) ? Files.readAllLines(getLogFile()) : List.of();
-        List<String> tail = lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size());
-        return "\nEnd of " + getLogFile() + ":\n" + String.join("\n", tail);
     }
 }

@@ -7,12 +7,9 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.HdrHistogram.AbstractHistogram;
@@ -114,10 +111,8 @@ final class Metrics {
         }
     }
 
-    byte[] formatText() throws IOException {
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
-        PrometheusTextFormatWriter.create().write(output, registry.scrape());
-        return output.toByteArray();
+    PrometheusRegistry getRegistry() {
+        return registry;
     }
 
     private void addCounter(String name, String help, ToLongFunction<Observation> value) {

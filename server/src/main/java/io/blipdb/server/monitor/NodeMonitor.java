@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.blipdb.group.GroupEvent;
 import io.blipdb.server.monitor.SymptomDetector.Symptom;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.Closeable;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,8 +59,8 @@ public final class NodeMonitor implements Closeable {
         return timeline.getHistory();
     }
 
-    public byte[] formatMetrics() throws IOException {
-        return metrics.formatText();
+    public PrometheusRegistry getMetrics() {
+        return metrics.getRegistry();
     }
 
     /** Returns why the node refuses requests. A blip is no reason, since requests then wait. */

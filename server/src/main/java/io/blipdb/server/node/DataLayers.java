@@ -5,14 +5,11 @@ import io.blipdb.group.GroupEvent;
 import io.blipdb.group.StartMode;
 import io.blipdb.group.log.LogOptions;
 import io.blipdb.group.runtime.GroupRuntime;
-import io.blipdb.group.transport.tcp.PeerTls;
 import io.blipdb.replication.node.Replica;
 import io.blipdb.replication.node.ReplicaOptions;
-import io.blipdb.server.config.CredentialFiles;
 import io.blipdb.server.config.DataDirectoryLock;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.config.NodeResources;
-import io.blipdb.server.config.SecretFiles;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
 import io.blipdb.storage.BallastFile;
 import io.blipdb.storage.buffer.BufferedStore;
@@ -58,8 +55,6 @@ final class DataLayers implements Closeable {
     }
 
     GroupRuntime openGroup(StartMode startMode, Consumer<GroupEvent> events) throws IOException {
-        CredentialFiles credentials = config.getCredentials();
-        SecretFiles.checkOwnerOnly(credentials.getKeyFile());
         int segmentBytes = (int)
                 Math.min(LogOptions.DEFAULT_SEGMENT_BYTES, resources.logRetentionBytes() / MIN_RETAINED_SEGMENT_COUNT);
         GroupRuntime.Options options = new GroupRuntime.Options(
@@ -67,8 +62,7 @@ final class DataLayers implements Closeable {
                 new LogOptions(segmentBytes, resources.logRetentionBytes(), resources.getLogTailBytes()),
                 WitnessFile.openWitness(config),
                 config.resolveListenAddress(config.local().ports().peer()),
-                PeerTls.load(
-                        credentials.getAuthorityFile(), credentials.getCertificateFile(), credentials.getKeyFile()));
+                config.getCredentials().loadMutualTls());
         return closer.register(new GroupRuntime(config.toGroupConfig(startMode), options, events, this::reportFailure));
     }
 

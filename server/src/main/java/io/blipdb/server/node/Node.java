@@ -6,10 +6,13 @@ import io.blipdb.group.StartMode;
 import io.blipdb.group.runtime.GroupRuntime;
 import io.blipdb.mysql.MySqlServer;
 import io.blipdb.mysql.MySqlServerOptions;
+import io.blipdb.mysql.RouterAccess;
 import io.blipdb.replication.ReplicationStatus;
+import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.replication.node.Replica;
 import io.blipdb.server.admin.AdminServer;
 import io.blipdb.server.admin.ControlEndpoint;
+import io.blipdb.server.admin.NodeEndpoint;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.config.NodeResources;
 import io.blipdb.server.config.SecretFiles;
@@ -21,12 +24,15 @@ import io.blipdb.server.warmup.ActivityCounter;
 import io.blipdb.server.warmup.WarmUp;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +60,7 @@ public final class Node {
         HeapSizer.setTargetBytes(resources.getHeapTargetBytes());
         // Credentials are read first, so that a bad one stops the node before it joins a view.
         SqlEngineOptions engineOptions = createEngineOptions(config, resources);
-        MySqlServerOptions serverOptions = createServerOptions(config, resources);
+        Function<ChannelService, MySqlServerOptions> serverOptions = loadServerOptions(config, resources);
         Timeline timeline = new Timeline();
         StartMode startMode = config.getFoundingPermit().isValidAt(Instant.now()) ? StartMode.FOUND : StartMode.JOIN;
         runtime = layers.openGroup(startMode, event -> {
@@ -70,7 +76,9 @@ public final class Node {
         SqlEngine engine = new SqlEngine(
                 replica.getTransactionManager(), engineOptions, () -> StatusVariables.listVariables(observeLayers()));
         closer.register(engine::close);
-        sqlServer = MySqlServer.start(engine, serverOptions);
+        replica.getChannels()
+                .setLocalAddress(config.local().host(), config.local().ports().sql());
+        sqlServer = MySqlServer.start(engine, serverOptions.apply(replica.getChannels()));
         closer.register(sqlServer::close);
         startAdminServer(engine, timeline);
         startWarmUp(engine, resources);
@@ -115,7 +123,7 @@ public final class Node {
         ControlEndpoint control = new ControlEndpoint(
                 new LocalControl(runtime.getGroup(), replica, engine.getCatalogService()), config.dataDirectory());
         closer.register(AdminServer.start(
-                config.resolveListenAddress(config.local().ports().admin()), monitor, control));
+                config.resolveListenAddress(config.local().ports().admin()), new NodeEndpoint(monitor, control)));
     }
 
     /** With one core, or while colocated members are still starting, a warm-up would take CPU that is needed. */
@@ -157,17 +165,22 @@ public final class Node {
                 config.dataDirectory());
     }
 
-    private static MySqlServerOptions createServerOptions(NodeConfig config, NodeResources resources)
-            throws IOException {
+    private static Function<ChannelService, MySqlServerOptions> loadServerOptions(
+            NodeConfig config, NodeResources resources) throws IOException {
         NodeConfig.SqlSettings sql = config.sql();
         SecretFiles.checkOwnerOnly(sql.keyFile());
-        return new MySqlServerOptions(
-                config.resolveListenAddress(config.local().ports().sql()),
+        InetSocketAddress address =
+                config.resolveListenAddress(config.local().ports().sql());
+        SslContext clientTls = SslContextBuilder.forServer(
+                        sql.certificateFile().toFile(), sql.keyFile().toFile())
+                .build();
+        SslContext routerTls = config.getCredentials().loadMutualTls().serverContext();
+        return channels -> new MySqlServerOptions(
+                address,
                 resources.getEventLoopThreadCount(),
                 sql.maxConnections(),
-                SslContextBuilder.forServer(
-                                sql.certificateFile().toFile(), sql.keyFile().toFile())
-                        .build(),
-                sql.requireTls());
+                clientTls,
+                sql.requireTls(),
+                new RouterAccess(routerTls, channels));
     }
 }

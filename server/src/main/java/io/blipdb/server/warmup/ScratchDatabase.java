@@ -58,7 +58,7 @@ final class ScratchDatabase implements Closeable {
         MySqlServer server = MySqlServer.start(
                 engine,
                 new MySqlServerOptions(
-                        new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 1, MAX_CONNECTIONS, null, false));
+                        new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 1, MAX_CONNECTIONS, null, false, null));
         closer.register(server::close);
         port = server.getPort();
     }

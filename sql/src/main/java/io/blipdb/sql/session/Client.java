@@ -76,8 +76,8 @@ public interface Client {
     /** Closes the connection without a reply. */
     void disconnect();
 
-    /** Closes the connection because of a KILL from any node, so it must not be resumed. Any thread may call it. */
-    default void disconnectAfterKill() {
+    /** Closes the connection because this node cannot continue it. A router may resume the session on another one. */
+    default void abandon() {
         disconnect();
     }
 

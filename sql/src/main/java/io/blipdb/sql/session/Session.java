@@ -81,8 +81,8 @@ public final class Session implements AutoCloseable {
         this.id = id;
         this.engine = engine;
         this.client = client;
-        userLocks = new SessionLocks(engine.getNamedLocks(), id, client::disconnect);
-        tableLocks = new TableLocks(engine.getTableLocks(), engine.getCatalogTransactions(), id, client::disconnect);
+        userLocks = new SessionLocks(engine.getNamedLocks(), id, client::abandon);
+        tableLocks = new TableLocks(engine.getTableLocks(), engine.getCatalogTransactions(), id, client::abandon);
         logins = new LoginVerifier(this, engine, client);
         preparedStatements = new PreparedStatements(engine, client.getEventLoop(), this::getAccount);
         watchdog = new WorkerWatchdog(engine.getTransactionManager());

@@ -45,7 +45,11 @@ final class SessionRegistry {
     void register(Session session) {
         Session previous = sessions.put(session.getId(), session);
         if (previous != null) {
-            previous.getClient().runOnEventLoop(previous::closeForMove);
+            previous.getClient().runOnEventLoop(() -> {
+                previous.closeForMove();
+                // It is the later stay if this one was delayed, and then its router must move it again.
+                previous.getClient().abandon();
+            });
         }
     }
 
@@ -86,7 +90,7 @@ final class SessionRegistry {
         if (request.queryOnly()) {
             target.interruptStatement();
         } else {
-            target.getClient().disconnectAfterKill();
+            target.getClient().disconnect();
         }
         return KillOutcome.KILLED;
     }

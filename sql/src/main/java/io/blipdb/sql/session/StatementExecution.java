@@ -370,7 +370,7 @@ final class StatementExecution {
                     "Closing connection {}: the outcome of its commit is unknown ({})",
                     session.getId(),
                     new RedactedFailure(failure).getMessage());
-            client.disconnect();
+            client.abandon();
         } else {
             sendError(failure);
         }

@@ -133,13 +133,13 @@ final class SimulatedConnection implements Client {
     }
 
     @Override
-    public void disconnectAfterKill() {
+    public void disconnect() {
         isKilled = true;
-        disconnect();
+        abandon();
     }
 
     @Override
-    public void disconnect() {
+    public void abandon() {
         isDisconnected = true;
         eventLoop.execute(() -> {
             session.close();

@@ -1,0 +1,37 @@
+package io.blipdb.mysql;
+
+import io.blipdb.replication.channel.ChannelService;
+import io.blipdb.router.protocol.Heartbeat;
+import io.netty.channel.EventLoop;
+
+/** Measures for a router how long a read would wait on this event loop. */
+final class BarrierProbe {
+    private static final long START_NANOS = System.nanoTime();
+
+    private final ChannelService channels;
+    private final EventLoop eventLoop;
+    private long startNanos;
+    private long lastDurationNanos;
+    private boolean isPending;
+    private boolean isPrimary = true;
+
+    BarrierProbe(ChannelService channels, EventLoop eventLoop) {
+        this.channels = channels;
+        this.eventLoop = eventLoop;
+    }
+
+    /** Starts a barrier unless one is pending. Under load it shares its round with the sessions. */
+    Heartbeat createHeartbeat(boolean isDraining) {
+        long nowNanos = System.nanoTime();
+        if (!isPending) {
+            isPending = true;
+            startNanos = nowNanos;
+            channels.awaitBarrier(eventLoop).whenComplete((_, failure) -> {
+                isPending = false;
+                isPrimary = failure == null;
+                lastDurationNanos = System.nanoTime() - startNanos;
+            });
+        }
+        return new Heartbeat(isPrimary, isDraining, lastDurationNanos, nowNanos - startNanos, nowNanos - START_NANOS);
+    }
+}

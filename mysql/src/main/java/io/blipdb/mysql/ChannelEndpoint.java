@@ -1,0 +1,232 @@
+package io.blipdb.mysql;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableSet;
+import io.blipdb.replication.channel.ChannelOperation.Fence;
+import io.blipdb.replication.channel.ChannelService;
+import io.blipdb.router.protocol.FenceReply;
+import io.blipdb.router.protocol.FenceRequest;
+import io.blipdb.router.protocol.Fields;
+import io.blipdb.router.protocol.FrameListener;
+import io.blipdb.router.protocol.FrameSink;
+import io.blipdb.router.protocol.FrameType;
+import io.blipdb.router.protocol.NodeAddress;
+import io.blipdb.router.protocol.Resumption;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import io.netty.util.collection.IntObjectHashMap;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The node's end of a router's channel: it opens the channel through the log, and owns its streams. */
+final class ChannelEndpoint implements FrameListener {
+    private static final long TICK_MILLIS = 50;
+    private static final int TICKS_PER_MEMBER_CHECK = 20;
+
+    /** A router pings a hundred times a second. After this much silence, its sessions must not block others. */
+    private static final long LOCK_RELEASE_SILENCE_MILLIS = 200;
+
+    private static final long MAX_SILENCE_MILLIS = 120_000;
+    private static final int SIGNING_KEY_BYTES = 32;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** The other end, whose certificate has {@code subject}. */
+    record Router(String subject, InetSocketAddress address) {}
+
+    private final FrameSink sink;
+    private final Router router;
+    private final EventLoop eventLoop;
+    private final LoopConnections loop;
+    private final ChannelService channels;
+    private final BarrierProbe barrierProbe;
+    private final IntObjectHashMap<StreamTransport> streams = new IntObjectHashMap<>();
+    private final Future<?> ticks;
+
+    /** Present once the channel is open. */
+    private @Nullable SettingsSigner signer;
+
+    private long id;
+    private List<NodeAddress> sentMembers = List.of();
+    private long seenFenceNumber;
+    private long tickCount;
+    private long silenceMillis;
+    private boolean isOpening;
+
+    ChannelEndpoint(FrameSink sink, Router router, EventLoop eventLoop, LoopConnections loop, ChannelService channels) {
+        this.sink = sink;
+        this.router = router;
+        this.eventLoop = eventLoop;
+        this.loop = loop;
+        this.channels = channels;
+        barrierProbe = new BarrierProbe(channels, eventLoop);
+        // With a fixed delay, the time for which this process is paused does not count as the router's silence.
+        ticks = eventLoop.scheduleWithFixedDelay(this::onTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    long getId() {
+        return id;
+    }
+
+    FrameSink getSink() {
+        return sink;
+    }
+
+    EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    LoopConnections getLoop() {
+        return loop;
+    }
+
+    SettingsSigner getSigner() {
+        return requireNonNull(signer);
+    }
+
+    void removeStream(int streamId) {
+        streams.remove(streamId);
+    }
+
+    @Override
+    public void onFrame(FrameType type, int streamId, ByteBuf body) {
+        checkArgument(signer != null, "a router sent %s before its channel was open", type);
+        silenceMillis = 0;
+        switch (type) {
+            case PING -> sink.sendFrame(FrameType.PONG, 0, barrierProbe.createHeartbeat(loop.isDraining())::writeTo);
+            case FENCE -> orderFence(FenceRequest.readFrom(body));
+            case OPEN -> {
+                InetSocketAddress address = Fields.readAddress(body);
+                addStream(streamId, resolveAddress(address), 0).greetClient();
+            }
+            case RESUME -> resumeSession(streamId, Resumption.readFrom(body));
+            default -> {
+                StreamTransport stream = streams.get(streamId);
+                if (stream != null) {
+                    stream.onFrame(type, body);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void onWritable() {
+        listStreams().forEach(StreamTransport::continueOutput);
+    }
+
+    @Override
+    public void onClosed() {
+        ticks.cancel(false);
+        listStreams().forEach(StreamTransport::onAbandoned);
+    }
+
+    private void resumeSession(int streamId, Resumption resumption) {
+        ResumedSession resumed = ResumedSession.verify(resumption, getSigner());
+        if (resumed == null) {
+            sink.sendFrame(FrameType.CLOSE, streamId);
+        } else {
+            RoutedSettings settings = resumed.settings();
+            addStream(streamId, settings.address(), resumption.isProbe() ? 0 : settings.connectionId())
+                    .resumeSession(resumed);
+        }
+    }
+
+    private StreamTransport addStream(int streamId, InetSocketAddress address, long connectionId) {
+        checkArgument(streamId > 0 && !streams.containsKey(streamId), "a router reused stream id %s", streamId);
+        StreamTransport stream = new StreamTransport(this, streamId, address, connectionId);
+        streams.put(streamId, stream);
+        return stream;
+    }
+
+    /** A client on the router's machine must not pass for one on this node's. */
+    private InetSocketAddress resolveAddress(InetSocketAddress clientAddress) {
+        return clientAddress.getAddress().isLoopbackAddress()
+                ? new InetSocketAddress(router.address().getAddress(), clientAddress.getPort())
+                : clientAddress;
+    }
+
+    /** A failure needs no answer, since the router repeats its fence through other nodes anyway. */
+    private void orderFence(FenceRequest request) {
+        Fence fence = new Fence(
+                request.channelId(),
+                request.number(),
+                request.lastStreamId(),
+                ImmutableSet.copyOf(request.openStreamIds()),
+                ImmutableSet.copyOf(request.awaitedStreamIds()));
+        channels.fenceChannel(fence)
+                .thenApply(outcomes -> new FenceReply(
+                        fence.channelId(), fence.number(), outcomes.isPresent(), outcomes.orElse(Map.of())))
+                .thenAcceptAsync(reply -> sink.sendFrame(FrameType.FENCED, 0, reply::writeTo), eventLoop);
+    }
+
+    private void onTick() {
+        silenceMillis += TICK_MILLIS;
+        Fence fence = channels.findFence(id);
+        if (silenceMillis > MAX_SILENCE_MILLIS || (signer != null && fence == null)) {
+            sink.close();
+        } else if (signer == null) {
+            openChannel();
+        } else {
+            abandonFencedStreams(requireNonNull(fence));
+            if (silenceMillis > LOCK_RELEASE_SILENCE_MILLIS) {
+                listStreams().forEach(StreamTransport::releaseLocks);
+            }
+            if (++tickCount % TICKS_PER_MEMBER_CHECK == 0) {
+                sendMembersIfChanged();
+            }
+        }
+    }
+
+    /** Each attempt has a new id, so that a delayed one cannot reopen a channel that was closed. */
+    private void openChannel() {
+        if (isOpening || loop.isDraining()) {
+            return;
+        }
+        isOpening = true;
+        id = RANDOM.nextLong() | 1;
+        byte[] candidateKey = new byte[SIGNING_KEY_BYTES];
+        RANDOM.nextBytes(candidateKey);
+        channels.openChannel(id, candidateKey)
+                .whenCompleteAsync(
+                        (key, failure) -> {
+                            isOpening = false;
+                            if (failure == null) {
+                                signer = new SettingsSigner(key, router.subject());
+                                silenceMillis = 0;
+                                sink.sendFrame(FrameType.READY, 0, body -> body.writeLong(id));
+                                sendMembersIfChanged();
+                            }
+                        },
+                        eventLoop);
+    }
+
+    /** The router's own notice does not arrive if it cannot reach this node. */
+    private void abandonFencedStreams(Fence fence) {
+        if (fence.number() != seenFenceNumber) {
+            seenFenceNumber = fence.number();
+            listStreams().stream()
+                    .filter(stream -> fence.isFenced(stream.getId()))
+                    .forEach(StreamTransport::onAbandoned);
+        }
+    }
+
+    private void sendMembersIfChanged() {
+        List<NodeAddress> members = channels.listMembers().stream()
+                .map(member -> new NodeAddress(member.name(), member.zone(), member.host(), member.port()))
+                .toList();
+        if (!members.equals(sentMembers)) {
+            sentMembers = members;
+            sink.sendFrame(FrameType.MEMBERS, 0, body -> Fields.writeList(body, members, NodeAddress::writeTo));
+        }
+    }
+
+    private List<StreamTransport> listStreams() {
+        return List.copyOf(streams.values());
+    }
+}

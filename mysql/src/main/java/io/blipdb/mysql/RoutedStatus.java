@@ -1,0 +1,33 @@
+package io.blipdb.mysql;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * The part of a routed session's state that every request replaces.
+ *
+ * @param resumeOffset where the text of the next request continues, after commits that it made on another node
+ * @param resumeSequenceId the id of the first packet of that continuation, or {@link CommandDispatcher#NO_CONTINUATION}
+ * @param session a result of {@code Session.exportStatus}
+ */
+record RoutedStatus(int lastStatementId, int resumeOffset, int resumeSequenceId, byte[] session) {
+    private static final int HEADER_BYTES = 2 * Integer.BYTES + Short.BYTES;
+
+    static RoutedStatus decode(byte[] bytes) {
+        ByteBuffer source = ByteBuffer.wrap(bytes);
+        return new RoutedStatus(
+                source.getInt(),
+                source.getInt(),
+                source.getShort(),
+                Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length));
+    }
+
+    byte[] encode() {
+        return ByteBuffer.allocate(HEADER_BYTES + session.length)
+                .putInt(lastStatementId)
+                .putInt(resumeOffset)
+                .putShort((short) resumeSequenceId)
+                .put(session)
+                .array();
+    }
+}

@@ -1,0 +1,163 @@
+package io.blipdb.mysql;
+
+import io.blipdb.mysql.statement.StatementHandle;
+import io.blipdb.mysql.statement.StatementHandles;
+import io.blipdb.router.protocol.Fields;
+import io.blipdb.router.protocol.Progress;
+import io.blipdb.router.protocol.StateEntry;
+import io.blipdb.sql.session.RecordAdditions;
+import io.blipdb.sql.session.Session;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Tracks what a router holds of one session, and describes each difference from that as a {@link Progress}. */
+final class SessionExporter {
+    private final Connection connection;
+    private final Session session;
+    private final StatementHandles statements;
+    private final SettingsSigner signer;
+    private final InetSocketAddress address;
+
+    private long sentSettingsVersion = -1;
+    private byte[] sentSettings = Fields.NO_BYTES;
+    private boolean hasSentBaseSettings;
+
+    /** The settings with which the open transaction started, or null if there is no record. */
+    private byte @Nullable [] baseSettings;
+
+    /** Whether the router's copy is complete. An incomplete record stays so until its transaction ends. */
+    private boolean isMovable;
+
+    SessionExporter(Connection connection, SettingsSigner signer, InetSocketAddress address) {
+        this.connection = connection;
+        this.signer = signer;
+        this.address = address;
+        session = connection.getOutput().getSession();
+        statements = connection.getDispatcher().getStatements();
+        statements.startTrackingChanges();
+    }
+
+    /** Returns what the router was told last, on which it may act until the next response. */
+    boolean isMovable() {
+        return isMovable;
+    }
+
+    /** Records that the session now equals {@code resumed}, which the router still holds. */
+    void markResumed(ResumedSession resumed) {
+        sentSettingsVersion = session.getSettingsVersion();
+        sentSettings = resumed.signedSettings();
+        baseSettings = resumed.resumption().record().isEmpty() ? null : resumed.signedBaseSettings();
+        hasSentBaseSettings =
+                resumed.resumption().state().stream().anyMatch(entry -> entry.key() == RoutedSettings.BASE_KEY);
+        statements.clearChanges();
+        isMovable = true;
+    }
+
+    /** Must be called once after each request. */
+    Progress finishRequest(boolean isRefused) {
+        RecordAdditions additions = session.takeRecordAdditions();
+        StatementHandle executed = statements.findExecutedHandle();
+        isMovable = (isMovable || additions == null) && canExport();
+        int flags = (isRefused ? Progress.REFUSED : 0)
+                | (additions == null || additions.isFirst() ? Progress.CLEARS_RECORD : 0);
+        if (!isMovable) {
+            return new Progress(flags, List.of(), Fields.NO_BYTES, Fields.NO_BYTES);
+        }
+        boolean hasNewSettings = session.getSettingsVersion() != sentSettingsVersion;
+        List<StateEntry> changes = listStatementChanges();
+        statements.clearChanges();
+        updateSettings(additions, changes);
+        flags |= Progress.MOVABLE;
+        byte[] status = encodeStatus(0, CommandDispatcher.NO_CONTINUATION);
+        if (additions == null) {
+            return new Progress(flags, changes, status, Fields.NO_BYTES);
+        }
+        flags |= session.hasOnlyRead() ? Progress.HAS_ONLY_READ : 0;
+        // COM_SET_OPTION executes no statement, but changes how the later ones are parsed.
+        return additions.bytes().length == 0 && !hasNewSettings
+                ? new Progress(flags, changes, status, Fields.NO_BYTES)
+                : new Progress(flags | Progress.RECORDS_REQUEST, changes, status, encodeAdditions(executed, additions));
+    }
+
+    /** Describes the session as it will be after the commit that is being prepared, or returns null if it cannot move. */
+    @Nullable
+    Progress describeCommit(boolean continuesRequest, int resumeOffset, int resumeSequenceId) {
+        if (!canExport()) {
+            return null;
+        }
+        List<StateEntry> changes = listStatementChanges();
+        if (session.getSettingsVersion() != sentSettingsVersion) {
+            changes.add(new StateEntry(RoutedSettings.LATEST_KEY, signSettings(session.exportSettings())));
+        }
+        if (hasSentBaseSettings) {
+            changes.add(new StateEntry(RoutedSettings.BASE_KEY, Fields.NO_BYTES));
+        }
+        return new Progress(
+                Progress.MOVABLE | Progress.CLEARS_RECORD | (continuesRequest ? Progress.CONTINUES : 0),
+                changes,
+                continuesRequest
+                        ? encodeStatus(resumeOffset, resumeSequenceId)
+                        : encodeStatus(0, CommandDispatcher.NO_CONTINUATION),
+                Fields.NO_BYTES);
+    }
+
+    private boolean canExport() {
+        return connection.isAuthenticated() && session.isMovable() && !statements.hasLongData();
+    }
+
+    private List<StateEntry> listStatementChanges() {
+        List<StateEntry> changes = new ArrayList<>();
+        for (int id : statements.listChangedIds()) {
+            StatementHandle handle = statements.findHandle(id);
+            changes.add(new StateEntry(
+                    Integer.toUnsignedLong(id), handle == null ? Fields.NO_BYTES : handle.exportState()));
+        }
+        return changes;
+    }
+
+    private void updateSettings(@Nullable RecordAdditions additions, List<StateEntry> changes) {
+        boolean startsRecord = additions != null && additions.isFirst();
+        if (additions == null) {
+            baseSettings = null;
+        } else if (startsRecord) {
+            baseSettings = additions.startSettings() == null ? sentSettings : signSettings(additions.startSettings());
+        }
+        if (session.getSettingsVersion() != sentSettingsVersion) {
+            sentSettingsVersion = session.getSettingsVersion();
+            sentSettings = signSettings(session.exportSettings());
+            changes.add(new StateEntry(RoutedSettings.LATEST_KEY, sentSettings));
+        }
+        byte[] base =
+                baseSettings == null || Arrays.equals(baseSettings, sentSettings) ? Fields.NO_BYTES : baseSettings;
+        boolean needsBase = base.length > 0;
+        if (needsBase != hasSentBaseSettings || (needsBase && startsRecord)) {
+            hasSentBaseSettings = needsBase;
+            changes.add(new StateEntry(RoutedSettings.BASE_KEY, base));
+        }
+    }
+
+    private byte[] signSettings(byte[] sessionSettings) {
+        return signer.sign(new RoutedSettings(
+                        session.getId(), address, connection.getAuthenticator().getHandshake(), sessionSettings)
+                .encode());
+    }
+
+    private byte[] encodeStatus(int resumeOffset, int resumeSequenceId) {
+        return new RoutedStatus(statements.getLastId(), resumeOffset, resumeSequenceId, session.exportStatus())
+                .encode();
+    }
+
+    /** Includes the executed statement, which the transaction may yet close or give other parameter types. */
+    private static byte[] encodeAdditions(@Nullable StatementHandle executed, RecordAdditions additions) {
+        byte[] statement = executed == null ? Fields.NO_BYTES : executed.exportState();
+        return ByteBuffer.allocate(Integer.BYTES + statement.length + additions.bytes().length)
+                .putInt(statement.length)
+                .put(statement)
+                .put(additions.bytes())
+                .array();
+    }
+}

@@ -1,0 +1,127 @@
+package io.blipdb.mysql;
+
+import io.blipdb.mysql.packet.PacketWriter;
+import io.blipdb.mysql.statement.StatementHandles;
+import io.blipdb.router.protocol.Fields;
+import io.blipdb.router.protocol.Resumption.RecordedRequest;
+import io.blipdb.router.protocol.StateEntry;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.ReplayOutcome;
+import io.blipdb.sql.session.Session;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.Iterator;
+import java.util.function.Consumer;
+
+/** Recreates a session that a router has moved here: its settings, its open transaction and its prepared statements. */
+final class SessionResumer {
+    private static final int STATEMENT_ID_OFFSET = PacketWriter.HEADER_BYTES + 1;
+
+    enum Result {
+        RESUMED,
+        /** A response of the replay differed. The session goes on, and its next statement gets error 1213. */
+        TRANSACTION_LOST,
+        /** Another node may succeed. */
+        NODE_UNAVAILABLE,
+        /** No node will resume the session, for example because its account was dropped. */
+        REFUSED
+    }
+
+    private final Connection connection;
+    private final Session session;
+    private final StatementHandles statements;
+    private final ResumedSession resumed;
+    private final Iterator<RecordedRequest> requests;
+    private final Consumer<Result> resultHandler;
+    private boolean isReplayingStatements;
+
+    SessionResumer(Connection connection, ResumedSession resumed, Consumer<Result> resultHandler) {
+        this.connection = connection;
+        this.resumed = resumed;
+        this.resultHandler = resultHandler;
+        session = connection.getOutput().getSession();
+        statements = connection.getDispatcher().getStatements();
+        requests = resumed.resumption().record().iterator();
+    }
+
+    void start() {
+        connection.getAuthenticator().restoreHandshake(resumed.settings().handshake());
+        importSettings(resumed.signedBaseSettings(), () -> {
+            connection.expectCommand();
+            if (!requests.hasNext()) {
+                session.importStatus(decodeStatus().session());
+            }
+            replayNextRequest();
+        });
+    }
+
+    /** Continues after a replayed request has ended. */
+    void onRequestFinished() {
+        connection.runGuarded(() -> {
+            ReplayOutcome outcome = isReplayingStatements ? session.finishReplay() : ReplayOutcome.MATCHED;
+            session.takeRecordAdditions();
+            statements.closeAll();
+            switch (outcome) {
+                case MATCHED -> replayNextRequest();
+                case DIFFERED -> abortTransaction();
+                case FAILED -> resultHandler.accept(Result.NODE_UNAVAILABLE);
+            }
+        });
+    }
+
+    private void replayNextRequest() {
+        if (!requests.hasNext()) {
+            finishResumption(Result.RESUMED);
+            return;
+        }
+        RecordedRequest request = requests.next();
+        ByteBuf packet = Unpooled.wrappedBuffer(request.packet());
+        ByteBuf additions = Unpooled.wrappedBuffer(request.additions());
+        byte[] statement = Fields.readArray(additions);
+        if (statement.length > 0) {
+            statements.restoreHandle(packet.getIntLE(STATEMENT_ID_OFFSET), statement, session);
+        }
+        isReplayingStatements = additions.isReadable();
+        if (isReplayingStatements) {
+            session.expectReplay(ByteBufUtil.getBytes(additions));
+        }
+        connection.receiveInput(packet);
+    }
+
+    private void abortTransaction() {
+        importSettings(resumed.signedSettings(), () -> {
+            session.importStatus(decodeStatus().session());
+            session.abortTransaction();
+            finishResumption(Result.TRANSACTION_LOST);
+        });
+    }
+
+    private void finishResumption(Result result) {
+        for (StateEntry entry : resumed.resumption().state()) {
+            if (entry.key() >= 0) {
+                statements.restoreHandle((int) entry.key(), entry.value(), session);
+            }
+        }
+        RoutedStatus status = decodeStatus();
+        statements.setLastId(status.lastStatementId());
+        connection.getDispatcher().continueNextRequest(status.resumeOffset(), status.resumeSequenceId());
+        resultHandler.accept(result);
+    }
+
+    private void importSettings(byte[] signedSettings, Runnable nextStep) {
+        session.importSettings(
+                RoutedSettings.decode(signedSettings).session(),
+                () -> connection.runGuarded(nextStep),
+                this::handleImportError);
+    }
+
+    private void handleImportError(SqlException error) {
+        resultHandler.accept(error.getCode() == ErrorCode.UNKNOWN_COM_ERROR ? Result.NODE_UNAVAILABLE : Result.REFUSED);
+    }
+
+    private RoutedStatus decodeStatus() {
+        return RoutedStatus.decode(resumed.resumption().status());
+    }
+}

@@ -1,0 +1,349 @@
+package io.blipdb.mysql;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Bytes;
+import io.blipdb.mysql.packet.PacketWriter;
+import io.blipdb.replication.CommitTag;
+import io.blipdb.router.protocol.CommitOutcome;
+import io.blipdb.router.protocol.FrameCodec;
+import io.blipdb.router.protocol.FrameSink;
+import io.blipdb.router.protocol.FrameType;
+import io.blipdb.router.protocol.Progress;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.PendingCommit;
+import io.blipdb.sql.session.Session;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stay of a routed session on this node. While the router may move the session, each commit carries a tag with its
+ * outcome. Anything else that lasts, and a commit whose outcome is too large, first has the router promise to stay.
+ */
+final class StreamTransport implements Transport {
+    /** Every node holds the latest outcome of every stream in memory. */
+    private static final int MAX_OUTCOME_BYTES = 4096;
+
+    /** How long an abandoned transaction keeps its locks, for its next node to take them over. */
+    private static final long LOCK_RETENTION_MILLIS = 300;
+
+    private final ChannelEndpoint endpoint;
+    private final int id;
+    private final InetSocketAddress address;
+    private final StreamOutput output;
+    private final Connection connection;
+    private final Session session;
+    private final SessionExporter exporter;
+
+    private @Nullable SessionResumer resumer;
+
+    /** The request that the router has sent right behind its resumption. */
+    private byte @Nullable [] deferredInput;
+
+    private @Nullable CompletableFuture<Boolean> pin;
+    private int responseCount;
+    private boolean hasSentOutput;
+    private boolean isEnded;
+    private boolean isMoving;
+
+    /** A {@code connectionId} of 0 selects a new one. */
+    StreamTransport(ChannelEndpoint endpoint, int id, InetSocketAddress address, long connectionId) {
+        this.endpoint = endpoint;
+        this.id = id;
+        this.address = address;
+        output = new StreamOutput(endpoint.getSink(), id);
+        connection = new Connection(this, endpoint.getLoop(), connectionId);
+        session = connection.getOutput().getSession();
+        exporter = new SessionExporter(connection, endpoint.getSigner(), address);
+    }
+
+    int getId() {
+        return id;
+    }
+
+    void greetClient() {
+        endpoint.getLoop().admitConnection(connection);
+    }
+
+    void resumeSession(ResumedSession resumed) {
+        endpoint.getLoop().addConnection(connection);
+        SessionResumer started = new SessionResumer(connection, resumed, result -> finishResumption(resumed, result));
+        resumer = started;
+        connection.runGuarded(started::start);
+    }
+
+    void onFrame(FrameType type, ByteBuf body) {
+        switch (type) {
+            case INPUT -> receiveInput(body);
+            case PINNED -> {
+                if (pin != null) {
+                    pin.complete(true);
+                }
+            }
+            case CREDIT -> {
+                output.addCredit(body.readInt());
+                continueOutput();
+            }
+            case ABANDON -> onAbandoned();
+            case CLOSE -> endStream(0);
+            default -> throw new IllegalArgumentException("a router sent " + type);
+        }
+    }
+
+    void continueOutput() {
+        if (!output.isEmpty()) {
+            output.sendItems();
+            connection.runGuarded(connection::onWritabilityChanged);
+        }
+    }
+
+    /** The session continues elsewhere, or its router is gone. */
+    void onAbandoned() {
+        isMoving = true;
+        endStream(mayHoldLocks() ? LOCK_RETENTION_MILLIS : 0);
+    }
+
+    /** Rolls back an idle transaction that may block others. If the router returns, it replays the transaction. */
+    void releaseLocks() {
+        if (connection.isIdle() && exporter.isMovable() && mayHoldLocks()) {
+            abandon();
+        }
+    }
+
+    @Override
+    public EventLoop getEventLoop() {
+        return endpoint.getEventLoop();
+    }
+
+    @Override
+    public InetSocketAddress getAddress() {
+        return address;
+    }
+
+    @Override
+    public boolean isWritable() {
+        return output.isEmpty();
+    }
+
+    @Override
+    public void setReading(boolean isReading) {
+        // The router sends one request at a time, and only the payloads that were requested.
+    }
+
+    @Override
+    public void requestInput(boolean isFile) {
+        sendAfterOutput(isFile ? FrameType.READ_FILE : FrameType.READ_PAYLOAD);
+    }
+
+    @Override
+    public void startTls(ByteBuf pendingInput) {
+        pendingInput.release();
+        sendAfterOutput(FrameType.START_TLS);
+    }
+
+    @Override
+    public void sendPackets(PacketWriter packets) {
+        sendPartialOutput(takeBytes(packets), () -> {});
+    }
+
+    @Override
+    public CompletableFuture<?> flushPackets(PacketWriter packets) {
+        ByteBuf bytes = takeBytes(packets);
+        CompletableFuture<Boolean> sent = new CompletableFuture<>();
+        connection.getOutput().runOnEventLoop(() -> sendPartialOutput(bytes, () -> sent.complete(true)));
+        return sent;
+    }
+
+    @Override
+    public void finishRequest(PacketWriter packets, boolean isRefused) {
+        SessionResumer replaying = resumer;
+        if (replaying != null) {
+            packets.truncate(0);
+            getEventLoop().execute(() -> {
+                if (!isEnded) {
+                    replaying.onRequestFinished();
+                }
+            });
+            return;
+        }
+        Progress progress = exporter.finishRequest(isRefused);
+        responseCount++;
+        hasSentOutput = false;
+        pin = null;
+        if (output.isEmpty() && packets.getSizeBytes() <= FrameSink.MAX_CHUNK_BYTES) {
+            output.sendFrame(FrameType.RESPONSE, body -> {
+                progress.writeTo(body);
+                packets.drainTo(body);
+            });
+            packets.truncate(0);
+        } else {
+            output.addLastBytes(
+                    takeBytes(packets),
+                    rest -> output.sendFrame(FrameType.RESPONSE, body -> {
+                        progress.writeTo(body);
+                        body.writeBytes(rest);
+                    }));
+        }
+    }
+
+    @Override
+    public CompletableFuture<?> pinSession() {
+        if (isEnded) {
+            return CompletableFuture.failedFuture(new SqlException(ErrorCode.QUERY_INTERRUPTED));
+        }
+        if (pin == null) {
+            pin = new CompletableFuture<>();
+            if (exporter.isMovable()) {
+                output.sendFrame(FrameType.PIN, _ -> {});
+            } else {
+                pin.complete(true);
+            }
+        }
+        return pin;
+    }
+
+    @Override
+    public CompletableFuture<@Nullable CommitTag> prepareCommit(PendingCommit commit) {
+        byte[] outcome = pin != null || hasSentOutput || !exporter.isMovable() ? null : encodeOutcome(commit);
+        return outcome == null
+                ? pinSession().<@Nullable CommitTag>thenApply(_ -> null)
+                : CompletableFuture.<@Nullable CommitTag>completedFuture(new CommitTag(endpoint.getId(), id, outcome));
+    }
+
+    @Override
+    public void closeAfter(PacketWriter packets) {
+        output.addLastBytes(takeBytes(packets), rest -> {
+            output.sendFrame(FrameType.CLOSE, body -> body.writeBytes(rest));
+            endStream(0);
+        });
+    }
+
+    @Override
+    public void closeForShutdown() {
+        output.addBytes(Unpooled.EMPTY_BUFFER, this::abandon);
+    }
+
+    @Override
+    public void abandon() {
+        endStreamWith(FrameType.LOST);
+    }
+
+    @Override
+    public void abandonWithError(PacketWriter packets) {
+        if (exporter.isMovable() && pin == null && !hasSentOutput) {
+            abandon();
+        } else {
+            closeAfter(packets);
+        }
+    }
+
+    @Override
+    public void close() {
+        endStreamWith(FrameType.CLOSE);
+    }
+
+    private void receiveInput(ByteBuf body) {
+        if (resumer == null) {
+            connection.recordInputActivity();
+            connection.runGuarded(() -> connection.receiveInput(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(body))));
+            checkArgument(
+                    connection.getBufferedBytes() <= FrameCodec.MAX_BODY_BYTES, "a router sent unrequested input");
+        } else {
+            byte[] bytes = ByteBufUtil.getBytes(body);
+            deferredInput = deferredInput == null ? bytes : Bytes.concat(deferredInput, bytes);
+        }
+    }
+
+    private void finishResumption(ResumedSession resumed, SessionResumer.Result result) {
+        if (result == SessionResumer.Result.NODE_UNAVAILABLE) {
+            abandon();
+        } else if (resumed.resumption().isProbe()) {
+            output.sendFrame(FrameType.PROBED, body -> body.writeBoolean(result == SessionResumer.Result.RESUMED));
+            endStream(0);
+        } else if (result == SessionResumer.Result.REFUSED) {
+            close();
+        } else if (!isEnded) {
+            resumer = null;
+            exporter.markResumed(resumed);
+            if (deferredInput != null) {
+                ByteBuf request = Unpooled.wrappedBuffer(deferredInput);
+                deferredInput = null;
+                connection.receiveInput(request);
+            }
+        }
+    }
+
+    /** Returns null if the router could not continue from an outcome of bounded size. */
+    private byte @Nullable [] encodeOutcome(PendingCommit commit) {
+        PacketWriter packets = connection.getOutput().getPackets();
+        if (packets.getSizeBytes() > MAX_OUTCOME_BYTES) {
+            return null;
+        }
+        PacketWriter response = connection.getOutput().previewResponse(commit);
+        boolean continuesRequest = commit.response() == PendingCommit.Response.NONE || commit.hasMoreResults();
+        Progress progress = exporter.describeCommit(continuesRequest, commit.resumeOffset(), response.getSequenceId());
+        byte[] outcome =
+                progress == null ? null : new CommitOutcome(responseCount, progress, response.toByteArray()).encode();
+        response.truncate(0);
+        response.releaseBuffer();
+        return outcome == null || outcome.length > MAX_OUTCOME_BYTES ? null : outcome;
+    }
+
+    private boolean mayHoldLocks() {
+        return session.getState().getTransaction().hasSnapshot() && !session.hasOnlyRead();
+    }
+
+    private void sendPartialOutput(ByteBuf bytes, Runnable onSent) {
+        hasSentOutput = true;
+        output.addBytes(bytes, onSent);
+    }
+
+    private void sendAfterOutput(FrameType type) {
+        output.addBytes(Unpooled.EMPTY_BUFFER, () -> output.sendFrame(type, _ -> {}));
+    }
+
+    private void endStreamWith(FrameType notice) {
+        connection.getOutput().runOnEventLoop(() -> {
+            isMoving |= notice == FrameType.LOST;
+            output.sendFrame(notice, _ -> {});
+            endStream(0);
+        });
+    }
+
+    private void endStream(long delayMillis) {
+        if (isEnded) {
+            return;
+        }
+        isEnded = true;
+        endpoint.removeStream(id);
+        output.close();
+        if (pin != null) {
+            pin.completeExceptionally(new SqlException(ErrorCode.QUERY_INTERRUPTED));
+        }
+        if (delayMillis == 0 || getEventLoop().isShuttingDown()) {
+            getEventLoop().execute(this::closeConnection);
+        } else {
+            getEventLoop().schedule(this::closeConnection, delayMillis, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void closeConnection() {
+        if (isMoving && (exporter.isMovable() || resumer != null)) {
+            session.closeForMove();
+        }
+        connection.onClosed();
+    }
+
+    private static ByteBuf takeBytes(PacketWriter packets) {
+        ByteBuf bytes = Unpooled.wrappedBuffer(packets.toByteArray());
+        packets.truncate(0);
+        return bytes;
+    }
+}

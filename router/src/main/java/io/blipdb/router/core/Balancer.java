@@ -1,0 +1,119 @@
+package io.blipdb.router.core;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares the active sessions among the healthy channels by their latency. Every decision is a random draw for one
+ * session, so routers that see the same latencies shift their load gradually instead of all at once.
+ */
+final class Balancer {
+    /** Differences well below this are noise, and should not move load. */
+    private static final double LATENCY_OFFSET_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+    /** A channel with twice the latency gets a quarter of the load. */
+    private static final int LATENCY_EXPONENT = 2;
+
+    private static final double OWN_ZONE_FACTOR = 2;
+
+    /** A channel reaches its full weight this long after it last failed, since its node may have a backlog. */
+    private static final double RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** The same for a new process, which runs interpreted code on cold caches. */
+    private static final double WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    private static final double MIN_RAMP_FACTOR = 0.001;
+
+    /** A channel sheds sessions only above this multiple of its share. */
+    private static final double TOLERANCE_FACTOR = 1.15;
+
+    private static final class Share {
+        private long healthySinceNanos;
+        private double weight;
+        private int activeCount;
+        private double shedProbability;
+    }
+
+    private final String zone;
+    private final RandomGenerator random;
+    private final Map<NodeChannel, Share> shareByChannel = new LinkedHashMap<>();
+    private long intervalStartNanos;
+
+    Balancer(String zone, RandomGenerator random) {
+        this.zone = zone;
+        this.random = random;
+    }
+
+    void updateWeights(List<NodeChannel> channels, long nowNanos) {
+        shareByChannel.keySet().removeIf(channel -> !channel.isHealthy());
+        for (NodeChannel channel : channels) {
+            if (channel.isHealthy()) {
+                Share share = shareByChannel.computeIfAbsent(channel, _ -> new Share());
+                if (share.weight == 0) {
+                    share.healthySinceNanos = nowNanos;
+                }
+                share.weight = computeWeight(channel, nowNanos - share.healthySinceNanos);
+            }
+        }
+        if (nowNanos - intervalStartNanos >= RoutedSession.BALANCING_INTERVAL_NANOS) {
+            intervalStartNanos = nowNanos;
+            updateShedProbabilities();
+        }
+    }
+
+    /** Draws a healthy channel by weight, or returns null. */
+    @Nullable
+    NodeChannel chooseChannel() {
+        NodeChannel chosen = null;
+        double totalWeight = 0;
+        for (Map.Entry<NodeChannel, Share> entry : shareByChannel.entrySet()) {
+            if (entry.getKey().isHealthy()) {
+                totalWeight += entry.getValue().weight;
+                if (random.nextDouble() * totalWeight < entry.getValue().weight) {
+                    chosen = entry.getKey();
+                }
+            }
+        }
+        return chosen;
+    }
+
+    /** Counts one active session of {@code channel}, once an interval, and returns whether it should move. */
+    boolean shouldShedSession(NodeChannel channel) {
+        Share share = shareByChannel.get(channel);
+        if (share == null) {
+            return false;
+        }
+        share.activeCount++;
+        return random.nextDouble() < share.shedProbability;
+    }
+
+    private double computeWeight(NodeChannel channel, long healthyNanos) {
+        ChannelHealth health = channel.getHealth();
+        double rampFactor = Math.clamp(
+                Math.min(healthyNanos / RECOVERY_NANOS, health.getUptimeNanos() / WARM_UP_NANOS), MIN_RAMP_FACTOR, 1);
+        double speed = LATENCY_OFFSET_NANOS / (LATENCY_OFFSET_NANOS + health.getLatencyNanos());
+        return rampFactor
+                * Math.pow(speed, LATENCY_EXPONENT)
+                * (channel.getNode().zone().equals(zone) ? OWN_ZONE_FACTOR : 1);
+    }
+
+    private void updateShedProbabilities() {
+        double totalWeight = 0;
+        int totalCount = 0;
+        for (Share share : shareByChannel.values()) {
+            totalWeight += share.weight;
+            totalCount += share.activeCount;
+        }
+        for (Share share : shareByChannel.values()) {
+            // One session more than the share is no imbalance, so a single client stays where it is.
+            double allowedCount = TOLERANCE_FACTOR * totalCount * share.weight / totalWeight + 1;
+            // Half of the excess, because the latency follows the load with a delay.
+            share.shedProbability = Math.max(0, 1 - allowedCount / Math.max(1, share.activeCount)) / 2;
+            share.activeCount = 0;
+        }
+    }
+}

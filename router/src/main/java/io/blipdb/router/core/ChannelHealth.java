@@ -1,0 +1,76 @@
+package io.blipdb.router.core;
+
+import io.blipdb.router.protocol.Heartbeat;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+
+/** What pings have shown about one channel. They pass through the same queues as requests, and through a barrier. */
+final class ChannelHealth {
+    /** Bounds what is queued for a silent node. Only the oldest unanswered ping matters. */
+    private static final int MAX_PENDING_PING_COUNT = 8;
+
+    /** The weight of each new sample in the latency, which therefore follows the last half second or so. */
+    private static final double SMOOTHING_FACTOR = 1.0 / 32;
+
+    /** One long stall must not outweigh many good samples. */
+    private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final Queue<Long> pendingPingNanos = new ArrayDeque<>();
+    private Heartbeat heartbeat = new Heartbeat(true, false, 0, 0, 0);
+    private long barrierWaitNanos;
+    private double latencyNanos;
+    private boolean isPrimary;
+
+    /** Returns whether a ping should be sent, and records it if so. */
+    boolean tryStartPing(long nowNanos) {
+        return pendingPingNanos.size() < MAX_PENDING_PING_COUNT && pendingPingNanos.add(nowNanos);
+    }
+
+    void recordHeartbeat(Heartbeat newHeartbeat, long nowNanos) {
+        Long pingNanos = pendingPingNanos.poll();
+        if (pingNanos == null) {
+            throw new IllegalArgumentException("a node sent a heartbeat without a ping");
+        }
+        // When a stall of the whole cluster ends, nodes may report that one heartbeat apart.
+        barrierWaitNanos = Math.min(heartbeat.pendingBarrierNanos(), newHeartbeat.pendingBarrierNanos());
+        heartbeat = newHeartbeat;
+        isPrimary = heartbeat.isPrimary();
+        long barrierNanos = Math.max(heartbeat.lastBarrierNanos(), heartbeat.pendingBarrierNanos());
+        long sampleNanos = Math.min(nowNanos - pingNanos + barrierNanos, MAX_SAMPLE_NANOS);
+        latencyNanos += (sampleNanos - latencyNanos) * (latencyNanos == 0 ? 1 : SMOOTHING_FACTOR);
+    }
+
+    /** A response has shown that the node is outside the primary component, before its next heartbeat does. */
+    void recordRefusal() {
+        isPrimary = false;
+    }
+
+    /** Returns the age of the oldest unanswered ping. */
+    long getPingWaitNanos(long nowNanos) {
+        Long oldestNanos = pendingPingNanos.peek();
+        return oldestNanos == null ? 0 : nowNanos - oldestNanos;
+    }
+
+    long getBarrierWaitNanos() {
+        return barrierWaitNanos;
+    }
+
+    /** Returns the recent mean time of a round trip and a barrier. */
+    long getLatencyNanos() {
+        return (long) latencyNanos;
+    }
+
+    /** Returns false until the first heartbeat. */
+    boolean isPrimary() {
+        return isPrimary;
+    }
+
+    boolean isDraining() {
+        return heartbeat.isDraining();
+    }
+
+    long getUptimeNanos() {
+        return heartbeat.uptimeNanos();
+    }
+}

@@ -1,0 +1,210 @@
+package io.blipdb.router.core;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.blipdb.router.protocol.FenceReply;
+import io.blipdb.router.protocol.FenceRequest;
+import io.blipdb.router.protocol.Fields;
+import io.blipdb.router.protocol.FrameListener;
+import io.blipdb.router.protocol.FrameSink;
+import io.blipdb.router.protocol.FrameType;
+import io.blipdb.router.protocol.Heartbeat;
+import io.blipdb.router.protocol.NodeAddress;
+import io.netty.buffer.ByteBuf;
+import io.netty.util.collection.IntObjectHashMap;
+import java.util.List;
+
+/** One connection to a node and its streams, from dialing until the cluster has confirmed its last fence. */
+final class NodeChannel implements FrameListener {
+    /** A channel is replaced long before its ids could reach the one that closes it. */
+    private static final int MAX_STREAM_ID = Integer.MAX_VALUE / 2;
+
+    private enum State {
+        DIALING,
+        OPEN,
+        CLOSED
+    }
+
+    private final RouterCore router;
+    private final NodeAddress node;
+    private final long dialNanos;
+    private final ChannelHealth health = new ChannelHealth();
+    private final ChannelFence fence;
+    private final IntObjectHashMap<Stream> streams = new IntObjectHashMap<>();
+    private final FrameSink sink;
+    private State state = State.DIALING;
+
+    /** The id in the cluster's registry, or 0 if the channel never opened. */
+    private long id;
+
+    private int lastStreamId;
+    private boolean isRetired;
+    private boolean isLagging;
+
+    NodeChannel(RouterCore router, NodeAddress node, Dialer dialer) {
+        this.router = router;
+        this.node = node;
+        dialNanos = router.getNowNanos();
+        fence = new ChannelFence(dialNanos);
+        sink = dialer.dialNode(node, this);
+    }
+
+    NodeAddress getNode() {
+        return node;
+    }
+
+    FrameSink getSink() {
+        return sink;
+    }
+
+    ChannelHealth getHealth() {
+        return health;
+    }
+
+    long getId() {
+        return id;
+    }
+
+    long getDialNanos() {
+        return dialNanos;
+    }
+
+    int getStreamCount() {
+        return streams.size();
+    }
+
+    List<Stream> listStreams() {
+        return List.copyOf(streams.values());
+    }
+
+    boolean isDialing() {
+        return state == State.DIALING;
+    }
+
+    boolean isOpen() {
+        return state == State.OPEN;
+    }
+
+    /** Returns whether nothing remains of the channel, here or in the cluster. */
+    boolean isFinished() {
+        return state == State.CLOSED && fence.isConfirmed();
+    }
+
+    /** Returns whether the channel takes new sessions. */
+    boolean isHealthy() {
+        return isOpen() && !isFailing() && !isRetired && !health.isDraining();
+    }
+
+    /** Returns whether even open transactions should leave. */
+    boolean isFailing() {
+        return isLagging || !health.isPrimary();
+    }
+
+    void setLagging(boolean lagging) {
+        isLagging = lagging;
+    }
+
+    boolean isRetired() {
+        return isRetired || state == State.CLOSED;
+    }
+
+    /** Makes the channel give up its sessions, and close after the last. */
+    void retire() {
+        isRetired = true;
+    }
+
+    Stream openStream(RoutedSession session) {
+        Stream stream = new Stream(this, ++lastStreamId, session);
+        streams.put(stream.id(), stream);
+        isRetired |= lastStreamId > MAX_STREAM_ID;
+        return stream;
+    }
+
+    /** Discards all further frames of {@code stream}. With {@code needsOutcome}, its session is told once it is fenced. */
+    void removeStream(Stream stream, boolean needsOutcome) {
+        streams.remove(stream.id());
+        if (needsOutcome) {
+            fence.awaitOutcome(stream);
+        } else if (isFailing()) {
+            // The node may not hear this channel, but it applies the fence, and then frees the stream's locks.
+            fence.requireFence();
+        }
+    }
+
+    boolean isFenceDue() {
+        return id != 0 && !isFinished() && fence.isDue(router.getNowNanos());
+    }
+
+    FenceRequest createFence() {
+        return fence.createRequest(
+                id, isOpen() ? lastStreamId : Integer.MAX_VALUE, List.copyOf(streams.keySet()), router.getNowNanos());
+    }
+
+    void onFenceReply(FenceReply reply) {
+        if (fence.handleReply(reply) && !isOpen()) {
+            // The cluster keeps a closed channel until a fence awaits nothing.
+            fence.requireFence();
+        }
+        if (!reply.isKnown()) {
+            close();
+        }
+    }
+
+    void sendPing() {
+        if (isOpen() && health.tryStartPing(router.readClock())) {
+            sink.sendFrame(FrameType.PING, 0);
+        }
+    }
+
+    void close() {
+        sink.close();
+        onClosed();
+    }
+
+    @Override
+    public void onFrame(FrameType type, int streamId, ByteBuf body) {
+        if (state == State.CLOSED) {
+            return;
+        }
+        if (streamId != 0) {
+            Stream stream = streams.get(streamId);
+            if (stream != null) {
+                stream.session().onFrame(stream, type, body);
+            }
+            return;
+        }
+        checkArgument(isDialing() == (type == FrameType.READY), "a node sent %s in state %s", type, state);
+        switch (type) {
+            case READY -> {
+                id = body.readLong();
+                state = State.OPEN;
+                sendPing();
+            }
+            case PONG -> health.recordHeartbeat(Heartbeat.readFrom(body), router.readClock());
+            case FENCED -> router.onFenceReply(FenceReply.readFrom(body));
+            case MEMBERS -> router.onMembers(Fields.readList(body, NodeAddress::readFrom));
+            default -> throw new IllegalArgumentException("a node sent " + type + " without a stream");
+        }
+    }
+
+    @Override
+    public void onWritable() {
+        listStreams().forEach(stream -> stream.session().forwardInput());
+    }
+
+    @Override
+    public void onClosed() {
+        if (state == State.CLOSED) {
+            return;
+        }
+        state = State.CLOSED;
+        if (id != 0) {
+            fence.requireFence();
+        }
+        for (Stream stream : listStreams()) {
+            if (streams.containsKey(stream.id())) {
+                stream.session().onStreamLost(stream);
+            }
+        }
+    }
+}

@@ -1,0 +1,402 @@
+package io.blipdb.router.core;
+
+import io.blipdb.router.core.ClientInput.Demand;
+import io.blipdb.router.protocol.CommitOutcome;
+import io.blipdb.router.protocol.Fields;
+import io.blipdb.router.protocol.FrameSink;
+import io.blipdb.router.protocol.FrameType;
+import io.blipdb.router.protocol.Progress;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client of a router. It is attached to a stream, awaits the fence of the stream that it has left, or waits for a
+ * healthy channel. A request that one stream has received reaches another only after the first is fenced.
+ */
+public final class RoutedSession {
+    /** Longer than the default eviction timeout, after which a node would refuse the request too. */
+    static final long NODE_WAIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    /** How long an active session stays before balancing considers it again. */
+    static final long BALANCING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private enum Phase {
+        /** The client has received nothing, so any node can greet it. */
+        UNGREETED,
+        /** Between requests. */
+        IDLE,
+        /** {@code request} is in progress, and can be repeated elsewhere. */
+        REPEATABLE,
+        /** The exchange in progress has to end on its stream. */
+        PINNED,
+        CLOSED
+    }
+
+    private final RouterCore router;
+    private final ClientLink client;
+    private final ClientInput input = new ClientInput();
+    private final SessionImage image = new SessionImage();
+
+    private Phase phase = Phase.UNGREETED;
+    private @Nullable Stream stream;
+    private byte @Nullable [] request;
+    private int responseCount;
+    private int uncreditedBytes;
+    private long chargedBytes;
+    private long nextBalancingNanos;
+    private long waitStartNanos;
+    private boolean isAwaitingFence;
+
+    /** Tests on another node whether a read-only transaction would see the same. */
+    private @Nullable Stream probe;
+
+    private boolean hasProbed;
+
+    RoutedSession(RouterCore router, ClientLink client) {
+        this.router = router;
+        this.client = client;
+        waitStartNanos = router.getNowNanos();
+    }
+
+    /** Takes over the caller's reference to {@code bytes}. */
+    public void onInput(ByteBuf bytes) {
+        if (phase == Phase.CLOSED) {
+            bytes.release();
+        } else {
+            input.appendBytes(bytes);
+            forwardInput();
+        }
+    }
+
+    public void onOutputDrained() {
+        returnCredit();
+        forwardInput();
+    }
+
+    public void onClientClosed() {
+        close();
+    }
+
+    void onFrame(Stream source, FrameType type, ByteBuf body) {
+        if (source.equals(probe)) {
+            onProbeFrame(type, body);
+            return;
+        }
+        switch (type) {
+            case RESPONSE -> onResponse(source, Progress.readFrom(body), body);
+            case OUTPUT -> {
+                pinRequest();
+                uncreditedBytes += body.readableBytes();
+                client.writeOutput(body);
+                returnCredit();
+                chargeMemory();
+            }
+            case READ_PAYLOAD -> continueExchange(Demand.PAYLOAD);
+            case READ_FILE -> continueExchange(Demand.FILE);
+            case START_TLS -> {
+                client.startTls(input.takeAll());
+                continueExchange(Demand.PAYLOAD);
+            }
+            case PIN -> {
+                pinRequest();
+                source.sendFrame(FrameType.PINNED);
+            }
+            case LOST -> onStreamLost(source);
+            case CLOSE -> {
+                client.writeOutput(body);
+                close();
+            }
+            default -> throw new IllegalArgumentException("a node sent " + type + " for a stream");
+        }
+    }
+
+    /** The node has dropped {@code source}, or its channel is closed. */
+    void onStreamLost(Stream source) {
+        if (source.equals(probe)) {
+            endProbe();
+        } else if (canMove()) {
+            leaveStream(RouterCounter.FAILOVER_MOVES);
+        } else {
+            closeAsLost();
+        }
+    }
+
+    /** Called at each tick while the channel of {@code source} is unhealthy and another one is healthy. */
+    void onChannelFailing(Stream source) {
+        if (source.equals(probe)) {
+            endProbe();
+        } else if (canMove() && !image.hasOnlyRead()) {
+            leaveStream(RouterCounter.FAILOVER_MOVES);
+        } else if (phase == Phase.REPEATABLE && canMove() && probe == null && !hasProbed) {
+            startProbe();
+        }
+    }
+
+    /** Called at each tick while the channel of {@code source} drains and another one is healthy. */
+    void onChannelDraining(Stream source) {
+        if (source.equals(stream) && phase == Phase.IDLE && canMove() && !image.hasRecord()) {
+            leaveStream(RouterCounter.BALANCING_MOVES);
+        }
+    }
+
+    /** The stream that the session has left can no longer commit. {@code outcome} is its latest commit, if any. */
+    void onFenced(@Nullable CommitOutcome outcome) {
+        isAwaitingFence = false;
+        if (phase == Phase.CLOSED) {
+            return;
+        }
+        if (outcome != null && outcome.requestIndex() == responseCount) {
+            router.countEvent(RouterCounter.RECOVERED_COMMITS);
+            applyProgress(outcome.progress(), Unpooled.wrappedBuffer(outcome.output()));
+        }
+        attachOrWait();
+        forwardInput();
+    }
+
+    /** Closes the client without an error code, since any code would claim to know the outcome of its request. */
+    void closeAsLost() {
+        if (phase != Phase.CLOSED) {
+            router.countEvent(RouterCounter.LOST_SESSIONS);
+            close();
+        }
+    }
+
+    /** Sends {@code error} only if no node has received the request, so that it certainly had no effect. */
+    void closeWithError(RouterError error) {
+        if (phase == Phase.UNGREETED || phase == Phase.IDLE) {
+            client.writeOutput(error.encodePacket(phase == Phase.IDLE));
+        }
+        close();
+    }
+
+    /** Called at each tick while the session has no stream. */
+    void continueWaiting() {
+        if (phase == Phase.CLOSED || stream != null) {
+            return;
+        }
+        if (!isAwaitingFence) {
+            attachOrWait();
+            forwardInput();
+        }
+        if (stream != null || (phase == Phase.IDLE && input.isEmpty())) {
+            waitStartNanos = router.getNowNanos();
+        } else if (router.getNowNanos() - waitStartNanos > NODE_WAIT_TIMEOUT_NANOS) {
+            router.countEvent(RouterCounter.LOST_SESSIONS);
+            closeWithError(RouterError.NO_PRIMARY_NODE);
+        }
+    }
+
+    /** Passes on as much input as the node has asked for. */
+    void forwardInput() {
+        if (phase == Phase.IDLE && stream != null && client.getPendingBytes() < FrameSink.MAX_CHUNK_BYTES) {
+            startRequest(stream);
+        }
+        Stream current = stream;
+        if (phase == Phase.PINNED && current != null) {
+            ByteBuf chunk;
+            while (current.channel().getSink().isWritable() && (chunk = input.pollChunk()) != null) {
+                ByteBuf bytes = chunk;
+                current.sendFrame(FrameType.INPUT, body -> body.writeBytes(bytes));
+            }
+        }
+        if (phase != Phase.CLOSED) {
+            client.setReading(input.hasSpace(phase == Phase.IDLE));
+            chargeMemory();
+        }
+    }
+
+    void attachOrWait() {
+        NodeChannel channel = router.chooseChannel(phase == Phase.UNGREETED);
+        router.setWaiting(this, channel == null);
+        if (channel == null) {
+            return;
+        }
+        Stream opened = channel.openStream(this);
+        stream = opened;
+        responseCount = 0;
+        uncreditedBytes = 0;
+        if (phase == Phase.UNGREETED) {
+            opened.sendFrame(FrameType.OPEN, body -> Fields.writeAddress(body, client.getAddress()));
+        } else {
+            opened.sendFrame(FrameType.RESUME, image.createResumption(false)::writeTo);
+            sendRequest(opened);
+        }
+    }
+
+    private void startRequest(Stream current) {
+        if (input.hasLargeRequest()) {
+            phase = Phase.PINNED;
+            input.setDemand(Demand.PAYLOAD);
+            return;
+        }
+        if (input.isEmpty() || !current.channel().getSink().isWritable()) {
+            return;
+        }
+        request = input.pollRequest();
+        if (request == null) {
+            return;
+        }
+        phase = Phase.REPEATABLE;
+        if (image.isMovable() && !image.hasRecord() && shouldRebalance(current.channel())) {
+            router.countEvent(RouterCounter.BALANCING_MOVES);
+            detachStream(current, FrameType.ABANDON, false);
+            attachOrWait();
+        } else {
+            sendRequest(current);
+        }
+    }
+
+    private boolean shouldRebalance(NodeChannel channel) {
+        if (!channel.isHealthy()) {
+            return router.hasHealthyChannel();
+        }
+        if (router.getNowNanos() - nextBalancingNanos < 0) {
+            return false;
+        }
+        nextBalancingNanos = router.getNowNanos() + BALANCING_INTERVAL_NANOS;
+        return router.getBalancer().shouldShedSession(channel);
+    }
+
+    private void sendRequest(Stream target) {
+        byte[] packet = request;
+        if (packet != null) {
+            target.sendFrame(FrameType.INPUT, body -> body.writeBytes(packet));
+        }
+    }
+
+    private void onResponse(Stream source, Progress progress, ByteBuf output) {
+        if (progress.hasFlag(Progress.REFUSED)) {
+            source.channel().getHealth().recordRefusal();
+            if (canMove() && router.hasHealthyChannel()) {
+                leaveStream(RouterCounter.FAILOVER_MOVES);
+                return;
+            }
+        }
+        endProbe();
+        responseCount++;
+        applyProgress(progress, output);
+        forwardInput();
+    }
+
+    private void applyProgress(Progress progress, ByteBuf output) {
+        image.applyProgress(progress, request);
+        hasProbed = false;
+        if (output.isReadable()) {
+            client.writeOutput(output);
+        }
+        if (!progress.hasFlag(Progress.CONTINUES)) {
+            router.countEvent(RouterCounter.REQUESTS);
+            request = null;
+            phase = Phase.IDLE;
+        }
+    }
+
+    private void continueExchange(Demand demand) {
+        pinRequest();
+        input.setDemand(demand);
+        forwardInput();
+    }
+
+    private void pinRequest() {
+        phase = Phase.PINNED;
+        endProbe();
+    }
+
+    private void returnCredit() {
+        int creditBytes = uncreditedBytes;
+        if (stream != null && creditBytes > 0 && client.getPendingBytes() == 0) {
+            uncreditedBytes = 0;
+            stream.sendFrame(FrameType.CREDIT, body -> body.writeInt(creditBytes));
+        }
+    }
+
+    private boolean canMove() {
+        return switch (phase) {
+            case UNGREETED -> true;
+            case IDLE, REPEATABLE -> image.isMovable();
+            case PINNED, CLOSED -> false;
+        };
+    }
+
+    private void leaveStream(RouterCounter reason) {
+        if (stream == null) {
+            return;
+        }
+        router.countEvent(reason);
+        isAwaitingFence = phase == Phase.REPEATABLE;
+        detachStream(stream, FrameType.ABANDON, isAwaitingFence);
+        if (isAwaitingFence) {
+            router.setWaiting(this, true);
+        } else {
+            attachOrWait();
+            forwardInput();
+        }
+    }
+
+    private void detachStream(Stream current, FrameType notice, boolean needsOutcome) {
+        endProbe();
+        stream = null;
+        waitStartNanos = router.getNowNanos();
+        current.sendFrame(notice);
+        current.channel().removeStream(current, needsOutcome);
+    }
+
+    private void startProbe() {
+        NodeChannel channel = router.chooseChannel(false);
+        if (channel != null) {
+            probe = channel.openStream(this);
+            probe.sendFrame(FrameType.RESUME, image.createResumption(true)::writeTo);
+        }
+    }
+
+    private void onProbeFrame(FrameType type, ByteBuf body) {
+        endProbe();
+        // After LOST the next tick tries again. A differing replay would become error 1213, so the session waits.
+        hasProbed = type != FrameType.LOST;
+        if (type == FrameType.PROBED && body.readBoolean()) {
+            hasProbed = false;
+            leaveStream(RouterCounter.FAILOVER_MOVES);
+        }
+    }
+
+    private void endProbe() {
+        if (probe != null) {
+            probe.sendFrame(FrameType.CLOSE);
+            probe.channel().removeStream(probe, false);
+            probe = null;
+        }
+    }
+
+    private void chargeMemory() {
+        long bufferBytes = input.compactBuffer() + client.getPendingBytes() + (request == null ? 0 : request.length);
+        long sizeBytes = bufferBytes + image.getSizeBytes();
+        boolean isWithinLimit = router.getMemory().chargeSession(chargedBytes, sizeBytes);
+        chargedBytes = sizeBytes;
+        if (isWithinLimit) {
+            return;
+        }
+        router.countEvent(RouterCounter.MEMORY_LIMIT_HITS);
+        if (stream != null && image.getSizeBytes() > bufferBytes) {
+            image.discardLargerPart();
+            endProbe();
+        } else {
+            closeWithError(RouterError.OUT_OF_MEMORY);
+        }
+    }
+
+    private void close() {
+        if (phase == Phase.CLOSED) {
+            return;
+        }
+        phase = Phase.CLOSED;
+        if (stream != null) {
+            detachStream(stream, FrameType.CLOSE, false);
+        }
+        input.takeAll().release();
+        router.getMemory().chargeSession(chargedBytes, 0);
+        router.removeSession(this);
+        client.close();
+    }
+}

@@ -1,0 +1,189 @@
+package io.blipdb.router.core;
+
+import com.google.common.base.Ticker;
+import io.blipdb.router.protocol.FenceReply;
+import io.blipdb.router.protocol.FrameType;
+import io.blipdb.router.protocol.NodeAddress;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The sessions and channels of one router thread. Threads share nothing, so each is a router of its own. */
+public final class RouterCore {
+    /** How often the owner calls {@link #onTick}. */
+    public static final Duration TICK_INTERVAL = Duration.ofMillis(5);
+
+    private static final int TICKS_PER_PING = 2;
+
+    /** The most that one pause of this process advances its clock, so that it times nothing out. */
+    private static final long MAX_CLOCK_STEP_NANOS = Duration.ofMillis(30).toNanos();
+
+    /**
+     * The settings of a core.
+     *
+     * @param nodes the members to start with
+     * @param memoryLimitBytes for the state, records and buffers of all its sessions
+     */
+    public record Options(
+            String zone, List<NodeAddress> nodes, int channelsPerNode, int maxConnections, long memoryLimitBytes) {}
+
+    private final int maxConnections;
+    private final Ticker ticker;
+    private final ChannelPool pool;
+    private final Balancer balancer;
+    private final SessionMemory memory;
+    private final Set<RoutedSession> waitingSessions = new LinkedHashSet<>();
+    private final long[] counters = new long[RouterCounter.values().length];
+    private long lastReadingNanos;
+    private long nowNanos;
+    private long tickCount;
+
+    public RouterCore(Options options, Dialer dialer, Ticker ticker, RandomGenerator random) {
+        maxConnections = options.maxConnections();
+        this.ticker = ticker;
+        lastReadingNanos = ticker.read();
+        pool = new ChannelPool(options.nodes(), options.channelsPerNode(), node -> new NodeChannel(this, node, dialer));
+        balancer = new Balancer(options.zone(), random);
+        memory = new SessionMemory(options.memoryLimitBytes());
+    }
+
+    /** Starts a session for {@code client}, whose events the caller passes to the result. */
+    public RoutedSession acceptClient(ClientLink client) {
+        countEvent(RouterCounter.CONNECTIONS);
+        memory.changeSessionCount(1);
+        RoutedSession session = new RoutedSession(this, client);
+        if (memory.getSessionCount() > maxConnections) {
+            session.closeWithError(RouterError.TOO_MANY_CONNECTIONS);
+        } else {
+            session.attachOrWait();
+        }
+        return session;
+    }
+
+    public void onTick() {
+        readClock();
+        pool.maintainChannels(nowNanos);
+        List<NodeChannel> channels = pool.getChannels();
+        FailureDetector.markLaggingChannels(channels, nowNanos);
+        balancer.updateWeights(channels, nowNanos);
+        if (hasHealthyChannel()) {
+            channels.forEach(RouterCore::evacuateChannel);
+        }
+        channels.forEach(this::sendFenceIfDue);
+        List.copyOf(waitingSessions).forEach(RoutedSession::continueWaiting);
+        if (++tickCount % TICKS_PER_PING == 0) {
+            channels.forEach(NodeChannel::sendPing);
+        }
+    }
+
+    public RouterStatus getStatus() {
+        Map<RouterCounter, Long> counts = new EnumMap<>(RouterCounter.class);
+        for (RouterCounter counter : RouterCounter.values()) {
+            counts.put(counter, counters[counter.ordinal()]);
+        }
+        return new RouterStatus(
+                memory.getSessionCount(),
+                memory.getUsedBytes(),
+                counts,
+                pool.getChannels().stream()
+                        .map(channel -> new RouterStatus.ChannelStatus(
+                                channel.getNode().name(),
+                                channel.isHealthy(),
+                                channel.getStreamCount(),
+                                channel.getHealth().getLatencyNanos()))
+                        .toList());
+    }
+
+    /** Returns the running time of this core as of the latest tick or heartbeat. */
+    long getNowNanos() {
+        return nowNanos;
+    }
+
+    long readClock() {
+        long readingNanos = ticker.read();
+        nowNanos += Math.min(readingNanos - lastReadingNanos, MAX_CLOCK_STEP_NANOS);
+        lastReadingNanos = readingNanos;
+        return nowNanos;
+    }
+
+    Balancer getBalancer() {
+        return balancer;
+    }
+
+    SessionMemory getMemory() {
+        return memory;
+    }
+
+    void countEvent(RouterCounter counter) {
+        counters[counter.ordinal()]++;
+    }
+
+    boolean hasHealthyChannel() {
+        return balancer.chooseChannel() != null;
+    }
+
+    /** With {@code isNewClient}, a node without a quorum is better than none: it lets a monitor read its status. */
+    @Nullable
+    NodeChannel chooseChannel(boolean isNewClient) {
+        NodeChannel healthy = balancer.chooseChannel();
+        if (healthy != null || !isNewClient) {
+            return healthy;
+        }
+        return pool.getChannels().stream()
+                .filter(channel -> channel.isOpen() && !channel.isRetired())
+                .filter(channel -> !channel.getHealth().isDraining())
+                .findFirst()
+                .orElse(null);
+    }
+
+    void setWaiting(RoutedSession session, boolean isWaiting) {
+        if (isWaiting) {
+            waitingSessions.add(session);
+        } else {
+            waitingSessions.remove(session);
+        }
+    }
+
+    void removeSession(RoutedSession session) {
+        waitingSessions.remove(session);
+        memory.changeSessionCount(-1);
+    }
+
+    void onMembers(List<NodeAddress> members) {
+        pool.setMembers(members);
+    }
+
+    void onFenceReply(FenceReply reply) {
+        for (NodeChannel channel : pool.getChannels()) {
+            if (channel.getId() == reply.channelId()) {
+                channel.onFenceReply(reply);
+            }
+        }
+    }
+
+    private static void evacuateChannel(NodeChannel channel) {
+        if (channel.isHealthy()) {
+            return;
+        }
+        for (Stream stream : channel.listStreams()) {
+            if (channel.isFailing()) {
+                stream.session().onChannelFailing(stream);
+            } else {
+                stream.session().onChannelDraining(stream);
+            }
+        }
+    }
+
+    private void sendFenceIfDue(NodeChannel channel) {
+        NodeChannel carrier = channel.isFenceDue() ? balancer.chooseChannel() : null;
+        if (carrier != null) {
+            countEvent(RouterCounter.FENCES);
+            carrier.getSink().sendFrame(FrameType.FENCE, 0, channel.createFence()::writeTo);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package io.blipdb.router.core;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+
+/** The errors that the router itself sends before it closes a client. All other packets come from nodes. */
+enum RouterError {
+    TOO_MANY_CONNECTIONS(1040, "08004", "Too many connections to the router"),
+    OUT_OF_MEMORY(1041, "HY000", "Out of resources: the router's memory for sessions is exhausted"),
+    NO_PRIMARY_NODE(
+            1047,
+            "08S01",
+            "WSREP has not yet prepared node for application use: the router reaches no node of the primary component");
+
+    private static final int ERROR_HEADER = 0xFF;
+    private static final int PREFIX_BYTES = 3;
+
+    private final int code;
+    private final String sqlState;
+    private final String message;
+
+    RouterError(int code, String sqlState, String message) {
+        this.code = code;
+        this.sqlState = sqlState;
+        this.message = message;
+    }
+
+    /** Encodes the response to a request or, without {@code isResponse}, what replaces the greeting. */
+    ByteBuf encodePacket(boolean isResponse) {
+        byte[] text = (isResponse ? "#" + sqlState + message : message).getBytes(US_ASCII);
+        return Unpooled.buffer()
+                .writeMediumLE(PREFIX_BYTES + text.length)
+                .writeByte(isResponse ? 1 : 0)
+                .writeByte(ERROR_HEADER)
+                .writeShortLE(code)
+                .writeBytes(text);
+    }
+}

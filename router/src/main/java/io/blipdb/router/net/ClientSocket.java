@@ -1,0 +1,114 @@
+package io.blipdb.router.net;
+
+import io.blipdb.router.core.ClientLink;
+import io.blipdb.router.core.RoutedSession;
+import io.blipdb.router.core.RouterCore;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The socket of one client. */
+final class ClientSocket extends ChannelInboundHandlerAdapter implements ClientLink {
+    private static final Logger LOG = LoggerFactory.getLogger(ClientSocket.class);
+    private static final int LINGER_SECONDS = 2;
+
+    private final SocketChannel channel;
+    private final InetSocketAddress address;
+    private final SslContext tlsContext;
+    private final Executor handshakeExecutor;
+    private final RoutedSession session;
+    private long pendingBytes;
+
+    ClientSocket(SocketChannel channel, RouterCore core, SslContext tlsContext, Executor handshakeExecutor) {
+        this.channel = channel;
+        this.tlsContext = tlsContext;
+        this.handshakeExecutor = handshakeExecutor;
+        address = channel.remoteAddress();
+        session = core.acceptClient(this);
+    }
+
+    @Override
+    public InetSocketAddress getAddress() {
+        return address;
+    }
+
+    @Override
+    public void writeOutput(ByteBuf bytes) {
+        int sizeBytes = bytes.readableBytes();
+        ChannelFuture written =
+                channel.writeAndFlush(channel.alloc().ioBuffer(sizeBytes).writeBytes(bytes));
+        if (!written.isDone()) {
+            pendingBytes += sizeBytes;
+            // A later flush may complete the write, in the middle of the session's own work.
+            written.addListener(_ -> channel.eventLoop().execute(() -> finishWrite(sizeBytes)));
+        }
+    }
+
+    @Override
+    public long getPendingBytes() {
+        return pendingBytes;
+    }
+
+    @Override
+    public void setReading(boolean isReading) {
+        if (channel.config().isAutoRead() != isReading) {
+            channel.config().setAutoRead(isReading);
+        }
+    }
+
+    @Override
+    public void startTls(ByteBuf pendingInput) {
+        SslHandler handler = tlsContext.newHandler(channel.alloc(), handshakeExecutor);
+        handler.setHandshakeTimeoutMillis(0); // The node's connect_timeout applies instead.
+        channel.pipeline().addFirst(handler).fireChannelRead(pendingInput);
+    }
+
+    /** Discards input for a while first: closing a socket with unread input resets it, which loses the output. */
+    @Override
+    public void close() {
+        if (channel.isActive() && !channel.eventLoop().isShuttingDown()) {
+            setReading(true);
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> channel.shutdownOutput());
+            channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        session.onInput((ByteBuf) message);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        session.onClientClosed();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException || cause instanceof DecoderException) {
+            LOG.debug("The connection from {} failed: {}", address, cause.toString());
+        } else {
+            LOG.error("Closing the connection from {} after an internal error", address, cause);
+        }
+        channel.close();
+    }
+
+    private void finishWrite(int sizeBytes) {
+        pendingBytes -= sizeBytes;
+        if (pendingBytes == 0) {
+            session.onOutputDrained();
+        }
+    }
+}

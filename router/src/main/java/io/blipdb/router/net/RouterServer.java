@@ -1,0 +1,155 @@
+package io.blipdb.router.net;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ticker;
+import io.blipdb.router.core.RouterCore;
+import io.blipdb.router.core.RouterStatus;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts MySQL clients, and runs one {@link RouterCore} on each event loop. */
+public final class RouterServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RouterServer.class);
+
+    /** Large enough for all clients to reconnect at once; the kernel caps it at net.core.somaxconn. */
+    private static final int ACCEPT_BACKLOG = 16_384;
+
+    /** A channel uses one event loop of its node, so even a router with one thread needs several. */
+    private static final int MIN_CHANNELS_PER_NODE = 2;
+
+    private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+    private final RouterOptions options;
+    private final EventLoopGroup eventLoops;
+    private final Map<EventExecutor, RouterCore> coreByEventLoop = new LinkedHashMap<>();
+    private final Channel listener;
+
+    /** Runs the cryptography of TLS handshakes, so that a reconnect storm delays no open connection. */
+    private final ExecutorService handshakeExecutor;
+
+    /** A name lookup may block for seconds. There is at most one per channel. */
+    private final ExecutorService resolverExecutor =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("router-resolver", true));
+
+    private RouterServer(RouterOptions options) throws IOException {
+        this.options = options;
+        handshakeExecutor = Executors.newFixedThreadPool(
+                options.threadCount(), new DefaultThreadFactory("router-tls-handshake", true));
+        eventLoops = new MultiThreadIoEventLoopGroup(
+                options.threadCount(),
+                new DefaultThreadFactory("router-event-loop"),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        ConnectionLog connectionLog = new ConnectionLog();
+        eventLoops.forEach(eventLoop -> startCore((EventLoop) eventLoop, connectionLog));
+        ChannelFuture binding = createBootstrap().bind(options.address()).awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            close();
+            throw new IOException(
+                    "cannot listen for SQL clients on " + options.address() + ": "
+                            + binding.cause().getMessage(),
+                    binding.cause());
+        }
+        listener = binding.channel();
+    }
+
+    /** Starts listening. Channels are opened in the background, and clients wait for them. */
+    public static RouterServer start(RouterOptions options) throws IOException {
+        return new RouterServer(options);
+    }
+
+    public int getPort() {
+        return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    /** Returns the status of each thread. It blocks until they have answered. */
+    public List<RouterStatus> collectStatus() {
+        return coreByEventLoop.entrySet().stream()
+                .map(entry -> entry.getKey()
+                        .submit(entry.getValue()::getStatus)
+                        .syncUninterruptibly()
+                        .getNow())
+                .toList();
+    }
+
+    /** Closes all connections, which rolls back their open transactions. */
+    @Override
+    public void close() {
+        eventLoops
+                .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .awaitUninterruptibly();
+        handshakeExecutor.shutdown();
+        resolverExecutor.shutdown();
+    }
+
+    private void startCore(EventLoop eventLoop, ConnectionLog connectionLog) {
+        RouterCore core = new RouterCore(
+                new RouterCore.Options(
+                        options.zone(),
+                        options.nodes(),
+                        Math.ceilDiv(MIN_CHANNELS_PER_NODE, options.threadCount()),
+                        Math.ceilDiv(options.maxConnections(), options.threadCount()),
+                        options.memoryLimitBytes() / options.threadCount()),
+                new NodeDialer(eventLoop, options.nodeTlsContext(), resolverExecutor, handshakeExecutor, connectionLog),
+                Ticker.systemTicker(),
+                new SplittableRandom());
+        coreByEventLoop.put(eventLoop, core);
+        eventLoop.scheduleWithFixedDelay(
+                () -> runTick(core), 0, RouterCore.TICK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    /** An exception would cancel all further ticks. */
+    private static void runTick(RouterCore core) {
+        try {
+            core.onTick();
+        } catch (RuntimeException failure) {
+            LOG.error("Internal error in a tick of the router", failure);
+        }
+    }
+
+    private ServerBootstrap createBootstrap() {
+        return new ServerBootstrap()
+                .group(eventLoops)
+                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        RouterCore core = requireNonNull(coreByEventLoop.get(channel.eventLoop()));
+                        channel.pipeline()
+                                .addLast(
+                                        new ClientSocket(channel, core, options.clientTlsContext(), handshakeExecutor));
+                    }
+                });
+    }
+}

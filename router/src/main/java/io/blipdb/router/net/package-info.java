@@ -1,0 +1,2 @@
+/** The sockets and threads around the router cores. */
+package io.blipdb.router.net;

@@ -1,0 +1,52 @@
+package io.blipdb.router.protocol;
+
+/**
+ * The kinds of frame. The ordinal is the encoding. A <em>stream</em> is one stay of a session on a channel; frames about
+ * the whole channel have stream id 0.
+ */
+public enum FrameType {
+    /** To the node: starts a stream for a new client, whose address follows. */
+    OPEN,
+    /** To the node: starts a stream for a session that ran elsewhere. See {@link Resumption}. */
+    RESUME,
+    /** To the node: bytes of the client. Only what the node has asked for is sent, so it needs no credit. */
+    INPUT,
+    /** To the node: the session stays until its request ends. */
+    PINNED,
+    /** To the node: the client has taken this many bytes of {@link #OUTPUT}. */
+    CREDIT,
+    /** To the node: the session has left for another stream. */
+    ABANDON,
+    /** To the node: asks for a {@link #PONG}. */
+    PING,
+    /** To the node: asks it to order a {@link FenceRequest}, usually for the channel of another node. */
+    FENCE,
+
+    /** In either direction: the session has ended. From the node, bytes for the client may follow. */
+    CLOSE,
+
+    /** To the router: the channel is open, under the id that follows. */
+    READY,
+    /** To the router: the members of the cluster, as a list of {@link NodeAddress}. */
+    MEMBERS,
+    /** To the router: bytes for the client that do not end the request. They use credit. */
+    OUTPUT,
+    /** To the router: ends a request with its {@link Progress} and its last bytes, and asks for the next payload. */
+    RESPONSE,
+    /** To the router: the exchange continues with one more payload of the client. */
+    READ_PAYLOAD,
+    /** To the router: the exchange continues with the client's payloads up to an empty one. */
+    READ_FILE,
+    /** To the router: the client starts TLS, and then sends one more payload. */
+    START_TLS,
+    /** To the router: the request is about to have an effect that no fence covers, and waits for {@link #PINNED}. */
+    PIN,
+    /** To the router: the node has dropped the stream without an answer. A commit may still be in flight. */
+    LOST,
+    /** To the router: ends a probing {@link Resumption}, with whether every response was the same. */
+    PROBED,
+    /** To the router: see {@link Heartbeat}. */
+    PONG,
+    /** To the router: see {@link FenceReply}. */
+    FENCED
+}
