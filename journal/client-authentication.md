@@ -62,3 +62,13 @@ it to a server whose certificate drivers do not verify by default.
 Verifying against the local catalog alone could refuse an account that was just created on another node, or accept a
 password that was just changed. Always waiting for a read barrier would lock monitors out during a partition. A login
 waits for a barrier for at most 100 ms, and a refusal is always confirmed by a complete barrier.
+
+## Logins on a node that is cut off
+
+A login waited 100 ms for a barrier and then trusted the local accounts, so an old password or a locked account got a session that could read and
+write after the blip. Refusing such logins would lock out monitors and drivers that cancel a statement, and a list of monitor accounts would be
+one more setting to get wrong. The session is now *unconfirmed*: it keeps the client's proof, may read the status, and is verified again after
+the next barrier. A password that changes between the login and that barrier also closes it, since the order of the two is unknown.
+
+Preparing a statement answered from the local catalog too. It now takes a barrier, unless its transaction has a snapshot. A driver that prepares
+every autocommit statement anew pays a second barrier round for it; that cost was not measured.

@@ -22,3 +22,24 @@ rewrites each table's descriptor unchanged. Every writer certifies that key, so 
 
 The cost is three catalog versions per lock and unlock, each of which invalidates all cached plans. Reads within a transaction do not
 wait: their snapshot may be unable to move, and a `--single-transaction` dump would then fail with 1213.
+
+## Shared locks, schema changes and readers
+
+That design left three holes: `READ` blocked no writer, and `WRITE` blocked neither `TRUNCATE` nor a reader with `autocommit = 0`, who saw the
+holder's intermediate states. None of the following was timed.
+
+- **Shared locks** are one catalog row for each holder. A row with a list of holders would have needed its own cleanup after a crash; separate
+  rows reuse that of the named locks. All rows of one `LOCK TABLES` and the descriptor rewrites are now one catalog edit, which is two
+  catalog versions per lock and unlock for any number of tables, and needs no lock order.
+- **Plans no longer know about locks.** A reader whose snapshot precedes the lock has to wait too, and its plan belongs to the older catalog. So a
+  statement tests one flag of the latest catalog, which it already fetches for its privileges, and a lock invalidates no plan.
+- **After the wait** a first statement, a writer and a `SERIALIZABLE` reader move their snapshot past the unlock. A later plain read at
+  `REPEATABLE READ` keeps its snapshot, as InnoDB does, so a `--single-transaction` dump still cannot get 1213.
+- **Schema changes** are checked in one place, by the tables that a catalog edit changes. Edits and lock acquisitions write one key, so they are
+  ordered. A lock waits for an online change, which would otherwise publish its table under the lock.
+
+`READ LOCAL` stays a snapshot, although InnoDB treats it as `READ`. It is what `mysqldump` sends by default, and the first release promised that
+a dump stops no writes. With real locks, a nightly dump would have stopped the whole cluster's writes for hours after an upgrade.
+
+`LOCK TABLES` still does not wait for open writers; it fails their commits. Waiting would need every transaction to announce its tables to all
+nodes, which is a cost for applications that never lock a table.

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -99,5 +103,17 @@ class GlobalVariablesTest {
     """)
     void settingThatIsNotImplementedIsRefused(String sql, int expectedErrorNumber) {
         assertThat(root.getErrorNumber(sql)).isEqualTo(expectedErrorNumber);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"utf8mb4, é", "binary, é", "latin1, Ã©"})
+    void characterSetOfTheDatabaseVariableDecodesALoadedFile(
+            String characterSet, String expectedText, @TempDir Path directory) throws IOException {
+        String load =
+                "LOAD DATA LOCAL INFILE '" + Files.writeString(directory.resolve("names"), "é\n") + "' INTO TABLE t";
+        root.execute("CREATE TABLE t (name VARCHAR(10)); " + load + "; DELETE FROM t");
+        root.execute("SET character_set_database = " + characterSet + "; " + load);
+
+        assertThat(root.queryRow("SELECT name FROM t")).isEqualTo(expectedText);
     }
 }

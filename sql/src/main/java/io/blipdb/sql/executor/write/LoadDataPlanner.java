@@ -31,10 +31,7 @@ final class LoadDataPlanner {
         InsertPlanner planner = new InsertPlanner(load.table(), handling, context);
         CharacterSet characterSet = load.characterSet() != null
                 ? CharacterSet.forName(load.characterSet())
-                : context.getCatalog()
-                        .getDatabase(planner.getTable().getDatabaseName())
-                        .collation()
-                        .getCharacterSet();
+                : context.getDatabaseCharacterSet();
         FileFormat format = encodeFormat(load.format(), characterSet);
         DelimitedReader.validateFormat(format);
         List<FieldTarget> targets = resolveTargets(load.fieldTargets(), planner);

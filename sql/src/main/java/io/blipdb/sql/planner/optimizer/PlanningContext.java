@@ -15,6 +15,7 @@ import io.blipdb.sql.executor.VirtualTable;
 import io.blipdb.sql.expression.BindingContext;
 import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.type.CharacterSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,11 @@ public interface PlanningContext extends BindingContext {
 
     @Nullable
     String getDefaultDatabase();
+
+    /** Returns {@code character_set_database}. A plan that asks for it must not be cached. */
+    default CharacterSet getDatabaseCharacterSet() {
+        return CharacterSet.UTF8MB4;
+    }
 
     /** Returns the source of size estimates. */
     TransactionManager getTransactionManager();

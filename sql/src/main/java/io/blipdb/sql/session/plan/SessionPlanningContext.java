@@ -15,6 +15,7 @@ import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.session.lock.TableUse;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.session.variable.SystemVariable;
+import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ final class SessionPlanningContext implements PlanningContext {
     private final Set<QualifiedName> tableNames = new LinkedHashSet<>();
     private boolean hasLockingRead;
     private boolean usesOnlyBaseTables = true;
-    private boolean dependsOnUserVariables;
+    private boolean dependsOnVariables;
 
     SessionPlanningContext(
             TransactionManager transactionManager,
@@ -70,8 +71,8 @@ final class SessionPlanningContext implements PlanningContext {
         return usesOnlyBaseTables ? new PlanDependencies(List.copyOf(tableNames), getCatalog()) : null;
     }
 
-    boolean dependsOnUserVariables() {
-        return dependsOnUserVariables;
+    boolean dependsOnVariables() {
+        return dependsOnVariables;
     }
 
     @Override
@@ -82,6 +83,12 @@ final class SessionPlanningContext implements PlanningContext {
     @Override
     public @Nullable String getDefaultDatabase() {
         return settings.database();
+    }
+
+    @Override
+    public CharacterSet getDatabaseCharacterSet() {
+        dependsOnVariables = true;
+        return request.state().getVariables().getCharacterSet(SystemVariable.CHARACTER_SET_DATABASE);
     }
 
     @Override
@@ -125,7 +132,7 @@ final class SessionPlanningContext implements PlanningContext {
 
     @Override
     public SqlType getUserVariableType(String name) {
-        dependsOnUserVariables = true;
+        dependsOnVariables = true;
         return request.state().getUserVariables().getValue(name).type();
     }
 

@@ -59,7 +59,7 @@ public final class StatementPlanner {
             throw error;
         }
         boolean isDefinition = executable.getKind() == ExecutableStatement.Kind.DEFINITION;
-        boolean isReusable = !isDefinition && !context.dependsOnUserVariables();
+        boolean isReusable = !isDefinition && !context.dependsOnVariables();
         return new Plan(
                 syntax,
                 settings.parserOptions(),
