@@ -120,6 +120,11 @@ public final class SqlEngine implements AutoCloseable {
         workers.awaitIdle(timeout);
     }
 
+    /** Returns whether a worker has something to do other than waiting for a future. A simulation holds its clock then. */
+    public boolean hasRunningWorker() {
+        return workers.hasRunningTask();
+    }
+
     public CatalogService getCatalogService() {
         return catalogService;
     }

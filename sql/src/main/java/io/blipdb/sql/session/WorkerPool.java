@@ -38,6 +38,10 @@ final class WorkerPool implements AutoCloseable {
         adjustParallelism(-1);
     }
 
+    boolean hasRunningTask() {
+        return pool.hasQueuedSubmissions() || pool.getRunningThreadCount() > 0;
+    }
+
     void awaitIdle(Duration timeout) {
         pool.awaitQuiescence(timeout.toMillis(), TimeUnit.MILLISECONDS);
     }

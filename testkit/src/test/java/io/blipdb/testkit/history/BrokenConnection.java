@@ -3,6 +3,7 @@ package io.blipdb.testkit.history;
 import io.blipdb.testkit.history.client.Operation;
 import io.blipdb.testkit.history.client.SqlConnection;
 import java.sql.SQLException;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Makes a real cluster behave like a defective one. */
 final class BrokenConnection implements SqlConnection {
@@ -20,21 +21,30 @@ final class BrokenConnection implements SqlConnection {
         UNIQUE_KEY_IGNORES_COLLATION,
         FOREIGN_KEYS_IGNORED,
         GENERATED_KEY_REUSED,
+        /** Each node generates keys from a range of its own. */
+        GENERATED_KEYS_BY_NODE,
         INCOMPLETE_INDEX,
         ACKNOWLEDGED_COMMIT_DROPPED,
         CONFLICT_AFTER_COMMIT,
         NOT_PRIMARY_AFTER_COMMIT,
+        /** The second write of a transaction fails, and the first stays. */
+        NOT_PRIMARY_WITHOUT_ROLLBACK,
         AUTOCOMMIT_APPLIED_TWICE,
         SAVEPOINT_ROLLBACK_IGNORED
     }
 
+    private static final AtomicLong LAST_GENERATED_KEY = new AtomicLong();
+
     private final Defect defect;
+    private final int nodeIndex;
     private final SqlConnection server;
     private final SqlConnection oldSnapshot;
     private boolean inTransaction;
+    private int writeCount;
 
     BrokenConnection(Defect defect, SqlConnection.Factory factory, int nodeIndex) throws SQLException {
         this.defect = defect;
+        this.nodeIndex = nodeIndex;
         server = factory.openConnection(nodeIndex);
         oldSnapshot = factory.openConnection(nodeIndex);
         oldSnapshot.executeSql("BEGIN");
@@ -54,6 +64,10 @@ final class BrokenConnection implements SqlConnection {
         if (defect == Defect.AUTOCOMMIT_APPLIED_TWICE && !inTransaction && sql.startsWith("INSERT")) {
             server.executeSql(sql, parameters);
         }
+        writeCount = sql.startsWith("INSERT") ? writeCount + 1 : 0;
+        if (defect == Defect.NOT_PRIMARY_WITHOUT_ROLLBACK && writeCount == 2) {
+            throw new SQLException("refusal of one statement", "08S01", Operation.NOT_PRIMARY);
+        }
         inTransaction = sql.equals("BEGIN") || (inTransaction && !sql.matches("COMMIT|ROLLBACK"));
         Reply reply = server.executeSql(rewriteSql(sql), parameters);
         if (sql.equals("COMMIT") && defect == Defect.CONFLICT_AFTER_COMMIT) {
@@ -71,6 +85,13 @@ final class BrokenConnection implements SqlConnection {
         oldSnapshot.close();
     }
 
+    /** Passing the key through LAST_INSERT_ID keeps the other checks of the workload satisfied. */
+    private String insertWithNodeKeys(String sql) {
+        long firstKey = nodeIndex * 1_000_000_000L + LAST_GENERATED_KEY.addAndGet(10);
+        return sql.replaceAll("\\((\\d+), (\\d)\\)", "(LAST_INSERT_ID(" + firstKey + ") + $2, $1, $2)")
+                .replace("orders (", "orders (id, ");
+    }
+
     private String rewriteSql(String sql) {
         return switch (defect) {
             case SNAPSHOT_PER_STATEMENT -> sql.replace("REPEATABLE READ", "READ COMMITTED");
@@ -84,6 +105,7 @@ final class BrokenConnection implements SqlConnection {
                         ? sql.replaceAll("\\((?=\\d)", "(1, ")
                                 .replace("INSERT INTO orders (", "REPLACE INTO orders (id, ")
                         : sql;
+            case GENERATED_KEYS_BY_NODE -> sql.startsWith("INSERT") ? insertWithNodeKeys(sql) : sql;
             case INCOMPLETE_INDEX -> sql.contains("FORCE INDEX (added") ? sql + " AND id > 0" : sql;
             case ACKNOWLEDGED_COMMIT_DROPPED -> sql.equals("COMMIT") ? "ROLLBACK" : sql;
             case SAVEPOINT_ROLLBACK_IGNORED -> sql.replace("ROLLBACK TO", "RELEASE");

@@ -119,6 +119,6 @@ final class InterleavingChecker implements AutoCloseable {
                 .flatMap(transaction -> transaction.getExchanges().stream())
                 .map(ObservedTransaction.Exchange::response)
                 .filter(response -> response.errorNumber() != 0)
-                .forEach(response -> counts.add(response.toString()));
+                .forEach(response -> counts.add("error " + response.errorNumber()));
     }
 }

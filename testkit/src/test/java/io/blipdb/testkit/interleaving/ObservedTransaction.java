@@ -46,12 +46,42 @@ final class ObservedTransaction {
         return exchanges.getLast().response().endsTransaction();
     }
 
+    boolean isCommitted() {
+        return exchanges.getLast().response().errorNumber() == 0
+                && !exchanges.getLast().sql().equals("ROLLBACK");
+    }
+
+    boolean hasFailedCommit() {
+        return isAborted() && exchanges.getLast().sql().equals("COMMIT");
+    }
+
+    /** Returns the first generated id of each statement that has one and was not rolled back to a savepoint. */
+    List<Long> listGeneratedIds() {
+        List<Long> ids = new ArrayList<>();
+        int savepointIdCount = 0;
+        for (Exchange exchange : exchanges) {
+            if (exchange.sql().startsWith("SAVEPOINT")) {
+                savepointIdCount = ids.size();
+            } else if (exchange.sql().startsWith("ROLLBACK TO")) {
+                ids.subList(savepointIdCount, ids.size()).clear();
+            } else if (exchange.response().insertId() != 0) {
+                ids.add(exchange.response().insertId());
+            }
+        }
+        return ids;
+    }
+
     boolean endsBefore(ObservedTransaction other) {
         return endTime < other.startTime;
     }
 
     boolean overlapsAny(List<ObservedTransaction> history) {
         return history.stream().anyMatch(other -> !other.equals(this) && !endsBefore(other) && !other.endsBefore(this));
+    }
+
+    /** The locks of a transaction that has just ended count too, because their release travels after its response. */
+    boolean canMeetLock(List<ObservedTransaction> history) {
+        return history.stream().anyMatch(other -> other.clientIndex != clientIndex && !endsBefore(other));
     }
 
     @Override

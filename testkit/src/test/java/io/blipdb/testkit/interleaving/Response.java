@@ -6,16 +6,16 @@ import java.util.List;
  * Everything that one statement told its client.
  *
  * @param errorNumber 0 for a success
- * @param summary the row counts and the generated id of a write, and the number of warnings
+ * @param summary the counts of rows and warnings, or the message of an error
  */
-record Response(int errorNumber, List<List<String>> rows, String summary) {
+record Response(int errorNumber, List<List<String>> rows, long insertId, String summary) {
     static final int CONFLICT = 1213;
     static final int NOT_PRIMARY = 1047;
     static final int LOCK_NOT_AVAILABLE = 3572;
     static final int CONNECTION_CLOSED = 2013;
 
-    static Response ofError(int errorNumber) {
-        return new Response(errorNumber, List.of(), "");
+    static Response ofError(int errorNumber, String message) {
+        return new Response(errorNumber, List.of(), 0, message);
     }
 
     boolean endsTransaction() {
@@ -29,6 +29,6 @@ record Response(int errorNumber, List<List<String>> rows, String summary) {
 
     @Override
     public String toString() {
-        return errorNumber != 0 ? "error " + errorNumber : rows + " " + summary;
+        return errorNumber != 0 ? "error " + errorNumber + " " + summary : rows + " id " + insertId + ", " + summary;
     }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Decides whether a history is strictly serializable: whether some order of its transactions respects real time and,
@@ -25,6 +26,8 @@ final class SerialOracle {
 
     /** A generated id, a time, a random number or a UUID. All other values are short. */
     private static final Pattern GENERATED_VALUE = Pattern.compile("[0-9a-fE.-]{10,}");
+
+    private static final Pattern RUN_IN_DUPLICATE_KEY = Pattern.compile("entry '[0-9]+-");
 
     private final Function<List<Request>, List<Response>> serialExecutor;
     private final Map<List<Request>, String> outcomeByRequests = new HashMap<>();
@@ -45,6 +48,12 @@ final class SerialOracle {
         if (!hasFault && history.stream().allMatch(ObservedTransaction::isAborted)) {
             return Optional.of("every transaction was aborted");
         }
+        if (hasDecreasingIds(history)) {
+            return Optional.of("a generated id is lower than one that was committed before");
+        }
+        if (!hasFault && hasFalseConflict(history, finalState)) {
+            return Optional.of("a commit fails although all its responses still hold");
+        }
         boolean isSerializable = Collections2.permutations(history).stream()
                 .filter(SerialOracle::respectsRealTime)
                 .anyMatch(order -> isReproduced(order, finalState));
@@ -56,13 +65,37 @@ final class SerialOracle {
         return switch (errorNumber) {
             case 0 -> true;
             case Response.NOT_PRIMARY -> hasFault;
-            case Response.LOCK_NOT_AVAILABLE -> transaction.overlapsAny(history);
+            case Response.LOCK_NOT_AVAILABLE -> transaction.canMeetLock(history);
             case Response.CONFLICT ->
                 (hasFault || transaction.overlapsAny(history))
                         && transaction.isExplicit()
                         && !isPlainReader(transaction);
             default -> DATA_ERRORS.contains(errorNumber);
         };
+    }
+
+    private static boolean hasDecreasingIds(List<ObservedTransaction> history) {
+        return history.stream()
+                .filter(ObservedTransaction::isCommitted)
+                .anyMatch(earlier -> history.stream()
+                        .filter(earlier::endsBefore)
+                        .flatMap(later -> later.listGeneratedIds().stream())
+                        .anyMatch(id -> earlier.listGeneratedIds().stream().anyMatch(earlierId -> earlierId >= id)));
+    }
+
+    /** With two transactions, the only state on which a replay can have run is the one that the other has left. */
+    private boolean hasFalseConflict(List<ObservedTransaction> history, List<Response> finalState) {
+        return history.size() == 2
+                && Stream.of(history, history.reversed())
+                        .anyMatch(order -> order.getFirst().isCommitted()
+                                && order.getLast().hasFailedCommit()
+                                && !dependsOnLocksOfOthers(order.getLast())
+                                && isReproduced(order, finalState));
+    }
+
+    private static boolean dependsOnLocksOfOthers(ObservedTransaction transaction) {
+        return transaction.getExchanges().stream()
+                .anyMatch(exchange -> exchange.sql().matches(".*(SKIP LOCKED|NOWAIT)"));
     }
 
     private static boolean isPlainReader(ObservedTransaction transaction) {
@@ -104,7 +137,7 @@ final class SerialOracle {
             Response response = exchange.response();
             if (response.endsTransaction()) {
                 exchanges.add(new Exchange("ROLLBACK", exchanges.getFirst().response()));
-            } else if (exchange.sql().endsWith("SKIP LOCKED") && transaction.overlapsAny(history)) {
+            } else if (exchange.sql().endsWith("SKIP LOCKED") && transaction.canMeetLock(history)) {
                 // Any row may have been skipped, but those that were returned must qualify.
                 String condition =
                         " AND FIND_IN_SET(id, '%s') ORDER BY".formatted(String.join(",", response.listKeys()));
@@ -120,7 +153,7 @@ final class SerialOracle {
     private static String describeOutcome(List<Response> responses) {
         Map<String, Integer> numbers = new HashMap<>();
         return GENERATED_VALUE
-                .matcher(responses.toString())
+                .matcher(RUN_IN_DUPLICATE_KEY.matcher(responses.toString()).replaceAll("entry '"))
                 .replaceAll(value -> "#" + numbers.computeIfAbsent(value.group(), _ -> numbers.size()));
     }
 }

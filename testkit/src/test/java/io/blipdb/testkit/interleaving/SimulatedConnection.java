@@ -107,19 +107,19 @@ final class SimulatedConnection implements Client {
 
     @Override
     public void finishResultSet(boolean hasMoreResults) {
-        response.complete(new Response(0, List.copyOf(rows), describeWarnings()));
+        response.complete(new Response(0, List.copyOf(rows), 0, describeWarnings()));
     }
 
     @Override
     public void finishUpdate(UpdateResult result, boolean hasMoreResults) {
-        String summary = "changed " + result.affectedRowCount() + ", found " + result.foundRowCount() + ", id "
-                + result.insertId() + ", " + describeWarnings();
-        response.complete(new Response(0, List.of(), summary));
+        String summary = "changed " + result.affectedRowCount() + ", found " + result.foundRowCount() + ", "
+                + describeWarnings();
+        response.complete(new Response(0, List.of(), result.insertId(), summary));
     }
 
     @Override
     public void finishWithError(SqlException error) {
-        response.complete(Response.ofError(error.getCode().getNumber()));
+        response.complete(Response.ofError(error.getCode().getNumber(), error.getMessage()));
     }
 
     @Override
@@ -143,7 +143,7 @@ final class SimulatedConnection implements Client {
         isDisconnected = true;
         eventLoop.execute(() -> {
             session.close();
-            response.complete(Response.ofError(Response.CONNECTION_CLOSED));
+            response.complete(Response.ofError(Response.CONNECTION_CLOSED, ""));
         });
     }
 

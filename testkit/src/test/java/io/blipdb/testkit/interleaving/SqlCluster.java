@@ -35,8 +35,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
- * Three simulated nodes with the SQL layer on top, on the thread that creates them. Only schema changes and id
- * reservations use real threads, so only their timing does not follow from the seed.
+ * Three simulated nodes with the SQL layer on top, on the thread that creates them. Schema changes and id
+ * reservations block real threads, so their timing is all that does not follow from the seed.
  */
 final class SqlCluster implements AutoCloseable {
     static final int NODE_COUNT = 3;
@@ -124,6 +124,7 @@ final class SqlCluster implements AutoCloseable {
         long deadlineNanos = scheduler.getNowNanos() + timeout.toNanos();
         while (!condition.getAsBoolean() && scheduler.getNowNanos() < deadlineNanos) {
             scheduler.runFor(POLL_INTERVAL);
+            waitForWorkers();
         }
     }
 
@@ -161,6 +162,15 @@ final class SqlCluster implements AutoCloseable {
         // An engine waits for its threads, which may wait for the simulation.
         awaitResult(CompletableFuture.runAsync(() -> engines.forEach(SqlEngine::close), Thread::startVirtualThread));
         cluster.close();
+    }
+
+    /** A statement that is planned or executed on a worker takes no virtual time. */
+    private void waitForWorkers() {
+        for (SqlEngine engine : engines) {
+            while (engine.hasRunningWorker()) {
+                LockSupport.parkNanos(LATENCY_NANOS);
+            }
+        }
     }
 
     private static ClusterProfile createProfile() {

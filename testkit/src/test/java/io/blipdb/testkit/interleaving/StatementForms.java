@@ -26,7 +26,7 @@ final class StatementForms {
             INSERT INTO seat VALUES (:run, 3, 2, 30 + :me, 1, NULL)
             INSERT INTO seat VALUES (:run, 4 + :me, 1, 30, 2, :me)
             INSERT INTO seat VALUES (:run, 3, 1, 30, 1, NULL), (:run, 5, 1, 10, 1, NULL)
-            INSERT IGNORE INTO seat VALUES (:run, 2, 1, 25, 2, :me), (:run, 3, 1, 30, 2, :me)
+            INSERT IGNORE INTO seat VALUES (:run, 2, 1, 25, 2, :me), (:run, 3, 1, 30, 2, :me); SHOW WARNINGS
             INSERT INTO seat VALUES (:run, 3, 1, 10, 1, :me) ON DUPLICATE KEY UPDATE buyer = IFNULL(buyer, 0) + :me
             REPLACE INTO seat VALUES (:run, 2, 1, 40, 2, :me)
             DELETE FROM seat WHERE run = :run AND id = 1

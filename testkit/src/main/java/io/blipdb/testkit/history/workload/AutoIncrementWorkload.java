@@ -1,21 +1,22 @@
 package io.blipdb.testkit.history.workload;
 
+import com.google.common.collect.Maps;
 import io.blipdb.testkit.history.checker.OutcomeChecker;
 import io.blipdb.testkit.history.checker.Violations;
+import io.blipdb.testkit.history.checker.Violations.Kind;
 import io.blipdb.testkit.history.client.Isolation;
 import io.blipdb.testkit.history.client.Operation;
+import io.blipdb.testkit.history.client.Operation.Outcome;
 import io.blipdb.testkit.history.client.Session;
 import io.blipdb.testkit.history.client.SqlConnection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** Inserts rows with generated keys. A key that is generated twice shows as error 1062 or as a lost write. */
 final class AutoIncrementWorkload implements Workload {
-    private final AtomicLong highestAcknowledgedId = new AtomicLong();
-
     @Override
     public List<String> getSchema() {
         return List.of(
@@ -43,7 +44,6 @@ final class AutoIncrementWorkload implements Workload {
             session.executeSql(insert);
             return;
         }
-        long earlierId = highestAcknowledgedId.get();
         session.beginTransaction(Isolation.chooseLevel(random));
         session.executeSql(insert);
         long id = session.executeSql("SELECT LAST_INSERT_ID()").getNumber();
@@ -52,9 +52,7 @@ final class AutoIncrementWorkload implements Workload {
                                 .getNumber()
                         == writer,
                 "LAST_INSERT_ID() is not the first inserted row");
-        session.checkAnswer(id > earlierId, "The generated id is not above that of an acknowledged transaction");
         session.commitTransaction();
-        highestAcknowledgedId.accumulateAndGet(id + lineCount - 1, Math::max);
     }
 
     @Override
@@ -64,5 +62,28 @@ final class AutoIncrementWorkload implements Workload {
                 history,
                 connection.executeSql("SELECT writer, line FROM orders").rows(),
                 violations);
+        checkIdOrder(history, connection, violations);
+    }
+
+    /** Checks that a transaction has greater ids than every transaction that was acknowledged before it started. */
+    private static void checkIdOrder(List<Operation> history, SqlConnection connection, Violations violations)
+            throws SQLException {
+        Map<Long, Operation> operationsById = Maps.uniqueIndex(history, Operation::id);
+        Operation latestStart = null;
+        for (List<String> row :
+                connection.executeSql("SELECT writer FROM orders ORDER BY id").rows()) {
+            Operation writer = operationsById.get(Long.valueOf(row.getFirst()));
+            if (writer == null) {
+                continue;
+            }
+            if (latestStart != null
+                    && writer.outcome() == Outcome.COMMITTED
+                    && writer.endNanos() < latestStart.startNanos()) {
+                violations.add(Kind.WRONG_ANSWER, latestStart + "\ngot a lower id than the earlier " + writer);
+            }
+            if (latestStart == null || writer.startNanos() > latestStart.startNanos()) {
+                latestStart = writer;
+            }
+        }
     }
 }

@@ -22,6 +22,7 @@ public enum WorkloadType {
     FOREIGN_KEY,
     AUTO_INCREMENT,
     UNKNOWN_OUTCOME,
+    INTERRUPTED_TRANSACTION,
     TABLE_LOCK,
     /** Last, because it alters the tables of the others. */
     SCHEMA_CHANGE;
@@ -48,6 +49,7 @@ public enum WorkloadType {
                         case FOREIGN_KEY -> new ForeignKeyWorkload();
                         case AUTO_INCREMENT -> new AutoIncrementWorkload();
                         case UNKNOWN_OUTCOME -> new UnknownOutcomeWorkload(UnknownOutcomeWorkload.DECISION_TIMEOUT);
+                        case INTERRUPTED_TRANSACTION -> new InterruptedTransactionWorkload();
                         case TABLE_LOCK -> new TableLockWorkload();
                         case SCHEMA_CHANGE -> new SchemaChangeWorkload(workloads.values());
                     });
