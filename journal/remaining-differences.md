@@ -41,3 +41,9 @@ AUTO_INCREMENT value exists. A node of release 0.1.0 reads it as an ordinary che
 
 A SET value is held as its text, and the empty member alone has the text of no member. Representing it would change every SET for a
 member that almost no schema has, so storing such a value is 1235.
+
+## A disjunction over two tables
+
+In the shape of TPC-H Q19, every row of the first table was joined before any was rejected. The binder now adds the condition that the
+disjunction implies for each table. With 5,000 and 100,000 rows the query took 225 ms before and 5 to 8 ms after (three warm runs each,
+first-tier compiler only, on a busy machine).

@@ -2,6 +2,7 @@ package io.blipdb.sql.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,5 +32,16 @@ class ReadSetTest extends SeatFixture {
         first.execute("BEGIN; INSERT INTO audit VALUES (1); SELECT " + query);
         second.execute(write);
         assertThat(first.commitWithoutReplay()).isEqualTo(expectedError);
+    }
+
+    @Test
+    void disjunctionOverTwoTablesRejectsRowsBeforeTheyAreJoined() {
+        first.execute("UPDATE events SET name = 'a' WHERE id = 1; BEGIN; INSERT INTO audit VALUES (1)");
+        assertThat(
+                        first.queryRow(
+                                "SELECT COUNT(*) FROM events e STRAIGHT_JOIN seats s FORCE INDEX (by_status) ON s.event_id = e.id WHERE (CONCAT(e.name) = 'a' AND s.price > 0) OR (CONCAT(e.name) = 'b' AND s.price < 0)"))
+                .isEqualTo("20");
+        second.execute("DELETE FROM seats WHERE id = 100");
+        assertThat(first.commitWithoutReplay()).isZero();
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,5 +47,13 @@ class SessionDependentAnswersTest {
             })
     void statementWhoseAnswerWouldDifferIsRefused(String statements) {
         assertThat(connection.getErrorNumber(statements)).isEqualTo(1235);
+    }
+
+    @Test
+    void functionalIndexFindsRowsThatWereWrittenInAnotherTimeZone() {
+        connection.execute("CREATE TABLE t (id INT PRIMARY KEY, seconds INT, KEY k ((FROM_UNIXTIME(seconds))))");
+        connection.execute("SET time_zone = '+09:00'; INSERT INTO t VALUES (1, 86400); SET time_zone = '+00:00'");
+        assertThat(connection.query("SELECT id FROM t FORCE INDEX (k) WHERE FROM_UNIXTIME(seconds) = '1970-01-02'"))
+                .containsExactly("1");
     }
 }

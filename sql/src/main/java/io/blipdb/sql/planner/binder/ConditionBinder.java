@@ -6,8 +6,10 @@ import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.parser.tree.LogicalOperator;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.planner.optimizer.Conjunct;
+import io.blipdb.sql.planner.optimizer.Dependencies;
 import io.blipdb.sql.planner.optimizer.JoinGroup;
 import io.blipdb.sql.planner.optimizer.Restriction;
+import io.blipdb.sql.planner.optimizer.SourceTable;
 import io.blipdb.sql.planner.optimizer.TableColumn;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
@@ -40,6 +42,48 @@ final class ConditionBinder {
             tested.table().getRelation().markColumnTested(tested.position(), conjunct);
         }
         conjuncts.add(conjunct);
+        if (node instanceof ExpressionNode.Logical logical
+                && logical.operator() == LogicalOperator.OR
+                && Long.bitCount(conjunct.dependencies() & Dependencies.TABLES) > 1
+                && (conjunct.dependencies() & Dependencies.VOLATILE) == 0) {
+            addTableConditions(logical.operands(), conjunct.dependencies(), conjuncts);
+        }
+    }
+
+    /**
+     * Adds what a disjunction over several tables implies for each of them, so that rows are rejected before they are
+     * joined: {@code (a.x = 1 AND b.y = 2) OR (a.x = 3 AND b.y = 4)} implies {@code a.x = 1 OR a.x = 3}.
+     */
+    private void addTableConditions(List<ExpressionNode> alternatives, long dependencies, List<Conjunct> conjuncts) {
+        for (SourceTable table : scope.getNamespace().tables()) {
+            if ((table.getMask() & dependencies) == 0) {
+                continue;
+            }
+            List<ExpressionNode> implied = alternatives.stream()
+                    .map(alternative -> findTermsOf(table, alternative))
+                    .takeWhile(terms -> !terms.isEmpty())
+                    .<ExpressionNode>map(terms -> new ExpressionNode.Logical(LogicalOperator.AND, terms))
+                    .toList();
+            if (implied.size() == alternatives.size()) {
+                // The disjunction has the restriction already, and a second one would count twice in the estimates.
+                Conjunct.Operand condition = scope.bindOperand(new ExpressionNode.Logical(LogicalOperator.OR, implied));
+                conjuncts.add(
+                        new Conjunct(condition.expression(), condition.dependencies(), Restriction.NONE, null, false));
+            }
+        }
+    }
+
+    /** Returns the operands of the conjunction {@code node} that read only {@code table}. */
+    private List<ExpressionNode> findTermsOf(SourceTable table, ExpressionNode node) {
+        if (node instanceof ExpressionNode.Logical logical && logical.operator() == LogicalOperator.AND) {
+            return logical.operands().stream()
+                    .flatMap(operand -> findTermsOf(table, operand).stream())
+                    .toList();
+        }
+        return !ExpressionNodes.containsMatch(node, SubqueryBinder::isSubquery)
+                        && scope.bindOperand(node).dependencies() == table.getMask()
+                ? List.of(node)
+                : List.of();
     }
 
     /** Offers the conjuncts of the complete {@code joins} to its views and derived tables. */
