@@ -2,6 +2,7 @@ package io.blipdb.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.blipdb.bench.load.ArrivalHistograms;
 import io.blipdb.bench.load.Latencies;
 import io.blipdb.bench.load.LatencySummary;
 import io.blipdb.bench.load.LiveReporter;
@@ -26,7 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** The {@code bench} command. */
 @Command(
         name = "bench",
-        subcommands = {HotEventCommand.class, AbortsCommand.class, StatementsCommand.class},
+        subcommands = {HotEventCommand.class, AbortsCommand.class, StatementsCommand.class, MergeCommand.class},
         sortOptions = false,
         description =
                 "Runs the on-sale against any MySQL-protocol cluster and verifies every node. Exits with 1 after a failed request or a wrong answer.")
@@ -87,10 +88,16 @@ public final class BenchCommand implements Callable<Integer> {
     private @Nullable Path samplesFile;
 
     @Option(
+            names = "--histograms",
+            paramLabel = "FILE",
+            description = "Write the write latencies by arrival time to this file, for 'bench merge'.")
+    private @Nullable Path histogramsFile;
+
+    @Option(
             names = "--start-time",
             paramLabel = "INSTANT",
             description =
-                    "Start the warm-up at this time, such as 2030-01-31T12:00:00Z, to align clients on several machines. Each needs its own --database.")
+                    "Start the warm-up at this time, such as 2030-01-31T12:00:00Z, to align clients on several machines. They may share a database once its history is loaded.")
     private @Nullable Instant startTime;
 
     @Override
@@ -132,6 +139,11 @@ public final class BenchCommand implements Callable<Integer> {
             }
             if (samplesFile != null) {
                 result.load().writeCsv(samplesFile);
+            }
+            if (histogramsFile != null) {
+                ArrivalHistograms histograms = new ArrivalHistograms();
+                histograms.addSamples(result.load().streamWrites());
+                histograms.writeLog(histogramsFile);
             }
             return result.isClean() ? 0 : 1;
         }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLIntegrityConstraintViolationException;
 import java.sql.SQLTransactionRollbackException;
 import java.sql.Statement;
 import java.util.SplittableRandom;
@@ -21,6 +22,7 @@ final class DataLoader {
     private static final int CONNECTION_COUNT = 16;
     private static final int ROWS_PER_INSERT = 500;
     private static final int MAXIMUM_ATTEMPTS = 10;
+    private static final int MAXIMUM_CLIENT_COUNT = 100;
 
     @FunctionalInterface
     private interface RowFormatter {
@@ -40,13 +42,13 @@ final class DataLoader {
             throws SQLException, IOException, InterruptedException {
         target.createDatabase();
         long storedCount;
-        int firstEventId;
+        SeatInventory inventory;
         try (Connection connection = target.openConnection(0);
                 Statement statement = connection.createStatement()) {
             Queries.createSchema(statement, DataLoader.class);
             storedCount =
                     queryNumber(statement, "SELECT MAX(id) FROM bookings WHERE id < " + RunState.BOOKING_ID_RANGE);
-            firstEventId = 1 + (int) queryNumber(statement, "SELECT MAX(id) FROM events");
+            inventory = reserveEvents(statement, expectedWriteCount);
             // Connections insert in parallel, so an interrupted load leaves gaps just below its highest id.
             long tailCount = Math.min(storedCount, 100_000);
             if (queryNumber(
@@ -59,17 +61,12 @@ final class DataLoader {
             }
         }
         long pastBookingCount = Math.max(storedCount, historyBytes / RowGenerator.PAST_BOOKING_BYTES);
-        SeatInventory inventory = new SeatInventory(firstEventId, expectedWriteCount);
+        int firstEventId = inventory.getFirstEventId();
         insertRows(
                 "past bookings",
                 RowGenerator.INSERT_BOOKING,
                 pastBookingCount - storedCount,
                 (rows, index) -> rows.formatPastBooking(storedCount + 1 + index));
-        insertRows(
-                "events",
-                RowGenerator.INSERT_EVENT,
-                inventory.getEventCount(),
-                (rows, index) -> rows.formatEvent(firstEventId + index));
         insertRows(
                 "seats",
                 RowGenerator.INSERT_SEAT,
@@ -77,6 +74,25 @@ final class DataLoader {
                 (_, index) -> RowGenerator.formatSeat(
                         firstEventId + index / SeatInventory.SEATS_PER_EVENT, index % SeatInventory.SEATS_PER_EVENT));
         return new RunState(inventory, pastBookingCount, new Findings());
+    }
+
+    /** Inserts the run's events in one statement, so that of the clients that start together only one gets these ids. */
+    private static SeatInventory reserveEvents(Statement statement, long expectedWriteCount) throws SQLException {
+        for (int attempt = 1; ; attempt++) {
+            int firstEventId = 1 + (int) queryNumber(statement, "SELECT MAX(id) FROM events");
+            SeatInventory inventory = new SeatInventory(firstEventId, expectedWriteCount);
+            RowGenerator generator = new RowGenerator(new SplittableRandom(firstEventId));
+            try {
+                statement.execute(LongStream.range(firstEventId, firstEventId + inventory.getEventCount())
+                        .mapToObj(generator::formatEvent)
+                        .collect(Collectors.joining(",", RowGenerator.INSERT_EVENT, "")));
+                return inventory;
+            } catch (SQLTransactionRollbackException | SQLIntegrityConstraintViolationException conflict) {
+                if (attempt == MAXIMUM_CLIENT_COUNT) {
+                    throw conflict;
+                }
+            }
+        }
     }
 
     private void insertRows(String label, String insertPrefix, long rowCount, RowFormatter formatter)
