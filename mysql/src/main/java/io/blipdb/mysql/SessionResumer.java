@@ -113,6 +113,7 @@ final class SessionResumer {
     private void importSettings(byte[] signedSettings, Runnable nextStep) {
         session.importSettings(
                 RoutedSettings.decode(signedSettings).session(),
+                resumed.resumption().isProbe() ? 0 : resumed.resumption().moveCount(),
                 () -> connection.runGuarded(nextStep),
                 this::handleImportError);
     }

@@ -2,17 +2,22 @@ package io.blipdb.sql.catalog;
 
 import java.nio.ByteBuffer;
 
-/** The replicated value of a named lock or a table lock: the member and the connection that hold it. */
-public record LockRecord(int memberId, long connectionId) {
+/**
+ * The replicated value of a named lock or a table lock: the member and the connection that hold it.
+ *
+ * @param moveCount how often the connection had moved to another node. Release 0.1.0 neither writes nor reads it.
+ */
+public record LockRecord(int memberId, long connectionId, int moveCount) {
     public static LockRecord decode(byte[] value) {
         ByteBuffer buffer = ByteBuffer.wrap(value);
-        return new LockRecord(buffer.getInt(), buffer.getLong());
+        return new LockRecord(buffer.getInt(), buffer.getLong(), buffer.hasRemaining() ? buffer.getInt() : 0);
     }
 
     public byte[] encode() {
-        return ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
+        return ByteBuffer.allocate(2 * Integer.BYTES + Long.BYTES)
                 .putInt(memberId)
                 .putLong(connectionId)
+                .putInt(moveCount)
                 .array();
     }
 }

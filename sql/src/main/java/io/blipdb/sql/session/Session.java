@@ -70,6 +70,7 @@ public final class Session implements AutoCloseable {
     private @Nullable List<AccountName> selectedRoles;
     private @Nullable SessionSettings cachedSettings;
     private @Nullable RequestReplay requestReplay;
+    private volatile int moveCount;
     private long changeCount;
     private long accountCatalogVersion;
     private long checkedPrimaryLossCount;
@@ -161,8 +162,18 @@ public final class Session implements AutoCloseable {
      * Starts the session afresh with a result of {@link #exportSettings}, instead of a login. Like any open session, it
      * is not affected by a password change. It fails with error 1045 if the account no longer exists. It takes over the
      * named locks of this connection id, or fails with error 1317 if one was lost.
+     *
+     * @param newMoveCount increases with each move of the connection, so that a delayed move takes nothing from a later
+     *     one. With 0 the session is a copy, which takes over no lock.
      */
-    public void importSettings(byte[] encodedSettings, Runnable resultHandler, Consumer<SqlException> errorHandler) {
+    public void importSettings(
+            byte[] encodedSettings, int newMoveCount, Runnable resultHandler, Consumer<SqlException> errorHandler) {
+        moveCount = newMoveCount;
+        userLocks.setMoveCount(newMoveCount);
+        if (!engine.getSessions().tryReplaceEarlierSession(this)) {
+            errorHandler.accept(SqlException.withMessage(ErrorCode.QUERY_INTERRUPTED, "The session has moved again"));
+            return;
+        }
         ScheduledExecutorService eventLoop = client.getEventLoop();
         CatalogTask<SessionSettings> verification = new CatalogTask<>(engine, eventLoop, (catalog, _) -> {
             SessionSettings settings = SessionSettings.decode(encodedSettings);
@@ -323,6 +334,10 @@ public final class Session implements AutoCloseable {
 
     PreparedStatements getPreparedStatements() {
         return preparedStatements;
+    }
+
+    int getMoveCount() {
+        return moveCount;
     }
 
     TransactionRecorder getRecorder() {
@@ -520,7 +535,7 @@ public final class Session implements AutoCloseable {
     }
 
     private CompletableFuture<SessionSettings> takeOverNamedLocks(SessionSettings settings) {
-        if (settings.namedLocks().isEmpty() && !userLocks.hasLocks()) {
+        if (moveCount == 0 || (settings.namedLocks().isEmpty() && !userLocks.hasLocks())) {
             return CompletableFuture.completedFuture(settings);
         }
         return CompletableFuture.supplyAsync(

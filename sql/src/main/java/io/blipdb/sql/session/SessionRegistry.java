@@ -41,16 +41,28 @@ final class SessionRegistry {
         ids.reserveId(id);
     }
 
-    /** A session with the same id is an earlier stay of the same connection on this node, and is closed. */
+    /** A session with the same id belongs to the same connection, and stays until {@link #tryReplaceEarlierSession}. */
     void register(Session session) {
-        Session previous = sessions.put(session.getId(), session);
-        if (previous != null) {
+        sessions.putIfAbsent(session.getId(), session);
+    }
+
+    /** Closes the session that the connection had here before. Returns false if that is from a later move. */
+    boolean tryReplaceEarlierSession(Session session) {
+        Session previous;
+        synchronized (this) {
+            previous = sessions.get(session.getId());
+            if (previous != null && previous.getMoveCount() > session.getMoveCount()) {
+                return false;
+            }
+            sessions.put(session.getId(), session);
+        }
+        if (previous != null && !previous.equals(session)) {
             previous.getClient().runOnEventLoop(() -> {
                 previous.closeForMove();
-                // It is the later stay if this one was delayed, and then its router must move it again.
                 previous.getClient().abandon();
             });
         }
+        return true;
     }
 
     void unregister(Session session) {

@@ -82,8 +82,7 @@ public final class SqlEngine implements AutoCloseable {
     }
 
     /**
-     * Creates the session of a connection that got {@code id} from any node. An earlier session with that id on this node
-     * is closed with {@link Session#closeForMove}.
+     * Creates the session of a connection that got {@code id} from any node. {@link Session#importSettings} follows.
      */
     public Session openSession(Client client, long id) {
         Session session = new Session(id, this, client);

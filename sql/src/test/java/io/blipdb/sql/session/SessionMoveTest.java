@@ -27,6 +27,7 @@ class SessionMoveTest {
     private final List<Request> requests = new ArrayList<>();
     private TestConnection connection;
     private byte[] startSettings;
+    private int moveCount;
 
     SessionMoveTest() {
         root.execute("""
@@ -225,7 +226,7 @@ class SessionMoveTest {
 
     private TestConnection copySession(byte[] settings) {
         TestConnection copy = database.connect("root", "", null);
-        copy.importSettings(settings);
+        copy.importSettings(settings, ++moveCount);
         return copy;
     }
 
@@ -243,7 +244,7 @@ class SessionMoveTest {
             ReplayOutcome outcome = connection.callSession(Session::finishReplay);
             connection.runSession(Session::takeRecordAdditions);
             if (outcome != ReplayOutcome.MATCHED) {
-                connection.importSettings(settings);
+                connection.importSettings(settings, moveCount);
                 connection.runSession(session -> {
                     session.importStatus(status);
                     session.abortTransaction();

@@ -82,10 +82,10 @@ public final class TestConnection implements AutoCloseable {
         return awaitResult(client.submitRequest(session -> session.executePrepared(statement, parameters)));
     }
 
-    public void importSettings(byte[] settings) {
+    public void importSettings(byte[] settings, int moveCount) {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
-        runSession(session ->
-                session.importSettings(settings, () -> result.complete(true), result::completeExceptionally));
+        runSession(session -> session.importSettings(
+                settings, moveCount, () -> result.complete(true), result::completeExceptionally));
         awaitResult(result);
     }
 

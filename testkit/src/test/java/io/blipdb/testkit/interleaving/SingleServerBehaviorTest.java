@@ -104,20 +104,26 @@ class SingleServerBehaviorTest {
         String id = query(connection, "SELECT CONNECTION_ID()").getFirst();
         execute(connection, "DO GET_LOCK('job', 0), GET_LOCK('job', 0)");
 
+        int moveCount = 0;
         for (int nodeId : List.of(2, 0, 2)) {
             Session previous = connection.getSession();
             byte[] settings = previous.exportSettings();
             previous.closeForMove();
             assertThat(query(administrator, "SELECT GET_LOCK('job', 0.3)")).containsExactly("0");
             connection = cluster.reopenConnection(nodeId, previous.getId());
-            assertThat(importSettings(connection, settings)).isZero();
+            assertThat(importSettings(connection, settings, ++moveCount)).isZero();
             assertThat(query(administrator, "SELECT IS_USED_LOCK('job')")).containsExactly(id);
         }
 
         byte[] outdatedSettings = connection.getSession().exportSettings();
+        for (int nodeId : List.of(1, 2)) {
+            SimulatedConnection delayedMove = cluster.reopenConnection(nodeId, Long.parseLong(id));
+            assertThat(importSettings(delayedMove, outdatedSettings, moveCount - 1))
+                    .isEqualTo(1317);
+        }
         assertThat(query(connection, "SELECT RELEASE_ALL_LOCKS()")).containsExactly("2");
         assertThat(query(administrator, "SELECT GET_LOCK('job', 0)")).containsExactly("1");
-        assertThat(importSettings(cluster.reopenConnection(0, Long.parseLong(id)), outdatedSettings))
+        assertThat(importSettings(cluster.reopenConnection(0, Long.parseLong(id)), outdatedSettings, moveCount + 1))
                 .isEqualTo(1317);
     }
 
@@ -168,12 +174,13 @@ class SingleServerBehaviorTest {
         assertThat(query(administrator, "SELECT * FROM d.t")).isEmpty();
     }
 
-    private int importSettings(SimulatedConnection connection, byte[] settings) {
+    private int importSettings(SimulatedConnection connection, byte[] settings, int moveCount) {
         var errorNumber = new CompletableFuture<Integer>();
         connection
                 .getSession()
                 .importSettings(
                         settings,
+                        moveCount,
                         () -> errorNumber.complete(0),
                         error -> errorNumber.complete(error.getCode().getNumber()));
         return cluster.awaitResult(errorNumber);

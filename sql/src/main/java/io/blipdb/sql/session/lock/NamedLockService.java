@@ -81,7 +81,7 @@ public final class NamedLockService implements AutoCloseable {
      */
     boolean tryAcquireLocks(Collection<String> names, SessionLocks owner, Predicate<Consumer<Transaction>> committer) {
         Claim pendingClaim = new Claim(owner, 0);
-        LockRecord lock = createRecord(owner.getConnectionId());
+        LockRecord lock = createRecord(owner);
         try {
             boolean isAcquired = names.stream().allMatch(name -> addClaim(name, pendingClaim))
                     && committer.test(transaction ->
@@ -123,14 +123,14 @@ public final class NamedLockService implements AutoCloseable {
     }
 
     /** The member of the row may have left the view: any later holder would have replaced the row. */
-    boolean wasLastAcquiredBy(Transaction transaction, String name, long connectionId) {
+    boolean wasLastAcquiredBy(Transaction transaction, String name, SessionLocks owner) {
         return readRecord(transaction, name)
-                .filter(lock -> lock.connectionId() == connectionId)
+                .filter(lock -> owner.succeeds(lock.connectionId(), lock.moveCount()))
                 .isPresent();
     }
 
-    LockRecord createRecord(long connectionId) {
-        return new LockRecord(transactionManager.getLocalMemberId(), connectionId);
+    LockRecord createRecord(SessionLocks owner) {
+        return new LockRecord(transactionManager.getLocalMemberId(), owner.getConnectionId(), owner.getMoveCount());
     }
 
     /** Restarts the statement of {@code transaction} on a newer snapshot if the lock {@code name} has changed. */
@@ -174,8 +174,12 @@ public final class NamedLockService implements AutoCloseable {
         return claim.equals(claims.merge(
                 name,
                 claim,
-                (existing, _) ->
-                        existing.owner().getConnectionId() == claim.owner().getConnectionId() ? claim : existing));
+                (existing, _) -> claim.owner()
+                                .succeeds(
+                                        existing.owner().getConnectionId(),
+                                        existing.owner().getMoveCount())
+                        ? claim
+                        : existing));
     }
 
     private void removeClaims(List<String> names, SessionLocks owner) {

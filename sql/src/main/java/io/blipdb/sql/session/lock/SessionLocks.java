@@ -27,6 +27,7 @@ public final class SessionLocks {
     private final Multiset<String> heldNames = HashMultiset.create();
     private volatile long initialPrimaryLossCount;
     private volatile boolean isMoving;
+    private volatile int moveCount;
     private long changeCount;
 
     /** {@code lockLossHandler} runs on another thread when the node has lost a lock of the session. */
@@ -90,9 +91,7 @@ public final class SessionLocks {
         boolean isTakenOver = tryAcquireLocks(
                 names,
                 () -> service.tryAcquireLocksIf(
-                        names,
-                        this,
-                        (transaction, name) -> service.wasLastAcquiredBy(transaction, name, connectionId)));
+                        names, this, (transaction, name) -> service.wasLastAcquiredBy(transaction, name, this)));
         if (isTakenOver) {
             acquisitionCounts.forEach(heldNames::setCount);
         }
@@ -130,6 +129,11 @@ public final class SessionLocks {
         } else if (hasLocks()) {
             service.abandonLocks(takeNames(), this);
         }
+    }
+
+    /** Sets the number of the move that has brought the connection to this node. */
+    public void setMoveCount(int moveCount) {
+        this.moveCount = moveCount;
     }
 
     /** Makes {@link #abandonLocks} leave another node the time for {@link #takeOverLocks}. */
@@ -175,6 +179,15 @@ public final class SessionLocks {
 
     long getConnectionId() {
         return connectionId;
+    }
+
+    int getMoveCount() {
+        return moveCount;
+    }
+
+    /** Returns whether this may replace a holder. A delayed move must not take the locks back from a later one. */
+    boolean succeeds(long holderConnectionId, int holderMoveCount) {
+        return holderConnectionId == connectionId && holderMoveCount <= moveCount;
     }
 
     /** Any thread may call it. */

@@ -70,7 +70,7 @@ public final class TableLocks {
         return catalog.getTableLocks(use.table()).stream()
                 .filter(lock -> (lock.exclusive() || use.exclusive())
                         && catalogs.manager().isMemberInView(lock.holder().memberId())
-                        && !lock.holder().equals(service.createRecord(rows.getConnectionId())))
+                        && !lock.holder().equals(service.createRecord(rows)))
                 .findFirst()
                 .orElse(null);
     }
@@ -115,10 +115,7 @@ public final class TableLocks {
     }
 
     private String getRowName(TableUse use) {
-        return new TableLock(
-                        TableLock.getLockName(use.table()),
-                        use.exclusive(),
-                        service.createRecord(rows.getConnectionId()))
+        return new TableLock(TableLock.getLockName(use.table()), use.exclusive(), service.createRecord(rows))
                 .getRowName();
     }
 }
