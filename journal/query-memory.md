@@ -81,3 +81,35 @@ refuses more than 100 MiB with error 1197.
 Two delays remain. Commits that follow a large writeset wait until it is applied: with a heap of 1,800 MiB, up to 765 ms for 128 MiB and
 738 ms for 600,000 rows. And a transaction of many small rows near the limit of a small heap still causes allocation stalls: 600,000 rows
 with 600 MiB delayed `SELECT 1` by 835 ms and a write by 2.3 s, and an update of 400,000 rows did about the same.
+
+## One budget
+
+The limits for statements, transactions, sessions and requests added up to more than the heap, and each connection had about 600 KiB that no
+limit counted. They are now pools that share half of the heap and count in units of 8 KiB. Holders of up to 256 KiB may use a reserve, so a
+large statement still cannot make a small one fail.
+
+Plans were charged 128 bytes a token, and only for long texts. The first idea was to charge what planning allocates, which needs no knowledge of the
+planner. One `PREPARE` each, without compressed references, showed that allocation alone is no measure:
+
+| Statement | Characters | Retained, KiB | Allocated / retained |
+|---|---|---|---|
+| `IN` with 20,000 placeholders | 40,029 | 11,615 | 4.0 |
+| `IN` with 20,000 numbers | 108,919 | 9,687 | 2.7 |
+| `INSERT` of 20,000 rows | 377,801 | 7,991 | 4.3 |
+| `CASE` with 20,000 branches | 588,916 | 35,176 | 4.5 |
+| Row `IN` with 20,000 pairs | 257,813 | 25,733 | 20 |
+| 20,000 `OR` operands | 477,799 | 17,702 | 35 |
+| 200 wildcards of 500 columns | 5,190 | 7,225 | 52 |
+| Ten common tables that each use the previous twice | 514 | 955 | 95 |
+| Join of 41 tables | 1,031 | 1,947 | 36 |
+
+Tokens alone miss the last three. The estimate is therefore a third of the allocation, capped at 300 bytes a token, plus a 48th of it. It is checked
+while the plan grows, and is the plan's weight in the cache.
+
+Charging each prepared statement for its plan would have refused an ordinary pool: 12,500 statements with 1 to 1,000 placeholders retain about
+2.5 GB. A prepared statement instead holds its text and a weak reference, and the cache decides which plans stay.
+
+## Long statements
+
+A semaphore for long statements can deadlock, because its holder may wait for a row lock of a statement that waits for the semaphore. They are
+instead charged their thread's CPU time against a shared rate of half of the cores, so one that blocks holds nothing.

@@ -58,13 +58,12 @@ final class Connection implements LoginQueue.PendingLogin {
         this.loop = loop;
         ServerResources resources = loop.getResources();
         requestQueue = loop.getRequestQueue();
-        inputBudget = new InputBudget(resources.availableInputBytes());
+        inputBudget = new InputBudget();
         assembler = new PacketAssembler(inputBudget);
         output = new ConnectionOutput(this, transport, resources.engine(), connectionId);
         session = output.getSession();
         authenticator = new Authenticator(this, output, resources);
-        dispatcher = new CommandDispatcher(
-                output, authenticator, resources.engine(), new StatementHandles(resources.availableInputBytes()));
+        dispatcher = new CommandDispatcher(output, authenticator, resources.engine(), new StatementHandles());
         timeouts = new ConnectionTimeouts(this, transport, session);
         commandHandler = this::admitCommand;
     }

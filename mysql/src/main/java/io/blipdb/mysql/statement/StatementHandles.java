@@ -16,23 +16,17 @@ import io.netty.util.collection.IntObjectHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The prepared statements of one connection, by id. */
 public final class StatementHandles {
     private final IntObjectHashMap<StatementHandle> handles = new IntObjectHashMap<>();
-    private final AtomicLong availableInputBytes;
     private int lastId;
     private int executedId;
     private boolean mayHaveLongData;
 
     /** The handles whose exported state differs from a router's copy. Null on a direct connection. */
     private @Nullable Set<Integer> changedIds;
-
-    public StatementHandles(AtomicLong availableInputBytes) {
-        this.availableInputBytes = availableInputBytes;
-    }
 
     /** Returns the id of the new handle. */
     public int addStatement(PreparedStatement statement) {
@@ -133,7 +127,7 @@ public final class StatementHandles {
 
     @CanIgnoreReturnValue
     private StatementHandle putHandle(int id, PreparedStatement statement) {
-        StatementHandle handle = new StatementHandle(statement, new InputBudget(availableInputBytes));
+        StatementHandle handle = new StatementHandle(statement, new InputBudget());
         handles.put(id, handle);
         if (changedIds != null) {
             changedIds.add(id);

@@ -4,11 +4,12 @@ import static io.blipdb.mysql.packet.PacketWriter.MAX_PAYLOAD_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.blipdb.replication.MemoryPool;
+import io.blipdb.sql.executor.MemoryAccount;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,7 +23,8 @@ class PacketFramingTest {
         byte[] payload = new byte[sizeBytes];
         random.nextBytes(payload);
         ByteBuf stream = encodePayload(payload);
-        PacketAssembler assembler = new PacketAssembler(new InputBudget(new AtomicLong(Long.MAX_VALUE)));
+        PacketAssembler assembler =
+                new PacketAssembler(new InputBudget(new MemoryAccount(new MemoryPool(Long.MAX_VALUE))));
         byte[] assembled = null;
         while (stream.isReadable()) {
             assertThat(assembled).isNull();
@@ -35,19 +37,19 @@ class PacketFramingTest {
 
     @Test
     void largeRequestsShareOneMemoryLimitThatSmallOnesIgnore() {
-        AtomicLong availableBytes = new AtomicLong(1 << 20);
-        InputBudget first = new InputBudget(availableBytes);
-        InputBudget second = new InputBudget(availableBytes);
+        MemoryPool pool = new MemoryPool(3 << 20);
+        InputBudget first = new InputBudget(new MemoryAccount(pool));
+        InputBudget second = new InputBudget(new MemoryAccount(pool));
         first.reserveBytes(1 << 20);
         assertThatThrownBy(() ->
                         new PacketAssembler(second).readPayload(encodePayload(new byte[1 << 20]), MAX_PAYLOAD_BYTES))
                 .hasMessageContaining("input buffer limit");
-        assertThat(new PacketAssembler(new InputBudget(availableBytes))
+        assertThat(new PacketAssembler(new InputBudget(new MemoryAccount(pool)))
                         .readPayload(encodePayload(new byte[1000]), MAX_PAYLOAD_BYTES))
                 .hasSize(1000);
         first.releaseAll();
         second.releaseAll();
-        assertThat(availableBytes).hasValue(1 << 20);
+        assertThat(pool.getAvailableBytes()).isEqualTo(3 << 20);
     }
 
     private static ByteBuf encodePayload(byte[] payload) {

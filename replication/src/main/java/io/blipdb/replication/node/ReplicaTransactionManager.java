@@ -4,6 +4,7 @@ import io.blipdb.group.Group;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.replication.HotKey;
 import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.MemoryPool;
 import io.blipdb.replication.PeerMessenger;
 import io.blipdb.replication.RangeEstimate;
 import io.blipdb.replication.ReplicationStatus;
@@ -115,6 +116,7 @@ record ReplicaTransactionManager(
         values.put(
                 "cluster_disk_headroom_bytes",
                 services.resources().getLimits().disk().sizeBytes());
+        values.put("client_memory_bytes", MemoryPool.getTotalUsedBytes());
         values.put(
                 "cluster_min_heap_bytes",
                 services.resources().getLimits().heap().sizeBytes());

@@ -1,45 +1,36 @@
 package io.blipdb.replication.transaction;
 
+import io.blipdb.replication.MemoryPool;
 import io.blipdb.replication.TransactionException;
-import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the heap that the large transactions of one node hold together, so that they cannot exhaust it. */
+/** Bounds the heap that the transactions of one node hold together, so that they cannot exhaust it. */
 public final class MemoryBudget {
-    /** Each transaction may use one unit without a reservation, so small ones never touch the shared counter. */
-    static final long UNIT_BYTES = 256 << 10;
+    /** Reads are charged in steps of this size. */
+    static final long UNIT_BYTES = 16 << 10;
 
-    private final long limitBytes;
-
-    private final AtomicLong reservedBytes = new AtomicLong();
+    private final MemoryPool pool;
 
     public MemoryBudget(long limitBytes) {
-        this.limitBytes = limitBytes;
+        pool = new MemoryPool(limitBytes);
     }
 
-    /** Plain reads can be held less precisely, so they leave half of the budget to writes, which cannot. */
-    boolean hasCapacityForReads() {
-        return reservedBytes.get() < limitBytes / 2;
+    /** Plain reads can be held less precisely, so large ones leave half of the budget to writes, which cannot. */
+    boolean hasCapacityForReads(long usedBytes) {
+        return usedBytes <= MemoryPool.SMALL_HOLDER_BYTES || pool.getAvailableBytes() > pool.getLimitBytes() / 2;
     }
 
-    /** Grows a reservation of {@code heldBytes} to cover {@code usedBytes}, and returns its new size. */
+    /** Changes a reservation of {@code heldBytes} to {@code usedBytes}, and returns that. */
     long growReservation(long heldBytes, long usedBytes) {
-        long missingBytes = usedBytes - heldBytes;
-        if (missingBytes <= UNIT_BYTES) {
-            return heldBytes;
-        }
-        if (reservedBytes.addAndGet(missingBytes) > limitBytes) {
-            releaseReservation(missingBytes);
+        if (!pool.tryResize(heldBytes, usedBytes)) {
             throw new TransactionException(
                     TransactionException.Reason.TOO_LARGE,
-                    "Open transactions need more than this node's %d MiB of transaction memory"
-                            .formatted(limitBytes >> 20));
+                    "Open transactions need more than is free of this node's %d MiB of transaction memory"
+                            .formatted(pool.getLimitBytes() >> 20));
         }
         return usedBytes;
     }
 
     void releaseReservation(long heldBytes) {
-        if (heldBytes > 0) {
-            reservedBytes.addAndGet(-heldBytes);
-        }
+        pool.resize(heldBytes, 0);
     }
 }

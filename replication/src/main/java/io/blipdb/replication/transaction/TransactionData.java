@@ -232,11 +232,12 @@ final class TransactionData {
                 accessLog.getAccessSet().getAccesses(), lastAdvance != null && lastAdvance.isCompletedExceptionally());
         locks.releaseAll(commitSeqno, completions);
         services.memoryBudget().releaseReservation(reservedBytes);
+        reservedBytes = 0;
     }
 
     private void reserveReadMemory() {
         if (estimateHeapBytes() - reservedBytes > MemoryBudget.UNIT_BYTES) {
-            if (!services.memoryBudget().hasCapacityForReads()) {
+            if (!services.memoryBudget().hasCapacityForReads(estimateHeapBytes())) {
                 accessLog.shrinkReads();
             }
             reserveMemory();

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 public record NodeResources(int coreCount, long memoryBytes, long logRetentionBytes) {
     private static final long MIN_MEMORY_BYTES = 512L << 20;
     private static final int LOG_PERCENT_OF_VOLUME = 10;
+    private static final int HEAP_BYTES_PER_CONNECTION = 128 << 10;
     private static final Path CPU_INFO_FILE = Path.of("/proc/cpuinfo");
 
     /** The data directory of {@code config} must exist. */
@@ -54,6 +55,11 @@ public record NodeResources(int coreCount, long memoryBytes, long logRetentionBy
     /** Statements take 60% of a node's CPU in the on-sale and 80% in a read-only load. */
     public int getEventLoopThreadCount() {
         return Math.ceilDiv(coreCount * 3, 4);
+    }
+
+    /** Returns how many of {@code maxConnections} the heap can hold, with their buffers and unaccounted small objects. */
+    public int limitConnectionCount(int maxConnections) {
+        return (int) Math.min(maxConnections, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION);
     }
 
     public int getWorkerThreadCount() {

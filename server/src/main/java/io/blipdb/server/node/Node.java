@@ -178,7 +178,7 @@ public final class Node {
         return channels -> new MySqlServerOptions(
                 address,
                 resources.getEventLoopThreadCount(),
-                sql.maxConnections(),
+                resources.limitConnectionCount(sql.maxConnections()),
                 clientTls,
                 sql.requireTls(),
                 new RouterAccess(routerTls, channels));

@@ -10,6 +10,7 @@ import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.ParameterValue;
+import io.blipdb.sql.expression.PlanningMemory;
 import io.blipdb.sql.expression.operator.Arithmetic;
 import io.blipdb.sql.expression.operator.BitwiseOperators;
 import io.blipdb.sql.expression.operator.Casts;
@@ -59,6 +60,7 @@ public final class ExpressionBinder {
     }
 
     public Expression bind(ExpressionNode node) {
+        PlanningMemory.countStep();
         Expression special = scope.bindSpecial(node);
         return special != null ? special : bindNode(node);
     }

@@ -1,9 +1,9 @@
 package io.blipdb.sql.executor;
 
+import io.blipdb.replication.MemoryPool;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import java.util.IdentityHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +12,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemoryAccount {
     /** The heap that the statements of a process may hold together. */
-    public static final long PROCESS_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 3;
+    public static final long PROCESS_LIMIT_BYTES = MemoryPool.HEAP_BYTES / 3;
 
-    private static final long CHUNK_BYTES = 256 * 1024;
+    public static final MemoryPool STATEMENT_POOL = new MemoryPool(PROCESS_LIMIT_BYTES);
+
+    private static final MemoryPool REQUEST_POOL = new MemoryPool(MemoryPool.HEAP_BYTES / 16 * 3);
+
+    private static final long MIN_CHARGED_ROW_BYTES = 2048;
     private static final long MIN_SPILLED_BYTES = 2 << 20;
     /** A row is held as stored, as decoded, and in an output buffer that grows by doubling. */
     private static final int ROW_COPY_COUNT = 4;
@@ -22,31 +26,44 @@ public final class MemoryAccount {
     /** Smaller values are of the order of the plan nodes that compute them, which are charged by their tokens. */
     private static final long MIN_CHARGED_VALUE_BYTES = 1024;
 
-    private static final AtomicLong PROCESS_AVAILABLE_BYTES = new AtomicLong(PROCESS_LIMIT_BYTES);
-
-    private final AtomicLong availableBytes;
+    private final MemoryPool pool;
     private long usedBytes;
-    private long borrowedBytes;
+
     private @Nullable IdentityHashMap<Object, Long> largestValueBytes;
-    private long largestRowBytes = CHUNK_BYTES / ROW_COPY_COUNT;
+    private long largestRowBytes = MIN_CHARGED_ROW_BYTES;
 
     /** Creates an account that draws on a third of the heap, shared with every other such account. */
     public MemoryAccount() {
-        this(PROCESS_AVAILABLE_BYTES);
+        this(STATEMENT_POOL);
     }
 
-    MemoryAccount(AtomicLong availableBytes) {
-        this.availableBytes = availableBytes;
+    public MemoryAccount(MemoryPool pool) {
+        this.pool = pool;
     }
 
-    /**
-     * Reserves {@code sizeBytes}, or fails the statement. The first chunk is free, so short statements share nothing.
-     */
+    /** Creates an account for the bytes that a connection has received. */
+    public static MemoryAccount createForRequests() {
+        return new MemoryAccount(REQUEST_POOL);
+    }
+
+    /** Reserves {@code sizeBytes}, or fails the statement. Either way they count until they are released. */
     public void reserve(long sizeBytes) {
-        usedBytes += sizeBytes;
-        if (usedBytes > borrowedBytes + CHUNK_BYTES) {
-            borrow(usedBytes - borrowedBytes);
+        if (!tryReserve(sizeBytes)) {
+            pool.resize(usedBytes, usedBytes + sizeBytes);
+            usedBytes += sizeBytes;
+            throw SqlException.withMessage(
+                    ErrorCode.OUT_OF_SORTMEMORY,
+                    "Out of query memory: this statement buffers " + (usedBytes >> 20)
+                            + " MiB for sorts, groups, joins, computed values and large rows, and all statements together may use a third of the heap."
+                            + " Add an index or a LIMIT, or increase the heap size");
         }
+    }
+
+    /** Reserves {@code sizeBytes} and returns true, unless that would exceed the limit. */
+    public boolean tryReserve(long sizeBytes) {
+        boolean isReserved = pool.tryResize(usedBytes, usedBytes + sizeBytes);
+        usedBytes += isReserved ? sizeBytes : 0;
+        return isReserved;
     }
 
     /** Reserves for the largest row read so far, which a client that stops reading keeps in the heap. */
@@ -73,16 +90,13 @@ public final class MemoryAccount {
     }
 
     public void release(long sizeBytes) {
+        pool.resize(usedBytes, usedBytes - sizeBytes);
         usedBytes -= sizeBytes;
-        if (borrowedBytes > usedBytes) {
-            availableBytes.addAndGet(borrowedBytes - usedBytes);
-            borrowedBytes = usedBytes;
-        }
     }
 
     /** Returns whether memory is plentiful enough to be used for an optimization that the statement can do without. */
     public boolean hasSpareCapacity() {
-        return availableBytes.get() > PROCESS_LIMIT_BYTES / 2;
+        return pool.getAvailableBytes() > PROCESS_LIMIT_BYTES / 2;
     }
 
     /** Returns whether an operator that holds {@code heldBytes} should move rows to disk instead of reserving more. */
@@ -94,17 +108,6 @@ public final class MemoryAccount {
     public void reset() {
         release(usedBytes);
         largestValueBytes = null;
-        largestRowBytes = CHUNK_BYTES / ROW_COPY_COUNT;
-    }
-
-    private void borrow(long sizeBytes) {
-        borrowedBytes += sizeBytes;
-        if (availableBytes.addAndGet(-sizeBytes) < 0) {
-            throw SqlException.withMessage(
-                    ErrorCode.OUT_OF_SORTMEMORY,
-                    "Out of query memory: this statement buffers " + (usedBytes >> 20)
-                            + " MiB for sorts, groups, joins, computed values and large rows, and all statements together may use a third of the heap."
-                            + " Add an index or a LIMIT, or increase the heap size");
-        }
+        largestRowBytes = MIN_CHARGED_ROW_BYTES;
     }
 }

@@ -76,6 +76,7 @@ public final class Derivation {
 
     /** Builds an expression whose {@code evaluator} evaluates the {@code operands} and handles NULL itself. */
     public Expression build(List<Expression> operands, Evaluator evaluator) {
+        PlanningMemory.countStep();
         Coercibility strongest = Comparators.min(Coercions.findStrongestCoercibility(operands), Coercibility.LITERAL);
         return new Derived(
                 type,

@@ -277,6 +277,11 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
+    public void countComparisons(long comparisonCount) {
+        control.countComparisons(comparisonCount);
+    }
+
+    @Override
     public void chargeStoredRow(int sizeBytes) {
         control.countValueBytes(sizeBytes);
         memoryAccount.reserveForStoredRow(sizeBytes);

@@ -1,13 +1,16 @@
 package io.blipdb.sql.session;
 
 import io.blipdb.replication.BlockingTransactions;
+import io.blipdb.replication.MemoryPool;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.executor.RowWork;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Tells a running statement whether it may block, and whether it was interrupted by KILL or a timeout. */
 final class ExecutionControl {
@@ -19,6 +22,7 @@ final class ExecutionControl {
 
     private static final int MIN_COUNTED_VALUE_BYTES = 2048;
     private static final int VALUE_BYTES_PER_WEIGHT = 128;
+    private static final int COMPARISONS_PER_ROW = 256;
 
     private final WorkerPool workers;
     private final CompletableFuture<ErrorCode> interruption = new CompletableFuture<>();
@@ -26,6 +30,8 @@ final class ExecutionControl {
     private long remainingWeight;
     private boolean isLongRunning;
     private boolean isInLongTask;
+    private long chargedCpuNanos;
+    private @Nullable MemoryAccount threadMemory;
 
     ExecutionControl(WorkerPool workers) {
         this.workers = workers;
@@ -38,6 +44,10 @@ final class ExecutionControl {
     }
 
     void endPhase() {
+        if (threadMemory != null) {
+            threadMemory.reset();
+            threadMemory = null;
+        }
         if (isInLongTask) {
             isInLongTask = false;
             workers.endLongTask();
@@ -79,6 +89,10 @@ final class ExecutionControl {
         }
     }
 
+    void countComparisons(long comparisonCount) {
+        countWeight(comparisonCount * RowWork.KEYED.getWeight() / COMPARISONS_PER_ROW);
+    }
+
     private void countWeight(long weight) {
         if (canBlock) {
             checkInterruption();
@@ -95,7 +109,9 @@ final class ExecutionControl {
             isLongRunning = true;
             isInLongTask = true;
             workers.beginLongTask();
+            chargedCpuNanos = WorkerPool.readThreadCpuNanos();
         }
+        chargedCpuNanos = workers.throttleLongTask(chargedCpuNanos);
         HeapBackpressure.awaitHeadroom();
         remainingWeight = (long) EVENT_LOOP_ROW_BUDGET * RowWork.KEYED.getWeight();
     }
@@ -116,7 +132,7 @@ final class ExecutionControl {
 
     /** Blocks until {@code future} completes, and throws its failure or the interruption of the statement. */
     void awaitCompletion(CompletableFuture<?> future) {
-        requireWorkerThread();
+        prepareToBlock();
         BlockingTransactions.awaitCompletion(CompletableFuture.anyOf(future, interruption));
         checkInterruption();
     }
@@ -126,11 +142,24 @@ final class ExecutionControl {
         if (duration.isZero()) {
             return !isInterrupted();
         }
-        requireWorkerThread();
+        prepareToBlock();
         CompletableFuture<Boolean> timer = new CompletableFuture<Boolean>()
                 .completeOnTimeout(true, TimeUnit.NANOSECONDS.convert(duration), TimeUnit.NANOSECONDS);
         CompletableFuture.anyOf(timer, interruption).join();
         timer.cancel(false);
         return !isInterrupted();
+    }
+
+    /** A statement that waits for its client, a timer or a named lock keeps its thread's stack and its output buffer. */
+    private void prepareToBlock() {
+        requireWorkerThread();
+        if (threadMemory == null) {
+            threadMemory = new MemoryAccount();
+            if (!threadMemory.tryReserve(MemoryPool.SMALL_HOLDER_BYTES)) {
+                throw new SqlException(
+                        ErrorCode.OUT_OF_RESOURCES,
+                        "too many statements are waiting for their clients, timers or locks");
+            }
+        }
     }
 }

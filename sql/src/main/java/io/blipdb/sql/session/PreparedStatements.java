@@ -9,6 +9,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.plan.PlanRequest;
 import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.session.state.SessionState;
+import io.blipdb.sql.session.variable.SessionMemory;
 import io.blipdb.sql.session.variable.SystemVariable;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +26,11 @@ final class PreparedStatements {
 
     private static final int MAX_SESSION_TEXT_LENGTH = 4 << 20;
 
+    private static final int STATEMENT_OVERHEAD_BYTES = 512;
+
+    /** The text, and the types of its placeholders. */
+    private static final int BYTES_PER_CHARACTER = 4;
+
     private final SqlEngine engine;
     private final Executor eventLoop;
     private final Function<Catalog, Account> accountLookup;
@@ -32,6 +38,7 @@ final class PreparedStatements {
 
     private final AtomicInteger openCount = new AtomicInteger();
     private final AtomicLong openTextLength = new AtomicLong();
+    private final SessionMemory memory = new SessionMemory();
     private long changeCount;
 
     PreparedStatements(SqlEngine engine, Executor eventLoop, Function<Catalog, Account> accountLookup) {
@@ -94,6 +101,7 @@ final class PreparedStatements {
     }
 
     void addNamedStatement(String name, PreparedStatement statement) {
+        statement.releaseInitialPlan();
         changeCount++;
         PreparedStatement replaced = namedStatements.put(name, statement);
         if (replaced != null) {
@@ -129,19 +137,28 @@ final class PreparedStatements {
         return statement;
     }
 
-    private boolean hasCapacityFor(String sql) {
+    private synchronized boolean hasCapacityFor(String sql) {
         return openCount.get() < MAX_SESSION_STATEMENT_COUNT
-                && openTextLength.get() + sql.length() <= MAX_SESSION_TEXT_LENGTH;
+                && openTextLength.get() + sql.length() <= MAX_SESSION_TEXT_LENGTH
+                && memory.canHold(estimateSizeBytes(sql));
     }
 
     private static SqlException createCapacityError() {
         return SqlException.withMessage(
                 ErrorCode.MAX_PREPARED_STMT_COUNT_REACHED,
-                "A connection can hold at most %d prepared statements with %d characters in total"
-                        .formatted(MAX_SESSION_STATEMENT_COUNT, MAX_SESSION_TEXT_LENGTH));
+                "A connection can hold at most %d prepared statements with %d characters in total, within the %d MiB that all sessions share"
+                        .formatted(
+                                MAX_SESSION_STATEMENT_COUNT,
+                                MAX_SESSION_TEXT_LENGTH,
+                                SessionMemory.PROCESS_LIMIT_BYTES >> 20));
     }
 
-    private void addOpenStatements(int count, String sql) {
+    private static long estimateSizeBytes(String sql) {
+        return STATEMENT_OVERHEAD_BYTES + (long) BYTES_PER_CHARACTER * sql.length();
+    }
+
+    private synchronized void addOpenStatements(int count, String sql) {
+        memory.addUsage(count * estimateSizeBytes(sql));
         engine.getCounter(StatusCounter.PREPARED_STATEMENTS).add(count);
         openCount.addAndGet(count);
         openTextLength.addAndGet((long) count * sql.length());

@@ -128,6 +128,7 @@ public final class Session implements AutoCloseable {
                         statement.close();
                     } else {
                         resultHandler.accept(statement);
+                        statement.releaseInitialPlan();
                     }
                 },
                 errorHandler);
@@ -513,7 +514,7 @@ public final class Session implements AutoCloseable {
 
     /** The answer to a preparation describes tables and depends on privileges, so it needs a read barrier like a query. */
     private CompletableFuture<PreparedStatement> confirmPreparation(String sql, PreparedStatement statement) {
-        Plan plan = statement.getLatestPlan();
+        Plan plan = statement.getInitialPlan();
         boolean hasCurrentSnapshot = state.getTransaction().hasSnapshot()
                 && engine.getTransactionManager().isPrimary();
         if (hasCurrentSnapshot || !(plan.usesTransaction() || plan.readsCatalogWithoutSnapshot())) {
@@ -603,6 +604,8 @@ public final class Session implements AutoCloseable {
         state.getTransaction().rollback();
         recorder.clear();
         state.getUserVariables().clear();
+        state.getDiagnostics().clear();
+        state.getPreviousDiagnostics().clear();
         state.getTemporaryTables().clear();
         tableLocks.abandonLocks();
         preparedStatements.closeNamedStatements();

@@ -6,6 +6,7 @@ import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.MemoryAccount;
+import io.blipdb.sql.expression.PlanningMemory;
 import io.blipdb.sql.parser.LiteralRedaction;
 import io.blipdb.sql.parser.StatementShape;
 import io.blipdb.sql.parser.tree.AccountStatement;
@@ -16,6 +17,7 @@ import io.blipdb.sql.session.plan.PlanRequest;
 import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.session.plan.ResultDescription;
 import io.blipdb.sql.session.plan.StatementSource;
+import io.blipdb.sql.session.plan.SyntaxSize;
 import io.blipdb.sql.session.plan.TextStatement;
 import io.blipdb.sql.session.record.RecordedStatement;
 import io.blipdb.sql.session.record.StatementTrace;
@@ -31,7 +33,9 @@ final class StatementRequest {
 
     private static final int MAX_DISPLAY_LENGTH = 2000;
     private static final int ERROR_EXCERPT_LENGTH = 80;
-    private static final long PLAN_BYTES_PER_TOKEN = 128;
+
+    /** Many sessions share such a plan, and charging it would cost each execution a shared counter. */
+    private static final long MAX_UNCHARGED_PLAN_BYTES = 64 << 10;
 
     private final String sql;
     private final int offset;
@@ -46,7 +50,8 @@ final class StatementRequest {
     private @Nullable Plan plan;
 
     private @Nullable String soleColumnLabel;
-    private @Nullable MemoryAccount planMemory;
+    private @Nullable MemoryAccount syntaxMemory;
+    private long reservedPlanBytes;
 
     private StatementRequest(String sql, int offset, @Nullable StatementSource source) {
         this.sql = sql;
@@ -126,7 +131,9 @@ final class StatementRequest {
                     new PlanRequest(catalog, session.getState(), session.getAccount(catalog), canBlock, startNanos);
             PlanCache cache = session.getEngine().getPlanCache();
 
-            plan = source == null ? planText(session, cache, request) : source.getPlan(cache, request);
+            Plan newPlan = source == null ? planText(session, cache, request) : source.getPlan(cache, request);
+            reservePlanMemory(newPlan.sizeBytes() > MAX_UNCHARGED_PLAN_BYTES ? newPlan.sizeBytes() : 0);
+            plan = newPlan;
         }
         return plan;
     }
@@ -158,8 +165,9 @@ final class StatementRequest {
     }
 
     void releaseMemory() {
-        if (planMemory != null) {
-            planMemory.reset();
+        reservePlanMemory(0);
+        if (syntaxMemory != null) {
+            syntaxMemory.reset();
         }
     }
 
@@ -202,7 +210,8 @@ final class StatementRequest {
                     1);
         }
         if (isLarge()) {
-            reservePlanMemory(shape.getSkippedTokenCount());
+            releaseMemory();
+            syntaxMemory = SyntaxSize.reserveTree(shape.getSkippedTokenCount());
         }
         TextStatement text = new TextStatement(shape, settings);
         Plan cachedPlan = text.findCachedPlan(cache, request);
@@ -216,18 +225,12 @@ final class StatementRequest {
         return source.getPlan(cache, request);
     }
 
-    /** The syntax tree and plan of a bulk statement are many times the size of its text. */
-    private void reservePlanMemory(int tokenCount) {
-        releaseMemory();
-        planMemory = new MemoryAccount();
-        try {
-            planMemory.reserve(tokenCount * PLAN_BYTES_PER_TOKEN);
-        } catch (SqlException error) {
-            throw new SqlException(
-                            ErrorCode.OUT_OF_RESOURCES,
-                            "a statement of " + tokenCount + " tokens needs more memory than is free; split it")
-                    .withCause(error);
+    /** The cache may drop the plan, or never have held it, while the statement waits or runs. */
+    private void reservePlanMemory(long sizeBytes) {
+        if (!MemoryAccount.STATEMENT_POOL.tryResize(reservedPlanBytes, sizeBytes)) {
+            throw PlanningMemory.createExhaustedError();
         }
+        reservedPlanBytes = sizeBytes;
     }
 
     private static StatementSource bindNamedStatement(SessionStatement.Execute execute, Session session) {

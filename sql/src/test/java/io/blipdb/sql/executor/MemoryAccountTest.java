@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import io.blipdb.replication.MemoryPool;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.operator.HashLookup;
 import io.blipdb.sql.executor.operator.Projection;
@@ -21,8 +22,8 @@ import io.blipdb.sql.type.SqlType;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,9 +41,15 @@ class MemoryAccountTest {
     private Path spillPath;
 
     private final List<SpillFile> spillFiles = new ArrayList<>();
-    private final AtomicLong availableBytes = new AtomicLong(10 * MEBIBYTE);
-    private final MemoryAccount first = new MemoryAccount(availableBytes);
-    private final MemoryAccount second = new MemoryAccount(availableBytes);
+    private final MemoryPool pool = new MemoryPool(10 * MEBIBYTE);
+    private final MemoryAccount first = new MemoryAccount(pool);
+    private final MemoryAccount second = new MemoryAccount(pool);
+
+    @AfterEach
+    void releaseMemory() {
+        first.reset();
+        second.reset();
+    }
 
     @Test
     void statementsShareOneLimitAndResetReturnsEverything() {
@@ -52,21 +59,21 @@ class MemoryAccountTest {
                 .hasMessageContaining("6 MiB");
         first.reset();
         second.reset();
-        assertThat(availableBytes).hasValue(10 * MEBIBYTE);
+        assertThat(pool.getAvailableBytes()).isEqualTo(10 * MEBIBYTE);
     }
 
     @Test
     void smallStatementSucceedsWhileAnotherHoldsTheWholeLimit() {
         first.reserve(10 * MEBIBYTE);
         second.reserve(100_000);
-        assertThat(availableBytes).hasValue(0);
+        assertThat(pool.getAvailableBytes()).isNegative();
     }
 
     @Test
     void releasedMemoryIsAvailableToOtherStatementsAtOnce() {
         first.reserve(6 * MEBIBYTE);
         first.release(5 * MEBIBYTE);
-        assertThat(availableBytes).hasValue(9 * MEBIBYTE);
+        assertThat(pool.getAvailableBytes()).isEqualTo(9 * MEBIBYTE);
     }
 
     @Test
@@ -109,12 +116,14 @@ class MemoryAccountTest {
 
     @Test
     void onlyTheLargestRowOfAStatementIsCharged() {
-        AtomicLong sharedBytes = new AtomicLong(6 << 20);
-        MemoryAccount stalledReader = new MemoryAccount(sharedBytes);
+        MemoryPool sharedPool = new MemoryPool(6 << 20);
+        MemoryAccount stalledReader = new MemoryAccount(sharedPool);
         for (int rowCount = 0; rowCount < 100; rowCount++) {
             stalledReader.reserveForStoredRow(1 << 20);
         }
-        assertThatThrownBy(() -> new MemoryAccount(sharedBytes).reserveForStoredRow(1 << 20))
-                .hasMessageContaining("large rows");
+        MemoryAccount secondReader = new MemoryAccount(sharedPool);
+        assertThatThrownBy(() -> secondReader.reserveForStoredRow(1 << 20)).hasMessageContaining("large rows");
+        stalledReader.reset();
+        secondReader.reset();
     }
 }

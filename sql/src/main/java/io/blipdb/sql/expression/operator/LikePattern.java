@@ -4,6 +4,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.type.Collation;
@@ -57,7 +58,7 @@ public final class LikePattern {
                 .apply(
                         Operand.asString(operand, collation),
                         compiled,
-                        (text, matcher, _) -> Logic.toValue(matcher.matches(text, collation)));
+                        (text, matcher, context) -> Logic.toValue(matcher.matches(text, collation, context)));
     }
 
     /** Returns the characters of {@code pattern} before its first wildcard. */
@@ -68,12 +69,15 @@ public final class LikePattern {
         return new String(prefix, 0, prefix.length);
     }
 
-    public boolean matches(String text, Collation collation) {
+    public boolean matches(String text, Collation collation, EvaluationContext context) {
         int textIndex = 0;
         int patternIndex = 0;
         int retryTextIndex = 0;
         int retryPatternIndex = -1;
-        while (textIndex < text.length()) {
+        for (int stepCount = 1; textIndex < text.length(); stepCount++) {
+            if (stepCount % EvaluationContext.COMPARISONS_PER_REPORT == 0) {
+                context.countComparisons(EvaluationContext.COMPARISONS_PER_REPORT);
+            }
             int current = text.codePointAt(textIndex);
             boolean hasElement = patternIndex < elements.length;
             if (hasElement && elements[patternIndex] == ANY_SEQUENCE) {

@@ -92,16 +92,20 @@ public final class JsonSearch {
                 ? call.getType(2).collation()
                 : Collation.UTF8MB4_BIN;
         return Derivation.of(SqlType.JSON)
-                .apply(candidates, JsonArguments.asAllFlag(call, 1), pattern, (stringsByPath, findsAll, matcher, _) -> {
-                    List<JsonValue> paths = stringsByPath.entrySet().stream()
-                            .filter(entry -> matcher.matches(entry.getValue(), collation))
-                            .<JsonValue>map(entry -> new JsonValue.Text(entry.getKey()))
-                            .toList();
-                    if (paths.isEmpty()) {
-                        return null;
-                    }
-                    return findsAll && paths.size() > 1 ? new JsonValue.Array(paths) : paths.getFirst();
-                });
+                .apply(
+                        candidates,
+                        JsonArguments.asAllFlag(call, 1),
+                        pattern,
+                        (stringsByPath, findsAll, matcher, context) -> {
+                            List<JsonValue> paths = stringsByPath.entrySet().stream()
+                                    .filter(entry -> matcher.matches(entry.getValue(), collation, context))
+                                    .<JsonValue>map(entry -> new JsonValue.Text(entry.getKey()))
+                                    .toList();
+                            if (paths.isEmpty()) {
+                                return null;
+                            }
+                            return findsAll && paths.size() > 1 ? new JsonValue.Array(paths) : paths.getFirst();
+                        });
     }
 
     /** Collects the strings at or below the values that {@code isSelected} accepts. */

@@ -5,6 +5,7 @@ import io.blipdb.sql.expression.CachedValue;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.operator.Comparisons;
 import io.blipdb.sql.expression.operator.Conditionals;
@@ -85,12 +86,17 @@ public final class StringInspection {
                         call.asString(textIndex, collation),
                         call.asString(targetIndex, collation),
                         call.asLong(2),
-                        (text, target, start, _) -> {
+                        (text, target, start, context) -> {
                             if (start < 1 || start > Values.countCharacters(text) + 1L) {
                                 return 0L;
                             }
                             int index = text.offsetByCodePoints(0, start.intValue() - 1);
-                            while (!matchesAt(text, index, target, collation)) {
+                            int positionsPerReport =
+                                    Math.ceilDiv(EvaluationContext.COMPARISONS_PER_REPORT, target.length() + 1);
+                            for (int positionCount = 1; !matchesAt(text, index, target, collation); positionCount++) {
+                                if (positionCount % positionsPerReport == 0) {
+                                    context.countComparisons(positionsPerReport * (target.length() + 1L));
+                                }
                                 if (index == text.length()) {
                                     return 0L;
                                 }

@@ -7,6 +7,7 @@ import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.scan.KeyCondition;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.PlanningMemory;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.parser.tree.Query;
@@ -64,6 +65,7 @@ public final class PlanningState {
 
     /** Returns the first of {@code count} new, consecutive frame slots. */
     public int allocateSlots(int count) {
+        PlanningMemory.countStep();
         frameSize += count;
         return frameSize - count;
     }

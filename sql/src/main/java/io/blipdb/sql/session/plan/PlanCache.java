@@ -2,15 +2,16 @@ package io.blipdb.sql.session.plan;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.replication.MemoryPool;
 import io.blipdb.replication.WouldBlockException;
+import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.parser.ParsedStatement;
 import io.blipdb.sql.parser.ParserOptions;
 import io.blipdb.sql.parser.ShapeCache;
 import io.blipdb.sql.parser.SqlParser;
-import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.Statement;
-import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.type.SqlType;
 import java.util.Collections;
@@ -18,15 +19,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The plans of one node, shared by all its sessions. Thread-safe. */
 public final class PlanCache {
-    private static final int MAX_CACHED_TEXT_LENGTH = 64 * 1024;
-    private static final int ESTIMATED_BASE_BYTES = 2048;
-    private static final int ESTIMATED_BYTES_PER_CHARACTER = 48;
+    private static final int ENTRY_OVERHEAD_BYTES = 1024;
+
+    /** Planning a longer text takes about a millisecond, and most plans are then built again on a worker anyway. */
+    private static final int MAX_EVENT_LOOP_TEXT_LENGTH = 1024;
+
+    /** Assumed for a statement without a text, which is a part of another. */
+    private static final int NESTED_TOKEN_COUNT = 1 << 14;
 
     /**
      * Identifies a plan, apart from its catalog version.
@@ -46,6 +51,11 @@ public final class PlanCache {
 
     /** {@code previous} serves the transactions whose snapshot precedes a schema change. */
     private record Versions(Plan newest, Plan previous) {
+        @SuppressWarnings("ReferenceEquality")
+        long getSizeBytes() {
+            return newest.sizeBytes() + (previous.executable() == newest.executable() ? 0 : previous.sizeBytes());
+        }
+
         Versions addPlan(Plan plan) {
             if (plan.catalogVersion() < newest.catalogVersion()) {
                 return new Versions(newest, plan);
@@ -62,10 +72,12 @@ public final class PlanCache {
     /** One monitor for each key that a worker is planning. */
     private final Map<Key, Object> planningLocks = new ConcurrentHashMap<>();
 
-    private final Cache<Key, Versions> plans = createCache(Key::text);
+    private final Cache<Key, Versions> plans = createCache(
+            MemoryPool.HEAP_BYTES / 16, (key, versions) -> 2L * key.text().length() + versions.getSizeBytes());
 
     /** Many drivers prepare a statement for each execution. */
-    private final Cache<PreparedText, ParsedStatement> parsedStatements = createCache(PreparedText::sql);
+    private final Cache<PreparedText, Integer> parameterCounts = createCache(
+            MemoryPool.HEAP_BYTES / 128, (text, _) -> 2L * text.sql().length());
 
     public PlanCache(StatementPlanner planner) {
         this.planner = planner;
@@ -75,18 +87,15 @@ public final class PlanCache {
         return shapes;
     }
 
-    ParsedStatement parsePrepared(String sql, ParserOptions options) {
+    /** Returns the number of placeholders in {@code sql}, or throws its syntax error. */
+    int countParameters(String sql, ParserOptions options) {
         var text = new PreparedText(sql, options);
-        ParsedStatement parsed = parsedStatements.getIfPresent(text);
-        if (parsed == null) {
-            parsed = SqlParser.parsePrepared(sql, options);
-            boolean isDataStatement =
-                    parsed.statement() instanceof Query || parsed.statement() instanceof WriteStatement;
-            if (isDataStatement && sql.length() <= MAX_CACHED_TEXT_LENGTH) {
-                parsedStatements.put(text, parsed);
-            }
+        Integer parameterCount = parameterCounts.getIfPresent(text);
+        if (parameterCount == null) {
+            parameterCount = parsePrepared(sql, options).parameterCount();
+            parameterCounts.put(text, parameterCount);
         }
-        return parsed;
+        return parameterCount;
     }
 
     /** Plans a statement that has no text, for one execution with {@code parameters}. */
@@ -94,12 +103,16 @@ public final class PlanCache {
         PlanningSettings settings = request.state().getPlanningSettings();
         List<SqlType> types = ParameterTypes.inferTypes(
                 parameters, Collections.nCopies(parameters.length, SqlType.NULL), settings.collation());
-        return createUncachedPlan(syntax, settings, types, request);
+        return createUncachedPlan(() -> syntax, NESTED_TOKEN_COUNT, settings, types, request);
     }
 
     Plan createUncachedPlan(
-            Statement syntax, PlanningSettings settings, List<SqlType> parameterTypes, PlanRequest request) {
-        return planner.planStatement(syntax, settings, parameterTypes, request);
+            Supplier<Statement> parser,
+            long tokenCount,
+            PlanningSettings settings,
+            List<SqlType> parameterTypes,
+            PlanRequest request) {
+        return planner.planStatement(parser, tokenCount, settings, parameterTypes, request);
     }
 
     @Nullable
@@ -126,8 +139,17 @@ public final class PlanCache {
         return isRefreshDeferred ? plan : null;
     }
 
-    Plan getPlan(Key key, Statement syntax, PlanRequest request) {
-        return getPlan(key, request, () -> createUncachedPlan(syntax, key.settings(), key.parameterTypes(), request));
+    Plan getPreparedPlan(Key key, PlanRequest request) {
+        return getPlan(
+                key,
+                request,
+                () -> createUncachedPlan(
+                        () -> parsePrepared(key.text(), key.settings().parserOptions())
+                                .statement(),
+                        SyntaxSize.estimateTokenCount(key.text()),
+                        key.settings(),
+                        key.parameterTypes(),
+                        request));
     }
 
     /**
@@ -139,7 +161,7 @@ public final class PlanCache {
             return plan;
         }
         if (!request.canBlock()) {
-            if (planningLocks.containsKey(key)) {
+            if (planningLocks.containsKey(key) || key.text().length() > MAX_EVENT_LOOP_TEXT_LENGTH) {
                 throw new WouldBlockException();
             }
             return storePlan(key, planFactory.get(), request);
@@ -155,12 +177,20 @@ public final class PlanCache {
         }
     }
 
-    private static <K, V> Cache<K, V> createCache(Function<K, String> textFunction) {
+    private static ParsedStatement parsePrepared(String sql, ParserOptions options) {
+        MemoryAccount memory = SyntaxSize.reserveTree(SyntaxSize.estimateTokenCount(sql));
+        try {
+            return SqlParser.parsePrepared(sql, options);
+        } finally {
+            memory.reset();
+        }
+    }
+
+    private static <K, V> Cache<K, V> createCache(long capacityBytes, ToLongBiFunction<K, V> sizeFunction) {
         return Caffeine.newBuilder()
-                .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
-                .<K, V>weigher((key, _) -> ESTIMATED_BASE_BYTES
-                        + ESTIMATED_BYTES_PER_CHARACTER
-                                * textFunction.apply(key).length())
+                .maximumWeight(capacityBytes)
+                .<K, V>weigher(
+                        (key, value) -> Ints.saturatedCast(ENTRY_OVERHEAD_BYTES + sizeFunction.applyAsLong(key, value)))
                 // Maintenance is due every few reads, and waking another thread for it costs more than doing it.
                 .executor(Runnable::run)
                 .build();
@@ -168,7 +198,7 @@ public final class PlanCache {
 
     @CanIgnoreReturnValue
     private Plan storePlan(Key key, Plan plan, PlanRequest request) {
-        if (key.text().length() <= MAX_CACHED_TEXT_LENGTH && plan.isReusable(request.catalog(), request.nowNanos())) {
+        if (plan.isReusable(request.catalog(), request.nowNanos())) {
             plans.asMap().merge(key, new Versions(plan, plan), (cached, _) -> cached.addPlan(plan));
         }
         return plan;

@@ -5,19 +5,18 @@ import static java.util.Objects.requireNonNull;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.TemporarySchema;
-import io.blipdb.sql.parser.ParsedStatement;
 import io.blipdb.sql.parser.StatementShape;
-import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.session.variable.SqlMode;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
+import java.lang.ref.WeakReference;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A parsed statement of one session. It keeps the default database and SQL mode under which it was prepared, and is
+ * A prepared statement of one session. It keeps the default database and SQL mode under which it was prepared, and is
  * planned once per combination of parameter types.
  */
 public final class PreparedStatement implements AutoCloseable {
@@ -25,23 +24,26 @@ public final class PreparedStatement implements AutoCloseable {
     public record Definition(
             String sql, int parameterCount, @Nullable String database, String sqlMode, Collation collation) {}
 
+    private static final WeakReference<Plan> NO_PLAN = new WeakReference<>(null);
+
     private final String sql;
     private final Runnable closeListener;
     private List<SqlType> parameterTypes;
     private PlanningSettings settings;
 
-    /** Null until a restored statement is first executed. */
-    private @Nullable Plan latestPlan;
+    /** Weak, because a plan can be a hundred times the size of its text. The cache decides which plans stay. */
+    private WeakReference<Plan> latestPlan = NO_PLAN;
+
+    private @Nullable Plan initialPlan;
 
     /** Parses and plans {@code text}, so that its errors are reported now. */
     public PreparedStatement(String text, PlanCache cache, PlanRequest request, Runnable closeListener) {
         this.closeListener = closeListener;
         settings = request.state().getPlanningSettings();
         sql = StatementShape.stripOuterComments(text, settings.parserOptions());
-        ParsedStatement parsed = cache.parsePrepared(sql, settings.parserOptions());
-        parameterTypes = Collections.nCopies(parsed.parameterCount(), SqlType.NULL);
-        latestPlan = cache.getPlan(new PlanCache.Key(sql, settings, parameterTypes), parsed.statement(), request);
-        AccessControl.checkPrivileges(request.account(), latestPlan.requiredPrivileges());
+        parameterTypes = Collections.nCopies(cache.countParameters(sql, settings.parserOptions()), SqlType.NULL);
+        initialPlan = cache.getPreparedPlan(new PlanCache.Key(sql, settings, parameterTypes), request);
+        AccessControl.checkPrivileges(request.account(), initialPlan.requiredPrivileges());
     }
 
     /** Restores a statement without parsing or planning it. */
@@ -78,13 +80,18 @@ public final class PreparedStatement implements AutoCloseable {
         return parameterTypes.size();
     }
 
-    public Plan getLatestPlan() {
-        return requireNonNull(latestPlan);
+    /** Returns the plan from which the client's PREPARE is answered. */
+    public Plan getInitialPlan() {
+        return requireNonNull(initialPlan, "the statement was restored, or its preparation is answered");
     }
 
     public ResultDescription getResultDescription() {
-        return requireNonNull(latestPlan, "a restored statement has no plan before its execution")
-                .description();
+        return getInitialPlan().description();
+    }
+
+    /** Must be called once the client's PREPARE is answered. */
+    public void releaseInitialPlan() {
+        initialPlan = null;
     }
 
     public StatementSource bindParameters(@Nullable Object[] parameters) {
@@ -98,21 +105,19 @@ public final class PreparedStatement implements AutoCloseable {
             public Plan getPlan(PlanCache cache, PlanRequest request) {
                 TemporarySchema temporarySchema =
                         request.state().getTemporaryTables().getSchema();
-                if (latestPlan == null
+                Plan plan = latestPlan.get();
+                if (plan == null
                         || !temporarySchema.equals(settings.temporarySchema())
-                        || !latestPlan.isReusable(request.catalog(), request.nowNanos())
+                        || !plan.isReusable(request.catalog(), request.nowNanos())
                         || !ParameterTypes.canHold(parameterTypes, parameters)) {
                     List<SqlType> types = ParameterTypes.inferTypes(parameters, parameterTypes, settings.collation());
                     PlanningSettings newSettings = settings.withTemporarySchema(temporarySchema);
-                    // The cached plan's tree is shared by all connections that prepare this text.
-                    Statement syntax = latestPlan == null
-                            ? cache.parsePrepared(sql, settings.parserOptions()).statement()
-                            : latestPlan.syntax();
-                    latestPlan = cache.getPlan(new PlanCache.Key(sql, newSettings, types), syntax, request);
+                    plan = cache.getPreparedPlan(new PlanCache.Key(sql, newSettings, types), request);
+                    latestPlan = new WeakReference<>(plan);
                     settings = newSettings;
                     parameterTypes = types;
                 }
-                return latestPlan;
+                return plan;
             }
         };
     }

@@ -6,7 +6,9 @@ import io.blipdb.sql.ddl.CatalogService;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.AnalyzedQueryStatement;
 import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.executor.write.WritePlanner;
+import io.blipdb.sql.expression.PlanningMemory;
 import io.blipdb.sql.metadata.ShowPlanner;
 import io.blipdb.sql.parser.tree.AccountStatement;
 import io.blipdb.sql.parser.tree.Query;
@@ -26,6 +28,7 @@ import io.blipdb.sql.type.SqlType;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Passes each kind of statement to its planner. */
 public final class StatementPlanner {
@@ -47,7 +50,22 @@ public final class StatementPlanner {
         return transactionManager.isPrimary();
     }
 
-    Plan planStatement(Statement syntax, PlanningSettings settings, List<SqlType> parameterTypes, PlanRequest request) {
+    Plan planStatement(
+            Supplier<Statement> parser,
+            long tokenCount,
+            PlanningSettings settings,
+            List<SqlType> parameterTypes,
+            PlanRequest request) {
+        var memory = new PlanningMemory(MemoryAccount.STATEMENT_POOL, tokenCount);
+        return memory.executePlanning(() -> createPlan(parser.get(), settings, parameterTypes, request, memory));
+    }
+
+    private Plan createPlan(
+            Statement syntax,
+            PlanningSettings settings,
+            List<SqlType> parameterTypes,
+            PlanRequest request,
+            PlanningMemory memory) {
         SessionPlanningContext context =
                 new SessionPlanningContext(transactionManager, settings, parameterTypes, request);
         ExecutableStatement executable;
@@ -79,6 +97,7 @@ public final class StatementPlanner {
                 request.catalog().getVersion(),
                 request.nowNanos() + (isReusable ? chooseLifetimeNanos() : 0),
                 new WorkHistory(),
+                memory.estimatePlanBytes(),
                 syntax instanceof Query || syntax instanceof WriteStatement ? context.getDependencies() : null);
     }
 

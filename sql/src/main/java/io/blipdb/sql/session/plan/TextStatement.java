@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that arrived as text. Its literals are the parameters of a plan that is cached by shape. */
 public final class TextStatement implements StatementSource {
+    /** The tokens that a shape can have scanned before it proves too large for a key. */
+    private static final int MAX_KEY_TOKEN_COUNT = 1 << 14;
+
     private final StatementShape shape;
     private final PlanningSettings settings;
     private final @Nullable Object[] parameters;
@@ -55,6 +58,10 @@ public final class TextStatement implements StatementSource {
         List<SqlType> types = shape.getLiterals().stream()
                 .map(literal -> Literals.getParameterType(literal, settings.collation()))
                 .toList();
-        return cache.createUncachedPlan(getSyntax(), settings, types, request);
+        String shapeKey = shape.getKey();
+        long tokenCount = shapeKey == null
+                ? shape.getSkippedTokenCount() + MAX_KEY_TOKEN_COUNT
+                : SyntaxSize.estimateTokenCount(shapeKey);
+        return cache.createUncachedPlan(this::getSyntax, tokenCount, settings, types, request);
     }
 }

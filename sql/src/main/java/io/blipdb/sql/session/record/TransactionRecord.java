@@ -45,16 +45,16 @@ public final class TransactionRecord {
         long newStatementBytes = statementBytes + STATEMENT_OVERHEAD_BYTES + sizeBytes;
         long additionalBytes =
                 startSettings.sizeBytes() + startStatus.estimateSizeBytes() + newStatementBytes - memory.getUsedBytes();
-        if (newStatementBytes > MAX_SIZE_BYTES || !memory.canHold(additionalBytes)) {
+        if (newStatementBytes > MAX_SIZE_BYTES || !memory.tryAddUsage(additionalBytes)) {
             return false;
         }
-        memory.addUsage(additionalBytes);
+
         statementBytes = newStatementBytes;
         statements.add(statement);
         return true;
     }
 
     public void releaseMemory() {
-        memory.addUsage(-memory.getUsedBytes());
+        memory.releaseAll();
     }
 }

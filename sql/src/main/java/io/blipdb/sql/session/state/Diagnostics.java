@@ -4,6 +4,7 @@ import com.google.common.base.Strings;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.SessionMetadata.Diagnostic;
+import io.blipdb.sql.session.variable.SessionMemory;
 import io.blipdb.sql.session.variable.SystemVariable;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,10 +14,16 @@ import org.jspecify.annotations.Nullable;
 public final class Diagnostics {
     private static final long MAX_RETAINED_COUNT = (Long) SystemVariable.MAX_ERROR_COUNT.getDefaultValue();
 
+    /** The length of MySQL's message buffer. A message can quote a value of any size. */
+    private static final int MAX_MESSAGE_LENGTH = 512;
+
+    private static final int ENTRY_OVERHEAD_BYTES = 96;
+
     /** An immutable copy. */
     public record Contents(List<Diagnostic> entries, long totalCount, long errorCount) {}
 
     private final List<Diagnostic> entries = new ArrayList<>();
+    private final SessionMemory memory = new SessionMemory();
     private long totalCount;
     private long errorCount;
 
@@ -48,6 +55,7 @@ public final class Diagnostics {
     public void clear() {
         if (totalCount > 0) {
             entries.clear();
+            memory.releaseAll();
             totalCount = 0;
             errorCount = 0;
         }
@@ -69,8 +77,9 @@ public final class Diagnostics {
     }
 
     private void addEntry(String level, ErrorCode code, String message) {
-        if (totalCount++ < MAX_RETAINED_COUNT) {
-            entries.add(new Diagnostic(level, code.getNumber(), message));
+        int length = Math.min(message.length(), MAX_MESSAGE_LENGTH);
+        if (totalCount++ < MAX_RETAINED_COUNT && memory.tryAddUsage(ENTRY_OVERHEAD_BYTES + 2L * length)) {
+            entries.add(new Diagnostic(level, code.getNumber(), message.substring(0, length)));
         }
     }
 }

@@ -11,6 +11,7 @@ import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.temporary.TemporaryTables;
+import io.blipdb.sql.session.variable.SessionMemory;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
 import java.time.Duration;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SessionTransaction {
     private static final int MAX_SAVEPOINT_COUNT = 100_000;
+    private static final int SAVEPOINT_OVERHEAD_BYTES = 160;
     private static final SequencedMap<String, Savepoint> NO_SAVEPOINTS = Collections.emptySortedMap();
     private static final CompletableFuture<?> COMMITTED = CompletableFuture.completedFuture(true);
 
@@ -39,6 +41,7 @@ public final class SessionTransaction {
     private final Executor eventLoop;
     private final SystemVariables variables;
     private final TemporaryTables temporaryTables;
+    private final SessionMemory savepointMemory = new SessionMemory();
     private SequencedMap<String, Savepoint> savepoints = NO_SAVEPOINTS;
 
     private @Nullable Transaction transaction;
@@ -281,12 +284,15 @@ public final class SessionTransaction {
                     ErrorCode.OUT_OF_RESOURCES,
                     "a transaction can have at most " + MAX_SAVEPOINT_COUNT + " savepoints");
         }
+        String key = name.toLowerCase(Locale.ROOT);
+        if (!savepoints.containsKey(key) && !savepointMemory.tryAddUsage(estimateSavepointBytes(key))) {
+            throw new SqlException(ErrorCode.OUT_OF_RESOURCES, "the memory of sessions has no room for a savepoint");
+        }
         if (savepoints.isEmpty()) {
             savepoints = new LinkedHashMap<>();
         }
         savepoints.putLast(
-                name.toLowerCase(Locale.ROOT),
-                transaction == null ? new Savepoint(0) : getTransaction().createSavepoint());
+                key, transaction == null ? new Savepoint(0) : getTransaction().createSavepoint());
     }
 
     public void rollbackToSavepoint(String name) {
@@ -298,7 +304,7 @@ public final class SessionTransaction {
 
     public void releaseSavepoint(String name) {
         removeSavepointsAfter(name);
-        savepoints.pollLastEntry();
+        removeLastSavepoint();
     }
 
     private void removeSavepointsAfter(String name) {
@@ -307,11 +313,21 @@ public final class SessionTransaction {
             throw new SqlException(ErrorCode.SP_DOES_NOT_EXIST, "SAVEPOINT", name);
         }
         while (!savepoints.sequencedKeySet().getLast().equals(key)) {
-            savepoints.pollLastEntry();
+            removeLastSavepoint();
         }
     }
 
+    private void removeLastSavepoint() {
+        savepointMemory.addUsage(
+                -estimateSavepointBytes(savepoints.sequencedKeySet().removeLast()));
+    }
+
+    private static long estimateSavepointBytes(String name) {
+        return SAVEPOINT_OVERHEAD_BYTES + 2L * name.length();
+    }
+
     private void clearState() {
+        savepointMemory.releaseAll();
         number++;
         isAborted = false;
         transaction = null;

@@ -118,17 +118,16 @@ public final class TemporaryStore {
 
     /** Reserves {@code sizeBytes}, or releases a negative size. */
     void reserveMemory(long sizeBytes) {
-        if (!memory.canHold(sizeBytes)) {
+        if (!memory.tryAddUsage(sizeBytes)) {
             throw SqlException.withMessage(
                     ErrorCode.RECORD_FILE_FULL,
                     "The temporary table is full: temporary tables and user variables may use "
                             + (SessionMemory.PROCESS_LIMIT_BYTES >> 20) + " MiB on a node");
         }
-        memory.addUsage(sizeBytes);
     }
 
     void releaseAllMemory() {
-        memory.addUsage(-memory.getUsedBytes());
+        memory.releaseAll();
     }
 
     private void truncateLog(int recordCount) {

@@ -91,7 +91,7 @@ public final class UserVariables {
         changeCount++;
         values.clear();
         commitAssignments();
-        memory.addUsage(-memory.getUsedBytes());
+        memory.releaseAll();
     }
 
     private void checkCapacity(long additionalBytes) {
