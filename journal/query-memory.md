@@ -113,3 +113,6 @@ Charging each prepared statement for its plan would have refused an ordinary poo
 
 A semaphore for long statements can deadlock, because its holder may wait for a row lock of a statement that waits for the semaphore. They are
 instead charged their thread's CPU time against a shared rate of half of the cores, so one that blocks holds nothing.
+
+With 200 concurrent sorts of 100,000 rows on a 1 GiB heap, the slowest point read took 18 s before, 10.3 s with that rate, and 1.4 s once a burst
+was also throttled from its first 1,000 rows. Seven sorts then got error 1038. These are single runs, the last two on a machine with twice as many runnable threads as cores.

@@ -62,6 +62,9 @@ public interface TransactionManager {
     /** Returns the free space of the local disk that neither the store nor the log needs, without I/O. */
     long getTemporaryFileSpaceBytes();
 
+    /** Returns the maximum heap of the configured member that has the least. */
+    long getSmallestHeapBytes();
+
     /** Returns the current state and counters without waiting for the group. */
     ReplicationStatus getStatus();
 

@@ -103,6 +103,11 @@ record ReplicaTransactionManager(
     }
 
     @Override
+    public long getSmallestHeapBytes() {
+        return services.resources().getLimits().heap().sizeBytes();
+    }
+
+    @Override
     public ReplicationStatus getStatus() {
         Counters counters = services.counters();
         TransferProgress progress = transfer.getProgress();
@@ -117,9 +122,7 @@ record ReplicaTransactionManager(
                 "cluster_disk_headroom_bytes",
                 services.resources().getLimits().disk().sizeBytes());
         values.put("client_memory_bytes", MemoryPool.getTotalUsedBytes());
-        values.put(
-                "cluster_min_heap_bytes",
-                services.resources().getLimits().heap().sizeBytes());
+        values.put("cluster_min_heap_bytes", getSmallestHeapBytes());
         return new ReplicationStatus(
                 getState(),
                 services.appliedState().getAppliedSeqno(),

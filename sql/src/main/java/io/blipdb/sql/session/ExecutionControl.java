@@ -27,6 +27,7 @@ final class ExecutionControl {
     private final WorkerPool workers;
     private final CompletableFuture<ErrorCode> interruption = new CompletableFuture<>();
     private boolean canBlock;
+    private long initialWeight;
     private long remainingWeight;
     private boolean isLongRunning;
     private boolean isInLongTask;
@@ -39,8 +40,11 @@ final class ExecutionControl {
 
     void startPhase(boolean isOnWorker) {
         canBlock = isOnWorker;
-        remainingWeight =
-                (long) (isOnWorker ? SHORT_STATEMENT_ROW_BUDGET : EVENT_LOOP_ROW_BUDGET) * RowWork.KEYED.getWeight();
+        // In a burst of long statements, the first 20,000 rows of each would delay the short ones in the pool's queue.
+        int rowBudget =
+                isOnWorker && !workers.isCrowdedByLongTasks() ? SHORT_STATEMENT_ROW_BUDGET : EVENT_LOOP_ROW_BUDGET;
+        initialWeight = (long) rowBudget * RowWork.KEYED.getWeight();
+        remainingWeight = initialWeight;
     }
 
     void endPhase() {
@@ -63,9 +67,7 @@ final class ExecutionControl {
     boolean hasExceededEventLoopBudget() {
         return isInLongTask
                 || (canBlock
-                        && remainingWeight
-                                < (long) (SHORT_STATEMENT_ROW_BUDGET - EVENT_LOOP_ROW_BUDGET)
-                                        * RowWork.KEYED.getWeight());
+                        && initialWeight - remainingWeight > (long) EVENT_LOOP_ROW_BUDGET * RowWork.KEYED.getWeight());
     }
 
     boolean canBlock() {

@@ -26,10 +26,12 @@ final class WorkerPool implements AutoCloseable {
     /** Its permits are microseconds of CPU time. */
     private final RateLimiter longTaskLimiter;
 
-    private int requestedParallelism;
+    private final int baseParallelism;
+    private volatile int requestedParallelism;
 
     WorkerPool(int parallelism) {
         pool = new ForkJoinPool(parallelism, WorkerPool::createThread, null, true);
+        baseParallelism = parallelism;
         requestedParallelism = parallelism;
         int coreCount = Math.min(Runtime.getRuntime().availableProcessors(), parallelism / THREADS_PER_CORE);
         longTaskLimiter = RateLimiter.create(Math.max(1, coreCount / 2) * (double) TimeUnit.SECONDS.toMicros(1));
@@ -60,6 +62,10 @@ final class WorkerPool implements AutoCloseable {
         return THREADS.getCurrentThreadCpuTime();
     }
 
+    boolean isCrowdedByLongTasks() {
+        return requestedParallelism >= 2 * baseParallelism;
+    }
+
     void endLongTask() {
         adjustParallelism(-1);
     }
@@ -78,8 +84,9 @@ final class WorkerPool implements AutoCloseable {
     }
 
     private synchronized void adjustParallelism(int difference) {
-        requestedParallelism += difference;
-        pool.setParallelism(Math.min(requestedParallelism, MAX_PARALLELISM));
+        int parallelism = requestedParallelism + difference;
+        requestedParallelism = parallelism;
+        pool.setParallelism(Math.min(parallelism, MAX_PARALLELISM));
     }
 
     private static ForkJoinWorkerThread createThread(ForkJoinPool pool) {

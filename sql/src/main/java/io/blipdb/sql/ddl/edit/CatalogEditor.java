@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A mutable copy of the catalog within one transaction. Every edit writes the id sequence, which orders all edits. */
 public final class CatalogEditor {
+    /** Longer ids, as after TRUNCATE, do not count as growth of a record. */
+    private static final int ID_GROWTH_BYTES = 32;
+
     private final Transaction transaction;
     private final Catalog catalog;
     private final Map<QualifiedName, Table> tables = new LinkedHashMap<>();
@@ -43,6 +46,7 @@ public final class CatalogEditor {
     private final Map<AccountName, Account> accounts = new LinkedHashMap<>();
     private final Set<QualifiedName> tablesWithEndedChange = new HashSet<>();
     private int nextId;
+    private long addedBytes;
 
     CatalogEditor(Transaction transaction, Catalog catalog) {
         this.transaction = transaction;
@@ -212,7 +216,29 @@ public final class CatalogEditor {
                 account.withConfiguredCredential(Credential.CONFIGURED_PLACEHOLDER));
     }
 
+    /** Fails an edit that makes the stored catalog larger than {@code maxBytes}. */
+    void checkGrowth(long maxBytes) {
+        if (addedBytes <= 0) {
+            return;
+        }
+        long sizeBytes = addedBytes;
+        try (Cursor records = transaction.scanCatalog()) {
+            while (records.next()) {
+                sizeBytes += records.getValue().length;
+            }
+        }
+        if (sizeBytes > maxBytes) {
+            throw new SqlException(
+                    ErrorCode.OUT_OF_RESOURCES,
+                    "the definitions of tables, views and accounts would exceed %d MiB, their share of the smallest heap"
+                            .formatted(maxBytes >> 20));
+        }
+    }
+
     private void putRecord(byte[] key, Record value) {
-        transaction.put(key, CatalogCodec.encodeRecord(value), ColumnMask.ALL);
+        byte[] encoding = CatalogCodec.encodeRecord(value);
+        byte[] previous = transaction.getUncertified(key);
+        addedBytes += encoding.length - (previous == null ? 0 : previous.length + ID_GROWTH_BYTES);
+        transaction.put(key, encoding, ColumnMask.ALL);
     }
 }

@@ -6,6 +6,9 @@ import java.util.function.Function;
 
 /** Executes changes of the catalog. Thread-safe. */
 public record CatalogTransactions(TransactionManager manager, CatalogCache cache) {
+    /** Every member holds the whole catalog in its heap, both encoded and decoded. */
+    private static final int HEAP_BYTES_PER_CATALOG_BYTE = 16;
+
     /**
      * Executes {@code body} on the current catalog and commits its changes. It is repeated after a conflict.
      *
@@ -16,6 +19,7 @@ public record CatalogTransactions(TransactionManager manager, CatalogCache cache
             CatalogEditor editor = new CatalogEditor(transaction, cache.getCatalog(transaction));
             T result = body.apply(editor);
             editor.writeChanges();
+            editor.checkGrowth(manager.getSmallestHeapBytes() / HEAP_BYTES_PER_CATALOG_BYTE);
             return result;
         });
     }
