@@ -1,5 +1,7 @@
 package io.blipdb.testkit.simulation.fault;
 
+import java.util.stream.Collectors;
+import java.util.LinkedHashSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -81,32 +83,38 @@ final class DiskFaults {
                 return;
             }
             rolledBackNode = node;
+            Set<SimulatedNode> holders = findHolders(stoppedNodes);
+            holders.remove(node);
             stoppedNodes.forEach(SimulatedNode::kill);
             if (random.nextInt(4) > 0) {
                 node.losePower();
             }
             cluster.getContext().trace().recordEvent("volume rolled back", node);
             node.replaceStorage(snapshot);
-            startInRandomOrder(stoppedNodes);
+            startHoldersLast(stoppedNodes, holders);
         };
     }
 
-    /** Replaces as many disks as the configuration in force tolerates, the oldest members' first. */
+    /** Replaces as many current disks as the configuration in force tolerates, the oldest members' first. */
     private Runnable emptyDisksInOutage() {
-        for (SimulatedNode node : cluster.getNodes()) {
-            node.kill();
-            damageStorage(node, _ -> NodeStorage.createEmpty(random));
-        }
-        return () -> startInRandomOrder(cluster.getNodes());
+        Set<SimulatedNode> holders = findHolders(cluster.getNodes());
+        cluster.getNodes().forEach(SimulatedNode::kill);
+        holders.forEach(node -> damageStorage(node, _ -> NodeStorage.createEmpty(random)));
+        holders.removeIf(node -> !node.isDiskIntact());
+        return () -> startHoldersLast(cluster.getNodes(), holders);
     }
 
-    /** Some start at once, and the others so late that those have stopped waiting for them. */
-    private void startInRandomOrder(List<SimulatedNode> nodes) {
+    /** Returns the nodes that probably hold the latest commits. */
+    private static Set<SimulatedNode> findHolders(List<SimulatedNode> nodes) {
+        return nodes.stream().filter(SimulatedNode::isRunning).collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
+    /** The worst order: most holders start so late that the others have stopped waiting for them. */
+    private void startHoldersLast(List<SimulatedNode> nodes, Set<SimulatedNode> holders) {
         Scheduler scheduler = cluster.getContext().scheduler();
         for (SimulatedNode node : nodes) {
-            scheduler.scheduleAfter(
-                    random.nextInt(3) == 0 ? MILLISECONDS.toNanos(LATE_START_MILLIS) : 0,
-                    () -> cluster.startNode(node));
+            boolean isLate = holders.contains(node) && random.nextInt(5) > 0;
+            scheduler.scheduleAfter(isLate ? MILLISECONDS.toNanos(LATE_START_MILLIS) : 0, () -> cluster.startNode(node));
         }
     }
 

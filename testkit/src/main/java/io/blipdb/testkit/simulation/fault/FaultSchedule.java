@@ -23,6 +23,7 @@ public final class FaultSchedule {
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final FailureBudget budget;
+    private final Reconfigurations reconfigurations;
     private final List<Fault> faults = new ArrayList<>();
     private final List<Fault> interruptions;
     private final Map<Integer, Runnable> repairsByFaultId = new TreeMap<>();
@@ -39,8 +40,16 @@ public final class FaultSchedule {
         ProcessFaults process = new ProcessFaults(cluster);
         faults.addAll(network.listFaults());
         faults.addAll(process.listFaults());
-        faults.addAll(new DiskFaults(cluster, budget).listFaults());
-        faults.addAll(new Reconfigurations(cluster, budget).listFaults());
+        List<Fault> diskFaults = new DiskFaults(cluster, budget).listFaults();
+        faults.addAll(diskFaults);
+        // A change of members alters which disks may be lost, so a loss follows it at once.
+        reconfigurations = new Reconfigurations(
+                cluster,
+                budget,
+                () -> scheduleWhileActive(
+                        scheduler.drawNanos(20, 500),
+                        () -> injectFault(scheduler.drawElement(diskFaults), scheduler.drawElement(cluster.getNodes()))));
+        faults.addAll(reconfigurations.listFaults());
         Collections.shuffle(faults, scheduler.getRandom());
         faults.subList(scheduler.drawElement(List.of(3, 6, 12, faults.size())), faults.size())
                 .clear();
@@ -79,6 +88,7 @@ public final class FaultSchedule {
     public void stop() {
         gate.terminate();
         List.copyOf(repairsByFaultId.keySet()).forEach(this::repairFault);
+        reconfigurations.startAbsentNodes();
     }
 
     private void scheduleNextFault() {

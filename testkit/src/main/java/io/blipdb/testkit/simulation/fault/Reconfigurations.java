@@ -15,8 +15,11 @@ final class Reconfigurations {
     private final SimulatedCluster cluster;
     private final FailureBudget budget;
     private final Scheduler scheduler;
+    private final Runnable onChangeInForce;
+    private final List<SimulatedNode> absentNodes = new ArrayList<>();
 
-    Reconfigurations(SimulatedCluster cluster, FailureBudget budget) {
+    Reconfigurations(SimulatedCluster cluster, FailureBudget budget, Runnable onChangeInForce) {
+        this.onChangeInForce = onChangeInForce;
         this.cluster = cluster;
         this.budget = budget;
         this.scheduler = cluster.getContext().scheduler();
@@ -37,15 +40,24 @@ final class Reconfigurations {
                 createFault("members reweighted", (members, _) -> members.replaceAll(this::reweightMember)));
     }
 
+    /** Starts the node that was stopped so that it misses the changes, unless another fault has started it. */
+    void startAbsentNodes() {
+        absentNodes.forEach(cluster::startNode);
+    }
+
     private Fault createFault(String name, BiConsumer<List<Member>, SimulatedNode> edit) {
         return new Fault(name, target -> {
+            if (absentNodes.isEmpty() && scheduler.drawChance(0.5)) {
+                absentNodes.add(target);
+                target.kill();
+            }
             List<SimulatedNode> primaryNodes =
                     cluster.getNodes().stream().filter(SimulatedNode::isPrimary).toList();
             if (!primaryNodes.isEmpty()) {
                 List<Member> members = new ArrayList<>(cluster.findConfiguredMembers());
                 edit.accept(members, target);
                 if (budget.tryAddConfiguration(members)) {
-                    cluster.changeMembers(scheduler.drawElement(primaryNodes), members);
+                    cluster.changeMembers(scheduler.drawElement(primaryNodes), members).thenRun(onChangeInForce);
                 }
             }
             return Fault.NO_REPAIR;
