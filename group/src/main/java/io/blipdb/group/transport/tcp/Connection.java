@@ -86,6 +86,11 @@ final class Connection {
         silentTickCount = 0;
     }
 
+    /** Returns whether packets are dropped although the connection is open. */
+    boolean isQueueFull() {
+        return !channel.isWritable() && channel.isActive();
+    }
+
     void send(byte[] header, byte[] body) {
         if (!channel.isWritable()) {
             return;

@@ -89,6 +89,11 @@ final class PeerLink {
         if (trafficClass == TrafficClass.CONTROL) {
             connections.forEach(Connection::checkRetransmissions);
         }
+        if (!connections.isEmpty() && connections.getLast().isQueueFull()) {
+            context.warnings()
+                    .logWarning("Dropping packets to %s, because its %s queue is full; it will fetch what it misses"
+                            .formatted(address == null ? "member id " + neighborId : address.name(), trafficClass));
+        }
         if (isLossy()) {
             context.listener().onPacketLoss(neighborId);
         }
