@@ -163,7 +163,12 @@ public final class Outbox {
         Message submission = new Message.Submission(
                 epoch, window.getAttempt(), window.getBaseCounter(), multicast, window.takeUnsent());
         if (multicast) {
-            messenger.sendToRemotes(submission, peer -> peer.equals(sequencer) || acceptsPayloads(peer));
+            messenger.sendToRemotes(
+                    submission,
+                    peer -> peer.equals(sequencer)
+                            || (acceptsPayloads(peer)
+                                    && (messenger.isWritable(peer.getId())
+                                            || !messenger.isFirstHopWritable(peer.getId()))));
         }
         messenger.sendMessage(multicast ? local.getId() : sequencer.getId(), submission);
     }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.blipdb.group.VersionRange;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class RoutingTransport implements Transport, LinkListener {
     private final Links links;
     private final LinkStateDatabase database;
     private final ProbeSender probes;
+    private final RelayBackPressure backPressure;
     private final InboundRoute[] inboundRoutes = new InboundRoute[MAX_MEMBER_COUNT];
     private final LinkMonitor[] monitors = new LinkMonitor[MAX_MEMBER_COUNT];
     private @Nullable TransportListener listener;
@@ -42,12 +44,14 @@ public final class RoutingTransport implements Transport, LinkListener {
     private long heardMask;
     private long changedPathMask;
     private long lastTickNanos;
+    private int clusterVersion;
 
     public RoutingTransport(int localId, Links links) {
         this.localId = localId;
         this.links = links;
         database = new LinkStateDatabase(localId);
         probes = new ProbeSender(links);
+        backPressure = new RelayBackPressure(links);
         topology = database.computeTopology();
         settledTopology = topology;
         Arrays.setAll(inboundRoutes, _ -> new InboundRoute());
@@ -87,6 +91,9 @@ public final class RoutingTransport implements Transport, LinkListener {
             updateRoutes();
         }
         probes.sendDueProbes(neighborMask, heardMask);
+        if (clusterVersion >= VersionRange.VERSION_3) {
+            backPressure.sendDueNotices(heardMask, this::isPathFull, lastTickNanos);
+        }
         for (; changedPathMask != 0; changedPathMask &= changedPathMask - 1) {
             requireNonNull(listener).onPathChanged(Long.numberOfTrailingZeros(changedPathMask));
         }
@@ -103,6 +110,7 @@ public final class RoutingTransport implements Transport, LinkListener {
 
     @Override
     public void requireClusterVersion(int clusterVersion) {
+        this.clusterVersion = clusterVersion;
         links.requireClusterVersion(clusterVersion);
     }
 
@@ -129,7 +137,17 @@ public final class RoutingTransport implements Transport, LinkListener {
     @Override
     public boolean isWritable(int memberId) {
         Topology routes = topology.isReachable(memberId) ? topology : settledTopology;
-        return links.isWritable(routes.getFirstHopId(memberId));
+        int neighborId = routes.getFirstHopId(memberId);
+        return links.isWritable(neighborId) && !backPressure.isBlocked(neighborId, memberId, lastTickNanos);
+    }
+
+    @Override
+    public boolean isFirstHopWritable(int memberId) {
+        return links.isWritable((topology.isReachable(memberId) ? topology : settledTopology).getFirstHopId(memberId));
+    }
+
+    private boolean isPathFull(int memberId) {
+        return memberId != localId && topology.isReachable(memberId) && !isWritable(memberId);
     }
 
     @Override
@@ -161,6 +179,7 @@ public final class RoutingTransport implements Transport, LinkListener {
         switch (PacketType.readFrom(packet)) {
             case PROBE -> database.mergeReports(packet);
             case PAUSE_NOTICE -> monitors[neighborId].recordPauseNotice();
+            case BLOCKED_PATHS -> backPressure.onNotice(neighborId, packet, lastTickNanos);
             case DIRECT -> deliverFrame(neighborId, 0, packet);
             case RELAYED -> relayFrame(RelayTree.readFrom(packet), packet);
         }
@@ -201,6 +220,7 @@ public final class RoutingTransport implements Transport, LinkListener {
                 byte[] body = new byte[frame.remaining()];
                 frame.get(frame.position(), body);
                 links.send(hop.receiverId(), tree.trafficClass(), tree.encodeHeader(), body);
+                backPressure.recordRelayedFrame(tree.trafficClass() == TrafficClass.BULK ? tree.destinationMask() : 0);
             }
         }
         if ((tree.destinationMask() & (1L << localId)) != 0) {
