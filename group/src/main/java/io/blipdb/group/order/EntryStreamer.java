@@ -63,7 +63,7 @@ public final class EntryStreamer {
         long longestQueueBytes = 0;
         for (Peer peer : context.peers().getRemotes()) {
             FrameQueue queue = getQueue(peer);
-            if (queue.sizeBytes > longestQueueBytes && context.messenger().isFirstHopWritable(peer.getId())) {
+            if (queue.sizeBytes > longestQueueBytes && context.messenger().isWritable(peer.getId())) {
                 longestQueueBytes = queue.sizeBytes;
                 oldestFrame = queue.frames.getFirst();
             }
@@ -78,8 +78,7 @@ public final class EntryStreamer {
     private void multicastFrame(byte[] frame) {
         long memberMask = 0;
         for (Peer peer : context.peers().getRemotes()) {
-            if (context.messenger().isFirstHopWritable(peer.getId())
-                    && getQueue(peer).removeIfFirst(frame)) {
+            if (context.messenger().isWritable(peer.getId()) && getQueue(peer).removeIfFirst(frame)) {
                 memberMask |= 1L << peer.getId();
             }
         }

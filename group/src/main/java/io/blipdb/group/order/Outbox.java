@@ -163,12 +163,7 @@ public final class Outbox {
         Message submission = new Message.Submission(
                 epoch, window.getAttempt(), window.getBaseCounter(), multicast, window.takeUnsent());
         if (multicast) {
-            messenger.sendToRemotes(
-                    submission,
-                    peer -> peer.equals(sequencer)
-                            || (acceptsPayloads(peer)
-                                    && (messenger.isWritable(peer.getId())
-                                            || !messenger.isFirstHopWritable(peer.getId()))));
+            messenger.sendToRemotes(submission, peer -> peer.equals(sequencer) || acceptsPayloads(peer));
         }
         messenger.sendMessage(multicast ? local.getId() : sequencer.getId(), submission);
     }

@@ -57,10 +57,6 @@ public final class Messenger {
         return peers.getPeer(memberId).isLocal() || transport.isWritable(memberId);
     }
 
-    public boolean isFirstHopWritable(int memberId) {
-        return peers.getPeer(memberId).isLocal() || transport.isFirstHopWritable(memberId);
-    }
-
     public boolean isReachable(int memberId) {
         return transport.isReachable(memberId);
     }

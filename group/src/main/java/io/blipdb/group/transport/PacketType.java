@@ -11,9 +11,7 @@ enum PacketType {
     /** A frame from the sender for the receiver. */
     DIRECT,
     /** A {@link RelayTree}, then a frame. */
-    RELAYED,
-    /** The members to which the sender's path is full, one bit per id. Only from cluster version 3. */
-    BLOCKED_PATHS;
+    RELAYED;
 
     private static final PacketType[] VALUES = values();
 

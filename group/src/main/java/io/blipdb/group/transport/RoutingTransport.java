@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.blipdb.group.VersionRange;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +26,6 @@ public final class RoutingTransport implements Transport, LinkListener {
     private final Links links;
     private final LinkStateDatabase database;
     private final ProbeSender probes;
-    private final RelayBackPressure backPressure;
     private final InboundRoute[] inboundRoutes = new InboundRoute[MAX_MEMBER_COUNT];
     private final LinkMonitor[] monitors = new LinkMonitor[MAX_MEMBER_COUNT];
     private @Nullable TransportListener listener;
@@ -44,14 +42,12 @@ public final class RoutingTransport implements Transport, LinkListener {
     private long heardMask;
     private long changedPathMask;
     private long lastTickNanos;
-    private int clusterVersion;
 
     public RoutingTransport(int localId, Links links) {
         this.localId = localId;
         this.links = links;
         database = new LinkStateDatabase(localId);
         probes = new ProbeSender(links);
-        backPressure = new RelayBackPressure(links);
         topology = database.computeTopology();
         settledTopology = topology;
         Arrays.setAll(inboundRoutes, _ -> new InboundRoute());
@@ -91,9 +87,6 @@ public final class RoutingTransport implements Transport, LinkListener {
             updateRoutes();
         }
         probes.sendDueProbes(neighborMask, heardMask);
-        if (clusterVersion >= VersionRange.VERSION_3) {
-            backPressure.sendDueNotices(heardMask, this::isPathFull, lastTickNanos);
-        }
         for (; changedPathMask != 0; changedPathMask &= changedPathMask - 1) {
             requireNonNull(listener).onPathChanged(Long.numberOfTrailingZeros(changedPathMask));
         }
@@ -110,7 +103,6 @@ public final class RoutingTransport implements Transport, LinkListener {
 
     @Override
     public void requireClusterVersion(int clusterVersion) {
-        this.clusterVersion = clusterVersion;
         links.requireClusterVersion(clusterVersion);
     }
 
@@ -137,17 +129,7 @@ public final class RoutingTransport implements Transport, LinkListener {
     @Override
     public boolean isWritable(int memberId) {
         Topology routes = topology.isReachable(memberId) ? topology : settledTopology;
-        int neighborId = routes.getFirstHopId(memberId);
-        return links.isWritable(neighborId) && !backPressure.isBlocked(neighborId, memberId, lastTickNanos);
-    }
-
-    @Override
-    public boolean isFirstHopWritable(int memberId) {
-        return links.isWritable((topology.isReachable(memberId) ? topology : settledTopology).getFirstHopId(memberId));
-    }
-
-    private boolean isPathFull(int memberId) {
-        return memberId != localId && topology.isReachable(memberId) && !isWritable(memberId);
+        return links.isWritable(routes.getFirstHopId(memberId));
     }
 
     @Override
@@ -179,7 +161,6 @@ public final class RoutingTransport implements Transport, LinkListener {
         switch (PacketType.readFrom(packet)) {
             case PROBE -> database.mergeReports(packet);
             case PAUSE_NOTICE -> monitors[neighborId].recordPauseNotice();
-            case BLOCKED_PATHS -> backPressure.onNotice(neighborId, packet, lastTickNanos);
             case DIRECT -> deliverFrame(neighborId, 0, packet);
             case RELAYED -> relayFrame(RelayTree.readFrom(packet), packet);
         }
@@ -220,7 +201,6 @@ public final class RoutingTransport implements Transport, LinkListener {
                 byte[] body = new byte[frame.remaining()];
                 frame.get(frame.position(), body);
                 links.send(hop.receiverId(), tree.trafficClass(), tree.encodeHeader(), body);
-                backPressure.recordRelayedFrame(tree.trafficClass() == TrafficClass.BULK ? tree.destinationMask() : 0);
             }
         }
         if ((tree.destinationMask() & (1L << localId)) != 0) {

@@ -32,12 +32,9 @@ public interface Transport {
         multicast(1L << memberId, trafficClass, frame);
     }
 
-    /** Returns whether the path to the member is connected and its bulk queues, also at relays, have room. Poll it before bulk sends. */
+    /** Returns whether the path to the member is connected and its bulk queue has room. Poll it before bulk sends. */
     boolean isWritable(int memberId);
 
-    default boolean isFirstHopWritable(int memberId) {
-        return isWritable(memberId);
-    }
     /** Returns whether a route to the member is known to carry packets in both directions. */
     boolean isReachable(int memberId);
 

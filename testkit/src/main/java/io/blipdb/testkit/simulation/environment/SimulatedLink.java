@@ -7,7 +7,6 @@ import io.blipdb.group.transport.TrafficClass;
 /** One direction of the connection between two nodes. */
 public final class SimulatedLink {
     private static final long SEND_BUFFER_BYTES = 1 << 20;
-    private static final long QUEUE_LIMIT_BYTES = 16 << 20;
     private static final double MAX_REORDERING_MILLIS = 1500;
 
     private final Scheduler scheduler;
@@ -17,18 +16,10 @@ public final class SimulatedLink {
     private final long[] lastArrivalNanos = new long[TrafficClass.values().length];
     private long bulkIdleNanos;
     private int lossPercent;
-    private long bytesPerSecond;
 
     SimulatedLink(Scheduler scheduler, NetworkProfile profile) {
         this.scheduler = scheduler;
         this.profile = profile;
-        this.bytesPerSecond = profile.bytesPerSecond();
-    }
-
-    /** Changes the bandwidth until the returned action runs. */
-    public Runnable limitBandwidth(long limitBytesPerSecond) {
-        bytesPerSecond = limitBytesPerSecond;
-        return () -> bytesPerSecond = profile.bytesPerSecond();
     }
 
     /** Drops a further {@code percent} of the packets, and returns the action that ends this. */
@@ -54,9 +45,7 @@ public final class SimulatedLink {
     }
 
     public void sendPacket(TrafficClass trafficClass, int sizeBytes, Runnable onArrival) {
-        if (scheduler.drawChance(lossPercent / 100.0 + profile.disorderProbability())
-                || (trafficClass == TrafficClass.BULK
-                        && bulkIdleNanos - scheduler.getNowNanos() > getTransmissionNanos(QUEUE_LIMIT_BYTES))) {
+        if (scheduler.drawChance(lossPercent / 100.0 + profile.disorderProbability())) {
             return;
         }
         Runnable arrival = () ->
@@ -84,6 +73,6 @@ public final class SimulatedLink {
     }
 
     private long getTransmissionNanos(long sizeBytes) {
-        return SECONDS.toNanos(sizeBytes) / bytesPerSecond;
+        return SECONDS.toNanos(sizeBytes) / profile.bytesPerSecond();
     }
 }
