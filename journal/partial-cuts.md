@@ -71,3 +71,33 @@ never drained. Five members, or links of 40 MB/s, did not show it. The variants 
 
 Twice in the same run the deposed sequencer alone stalled until its one-way cut or lossy links ended, for 10 and 4 s. Both times its only
 good link led to the same slow machine. The simulator does not reproduce that, even with a 200 ms outage of the link, and the cause is unknown.
+
+## Back-pressure at relays
+
+A sender sees only its first hop, and a relay's queue grows to 16 MiB and then drops packets. That was the suspect for the stall above. It was
+reproduced in the simulator with the load of `SimulatedRelayLoadTest`, 18 MB/s and 3,000 entries/s. The sequencer keeps one link, whose inbound
+direction is slow, and its relay pauses for 200 ms. The other links have 200 MB/s.
+
+In the experiment, a relay told its neighbors which of its paths were full. The table gives the slowest transaction in ms, and the member's lag in
+entries after 3.2 s. The simulated queue had no limit.
+
+| Who waits for a relay's full path | 15 MB/s | 20 MB/s | 22 MB/s |
+|---|--:|--:|--:|
+| Nobody, as before | 3,330; 2,435 | 1,698; 331 | 1,185; 16 |
+| Fetches, payload replies and the stream | | 2,526; 3,921 | 1,579; 2,206 |
+| Fetches and payload replies | 3,714; 8,998 | 1,534; 87 | 1,138; 15 |
+| Those, the stream and the origins' multicasts | 3,272; 4,081 | 1,759; 914 | 1,276; 0 |
+| Fetches, replies and multicasts | 3,313; 4,184 | 1,790; 1,036 | 1,236; 0 |
+
+The last variant, which is the commit "Signal a relay's full paths to the senders", was run again with the queue limited to 16 MiB, for 5 s. These are
+the slowest transaction and the seqno that the member reached, of about 15,700.
+
+| | 6 MB/s | 12 MB/s | 19 MB/s |
+|---|--:|--:|--:|
+| Without | 6,989; 941 | 5,821; 7,877 | 1,838; 15,636 |
+| With | 5,758; 1,669 | 5,085; 6,391 | 2,435; 13,329 |
+
+So a stall until the fault ends appears whenever the one remaining link is slower than the load, with or without back-pressure: the member cannot
+reach the position of any barrier. That fits the slow machine in the real runs, but was not confirmed on one. Back-pressure made a link that can just carry the load
+worse, probably because a skipped payload has to be requested, and the reply then waits too. It was removed. A full queue now logs a warning.
+Each figure is one deterministic run.

@@ -1,10 +1,12 @@
 package io.blipdb.testkit.history.fault;
 
 import com.google.common.io.MoreFiles;
+import io.blipdb.server.node.WitnessFile;
 import io.blipdb.testkit.fault.host.LoopVolume;
 import io.blipdb.testkit.fault.host.SystemCommands;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -33,6 +35,11 @@ record DiskFaults(CheckedCluster cluster) {
         LoopVolume volume = cluster.getHosts().getVolume(nodeIndex);
         volume.saveImage(getCopyPath(nodeIndex));
         return () -> volume.restoreImage(getCopyPath(nodeIndex));
+    }
+
+    /** Does to a stopped node's memory what a reboot does. */
+    void deleteWitness(int nodeIndex) throws IOException {
+        Files.deleteIfExists(WitnessFile.getPath(cluster.getNode(nodeIndex).getConfig()));
     }
 
     /** Kills the nodes and discards what they had not synced. */

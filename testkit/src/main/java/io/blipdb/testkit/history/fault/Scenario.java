@@ -32,7 +32,11 @@ public enum Scenario {
     /** A minority restarts from earlier images of its volumes, so the files keep their identity. */
     ROLLED_BACK_DISK,
     /** A bare quorum commits, all nodes are killed, one of that quorum is wiped, and the rest of it starts last. */
-    WIPED_QUORUM_MEMBER;
+    WIPED_QUORUM_MEMBER,
+    /** All nodes lose their unsynced writes and their witnesses, and one more than a quorum has to resume. */
+    REBOOT_ALL,
+    /** Like {@link #WIPED_QUORUM_MEMBER}, but that member reboots from an earlier image of its volume. */
+    ROLLED_BACK_QUORUM_MEMBER;
 
     /** Returns whether clients may notice nothing but latency. */
     public boolean isBlip() {

@@ -99,11 +99,26 @@ public final class ScenarioRunner {
                 killNodes(subset);
             }
             case KILL_DURING_DISK_STALL -> killDuringDiskStall(minority, nodes.subList(minority.size(), nodeCount));
-            case POWER_LOSS -> cutPower(nodes);
+            case POWER_LOSS -> cutPower(nodes, quorumSize);
             case WIPED_DISK -> replaceDisks(minority, nodeIndex -> () -> disks.wipeDisk(nodeIndex));
             case RESTORED_DISK -> replaceDisks(minority, disks::saveFiles);
             case ROLLED_BACK_DISK -> replaceDisks(minority, disks::saveVolume);
-            case WIPED_QUORUM_MEMBER -> wipeQuorumMember(nodes);
+            case WIPED_QUORUM_MEMBER -> replaceQuorumMember(nodes, nodeIndex -> () -> disks.wipeDisk(nodeIndex));
+            case REBOOT_ALL -> {
+                cluster.killNodes(nodes);
+                for (int nodeIndex : nodes) {
+                    disks.deleteWitness(nodeIndex);
+                }
+                cutPower(nodes, Math.min(quorumSize + 1, nodeCount));
+            }
+            case ROLLED_BACK_QUORUM_MEMBER ->
+                replaceQuorumMember(nodes, nodeIndex -> {
+                    Closeable rollback = disks.saveVolume(nodeIndex);
+                    return () -> {
+                        rollback.close();
+                        disks.deleteWitness(nodeIndex);
+                    };
+                });
         }
         network.healLinks();
         cluster.startStoppedNodes();
@@ -186,9 +201,9 @@ public final class ScenarioRunner {
         }
     }
 
-    private void cutPower(List<Integer> nodes) throws IOException, InterruptedException {
+    private void cutPower(List<Integer> nodes, int firstStartCount) throws IOException, InterruptedException {
         disks.cutPower(nodes);
-        List<Integer> quorum = nodes.reversed().subList(0, quorumSize);
+        List<Integer> quorum = nodes.reversed().subList(0, firstStartCount);
         log.accept("  start " + formatNodes(quorum));
         cluster.startNodes(quorum);
         cluster.waitForRecovery(quorum);
@@ -206,14 +221,15 @@ public final class ScenarioRunner {
         }
     }
 
-    /** The nodes that start first are a majority, and would lose the last commits if the wiped one voted. */
-    private void wipeQuorumMember(List<Integer> nodes) throws IOException, InterruptedException {
+    /** The nodes that start first are a majority, and would lose the last commits if the changed one voted. */
+    private void replaceQuorumMember(List<Integer> nodes, DiskChange change) throws IOException, InterruptedException {
+        List<Integer> outdated = nodes.subList(quorumSize - 1, nodeCount);
+        Closeable completion = change.prepareChange(outdated.getFirst());
         isolateNodes(nodes.subList(quorumSize, nodeCount), 2000);
         killNodes(nodes);
-        List<Integer> outdated = nodes.subList(quorumSize - 1, nodeCount);
-        disks.wipeDisk(outdated.getFirst());
+        completion.close();
         cluster.startNodes(outdated);
-        recordInterval("start of only " + formatNodes(outdated) + ", the first wiped", 10_000, nodes, true);
+        recordInterval("start of only " + formatNodes(outdated) + ", the first changed", 10_000, nodes, true);
     }
 
     private void recordInterval(String description, int durationMillis, List<Integer> affectedNodes, boolean isolated)

@@ -1,7 +1,5 @@
 package io.blipdb.testkit.simulation.fault;
 
-import java.util.stream.Collectors;
-import java.util.LinkedHashSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -11,10 +9,12 @@ import io.blipdb.testkit.simulation.cluster.SimulatedCluster;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.SimulatedDisk;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Losses of synced data. They are injected only while the intact disks remain a quorum, as the promises assume. */
@@ -114,7 +114,8 @@ final class DiskFaults {
         Scheduler scheduler = cluster.getContext().scheduler();
         for (SimulatedNode node : nodes) {
             boolean isLate = holders.contains(node) && random.nextInt(5) > 0;
-            scheduler.scheduleAfter(isLate ? MILLISECONDS.toNanos(LATE_START_MILLIS) : 0, () -> cluster.startNode(node));
+            scheduler.scheduleAfter(
+                    isLate ? MILLISECONDS.toNanos(LATE_START_MILLIS) : 0, () -> cluster.startNode(node));
         }
     }
 

@@ -48,7 +48,8 @@ public final class FaultSchedule {
                 budget,
                 () -> scheduleWhileActive(
                         scheduler.drawNanos(20, 500),
-                        () -> injectFault(scheduler.drawElement(diskFaults), scheduler.drawElement(cluster.getNodes()))));
+                        () -> injectFault(
+                                scheduler.drawElement(diskFaults), scheduler.drawElement(cluster.getNodes()))));
         faults.addAll(reconfigurations.listFaults());
         Collections.shuffle(faults, scheduler.getRandom());
         faults.subList(scheduler.drawElement(List.of(3, 6, 12, faults.size())), faults.size())

@@ -57,7 +57,8 @@ final class Reconfigurations {
                 List<Member> members = new ArrayList<>(cluster.findConfiguredMembers());
                 edit.accept(members, target);
                 if (budget.tryAddConfiguration(members)) {
-                    cluster.changeMembers(scheduler.drawElement(primaryNodes), members).thenRun(onChangeInForce);
+                    cluster.changeMembers(scheduler.drawElement(primaryNodes), members)
+                            .thenRun(onChangeInForce);
                 }
             }
             return Fault.NO_REPAIR;
