@@ -22,7 +22,7 @@ final class InterruptedTransactionWorkload implements Workload {
 
     @Override
     public List<String> getSchema() {
-        return List.of("CREATE TABLE entries (transfer BIGINT, amount INT, PRIMARY KEY (transfer, amount))");
+        return List.of("CREATE TABLE ledger_lines (transfer BIGINT, amount INT, PRIMARY KEY (transfer, amount))");
     }
 
     @Override
@@ -48,13 +48,15 @@ final class InterruptedTransactionWorkload implements Workload {
             throws SQLException {
         OutcomeChecker.checkRows(
                 history,
-                connection.executeSql("SELECT transfer, amount FROM entries").rows(),
+                connection
+                        .executeSql("SELECT transfer, amount FROM ledger_lines")
+                        .rows(),
                 violations);
     }
 
     private static void insertEntry(Session session, int amount) throws SQLException {
         session.expectRow(session.getOperationId(), amount);
-        session.executeSql("INSERT INTO entries VALUES (?, ?)", session.getOperationId(), amount);
+        session.executeSql("INSERT INTO ledger_lines VALUES (?, ?)", session.getOperationId(), amount);
     }
 
     private static void waitUntilReady(Session session) throws SQLException {
