@@ -34,11 +34,15 @@ public enum Collation {
     UTF8MB3_UNICODE_CI(192, CharacterSet.UTF8MB3, WeightOrder.UNICODE_4),
     UTF8MB3_UNICODE_520_CI(214, CharacterSet.UTF8MB3, WeightOrder.UNICODE_5),
     UTF8MB4_UNICODE_CI(224, CharacterSet.UTF8MB4, WeightOrder.UNICODE_4),
+    UTF8MB4_SWEDISH_CI(232, CharacterSet.UTF8MB4, WeightOrder.SWEDISH),
+    UTF8MB4_ESPERANTO_CI(241, CharacterSet.UTF8MB4, WeightOrder.ESPERANTO),
     UTF8MB4_UNICODE_520_CI(246, CharacterSet.UTF8MB4, WeightOrder.UNICODE_5),
     UTF8MB4_0900_AI_CI(255, CharacterSet.UTF8MB4, WeightOrder.PRIMARY),
     UTF8MB4_0900_AS_CS(278, CharacterSet.UTF8MB4, WeightOrder.TERTIARY),
     UTF8MB4_0900_AS_CI(305, CharacterSet.UTF8MB4, WeightOrder.SECONDARY),
     UTF8MB4_0900_BIN(309, CharacterSet.UTF8MB4, CharacterOrder.CODE_POINT),
+    /** Of {@code CHAR(... USING ucs2)}, utf16 and utf32. Such a value serves as text, but its bytes are refused. */
+    WIDE_GENERAL_CI(UTF8MB4_GENERAL_CI, WeightOrder.GENERAL),
     UTF8MB3_GENERAL_CI_V1(UTF8MB3_GENERAL_CI, CharacterOrder.ICU_GENERAL),
     UTF8MB4_GENERAL_CI_V1(UTF8MB4_GENERAL_CI, CharacterOrder.ICU_GENERAL),
     UTF8MB3_UNICODE_CI_V1(UTF8MB3_UNICODE_CI, IcuOrder.VERSION_4_PRIMARY),
@@ -53,7 +57,7 @@ public enum Collation {
 
     /** The collations that SQL can name. */
     public static final ImmutableList<Collation> SUPPORTED = Arrays.stream(values())
-            .filter(collation -> !collation.isSuperseded())
+            .filter(collation -> collation.namedCollation == null)
             .collect(toImmutableList());
 
     private static final ImmutableMap<Collation, Collation> PREDECESSORS = Arrays.stream(values())
@@ -69,19 +73,21 @@ public enum Collation {
 
     private final boolean padSpace;
     private final boolean caseInsensitive;
-    private final @Nullable Collation successor;
+
+    /** The collation whose name and id this one has, or null if they are its own. */
+    private final @Nullable Collation namedCollation;
 
     Collation(int id, CharacterSet characterSet, StringOrder order) {
         this(id, characterSet, order, null);
     }
 
-    Collation(Collation successor, StringOrder order) {
-        this(successor.id, successor.characterSet, order, successor);
+    Collation(Collation namedCollation, StringOrder order) {
+        this(namedCollation.id, namedCollation.characterSet, order, namedCollation);
     }
 
-    Collation(int id, CharacterSet characterSet, StringOrder order, @Nullable Collation successor) {
+    Collation(int id, CharacterSet characterSet, StringOrder order, @Nullable Collation namedCollation) {
         this.id = id;
-        this.successor = successor;
+        this.namedCollation = namedCollation;
         this.caseInsensitive = name().contains("_CI");
         this.characterSet = characterSet;
         this.padSpace = characterSet != CharacterSet.BINARY && !name().contains("_0900_");
@@ -121,12 +127,17 @@ public enum Collation {
 
     /** Returns whether this is the version 1 of a collation that differs at version 2. */
     public boolean isSuperseded() {
-        return successor != null;
+        return namedCollation != null && this != WIDE_GENERAL_CI;
     }
 
     public Collation atVersion(CollationVersion version) {
-        Collation other = version == CollationVersion.VERSION_1 ? PREDECESSORS.get(this) : successor;
-        return other == null ? this : other;
+        Collation named = namedCollation == null ? this : namedCollation;
+        return version == CollationVersion.VERSION_1 ? PREDECESSORS.getOrDefault(named, named) : named;
+    }
+
+    /** Returns whether release 0.1.0 cannot read a catalog that names this collation. */
+    public boolean needsClusterVersion3() {
+        return this == UTF8MB4_SWEDISH_CI || this == UTF8MB4_ESPERANTO_CI;
     }
 
     public CharacterSet getCharacterSet() {

@@ -54,6 +54,10 @@ public final class CommonTypes {
         if (left == Collation.BINARY || right == Collation.BINARY) {
             return Collation.BINARY;
         }
+        if (left == Collation.WIDE_GENERAL_CI || right == Collation.WIDE_GENERAL_CI) {
+            Collation other = left == Collation.WIDE_GENERAL_CI ? right : left;
+            return other.getCharacterSet() == CharacterSet.UTF8MB4 ? other : Collation.WIDE_GENERAL_CI;
+        }
         if (left.getCharacterSet() != right.getCharacterSet()) {
             // Character sets are declared from the largest repertoire to the smallest.
             return left.getCharacterSet().compareTo(right.getCharacterSet()) < 0 ? left : right;

@@ -16,6 +16,8 @@ final class WeightOrder implements StringOrder {
     static final WeightOrder TERTIARY =
             new WeightOrder(PRIMARY_LEVEL, SECONDARY_LEVEL, new WeightLevel("uca-9.0.0-tertiary"));
     static final WeightOrder UNICODE_4 = new WeightOrder(new WeightLevel("uca-4.0.0-primary"));
+    static final WeightOrder SWEDISH = new WeightOrder(new WeightLevel("uca-4.0.0-swedish"));
+    static final WeightOrder ESPERANTO = new WeightOrder(new WeightLevel("uca-4.0.0-esperanto"));
     static final WeightOrder UNICODE_5 = new WeightOrder(new WeightLevel("uca-5.2.0-primary"));
     static final WeightOrder GENERAL = new WeightOrder(new WeightLevel("general"));
 
@@ -63,7 +65,7 @@ final class WeightOrder implements StringOrder {
                 || (codePoint >= 0x4E00 && codePoint < 0xA000)
                 || (codePoint >= 0xAC00 && codePoint < 0xD700)
                 || (codePoint >= 0x2_0000 && codePoint < 0x2_F800)
-                || (equals(UNICODE_4) && !Character.isBmpCodePoint(codePoint));
+                || (!Character.isBmpCodePoint(codePoint) && (equals(UNICODE_4) || equals(SWEDISH) || equals(ESPERANTO)));
     }
 
     @Override

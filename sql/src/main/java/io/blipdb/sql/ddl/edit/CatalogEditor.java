@@ -1,5 +1,7 @@
 package io.blipdb.sql.ddl.edit;
 
+import io.blipdb.sql.catalog.TableDefinition;
+import io.blipdb.sql.type.Collation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -45,10 +47,12 @@ public final class CatalogEditor {
     private final Map<QualifiedName, View> views = new HashMap<>();
     private final Map<AccountName, Account> accounts = new LinkedHashMap<>();
     private final Set<QualifiedName> tablesWithEndedChange = new HashSet<>();
+    private final boolean hasReachedVersion3;
     private int nextId;
     private long addedBytes;
 
-    CatalogEditor(Transaction transaction, Catalog catalog) {
+    CatalogEditor(Transaction transaction, Catalog catalog, boolean hasReachedVersion3) {
+        this.hasReachedVersion3 = hasReachedVersion3;
         this.transaction = transaction;
         this.catalog = catalog;
         byte[] storedId = transaction.get(CatalogKeys.encodeNextIdKey(), ColumnMask.ALL, LockMode.EXCLUSIVE);
@@ -77,6 +81,7 @@ public final class CatalogEditor {
     }
 
     public void putDatabase(Database database) {
+        checkReadableByAllMembers(database.collation());
         putRecord(CatalogKeys.encodeDatabaseKey(database.name()), database);
     }
 
@@ -114,6 +119,7 @@ public final class CatalogEditor {
 
     /** Stores {@code table} unchecked; {@link TableEdits} has the operations that keep related tables consistent. */
     public void putTable(Table table) {
+        checkReadableByAllMembers(table.getDefinition());
         tables.put(table.getQualifiedName(), table);
     }
 
@@ -199,6 +205,20 @@ public final class CatalogEditor {
         new TableChanges(catalog, tables).writeTo(transaction, tablesWithEndedChange);
         if (transaction.hasWrites()) {
             transaction.put(CatalogKeys.encodeNextIdKey(), Ints.toByteArray(nextId), ColumnMask.ALL);
+        }
+    }
+
+    private void checkReadableByAllMembers(TableDefinition definition) {
+        checkReadableByAllMembers(definition.collation());
+        definition.columns().forEach(column -> checkReadableByAllMembers(column.type().collation()));
+        if (definition.pendingChange() != null) {
+            checkReadableByAllMembers(definition.pendingChange().target());
+        }
+    }
+
+    private void checkReadableByAllMembers(Collation collation) {
+        if (collation.needsClusterVersion3() && !hasReachedVersion3) {
+            throw SqlException.unsupported(collation.getName() + " before cluster version 3");
         }
     }
 

@@ -86,6 +86,10 @@ final class SchemaChangeRunner {
             SchemaChange change = requireNonNull(table.getPendingChange());
             TableDefinition definition = table.getDefinition().withPendingChange(null);
             if (change.isMigration()) {
+                // The message can hold a row's values, which do not belong in the log.
+                LOGGER.warn(
+                        "Table {} keeps the collations of release 0.1.0; see performance_schema.blipdb_schema_changes",
+                        table.getQualifiedName());
                 var failure = new MigrationFailure(requireNonNull(error.getMessage()), System.currentTimeMillis());
                 editor.putTable(new Table(definition.withMigrationFailure(failure)));
                 editor.getTransaction().delete(CatalogKeys.encodeProgressKey(change.id()));

@@ -1,5 +1,6 @@
 package io.blipdb.sql.function.string;
 
+import io.blipdb.sql.expression.Coercibility;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Bytes;
@@ -166,9 +167,10 @@ public final class EncodingFunctions {
         return bytes.toByteArray();
     }
 
-    /** No value has such a character set, so the result has that of the connection. */
     private static Expression bindDecoding(Call call, Charset charset, int unitBytes) {
-        return call.deriveText(call.getDisplayLength(0)).apply(call.asBytes(0), (bytes, _) -> {
+        Derivation derivation = Derivation.of(SqlType.ofString(call.getDisplayLength(0), Collation.WIDE_GENERAL_CI))
+                .withCoercibility(Coercibility.LITERAL);
+        return derivation.apply(call.asBytes(0), (bytes, _) -> {
             byte[] padded = Bytes.concat(new byte[Math.floorMod(-bytes.length, unitBytes)], bytes);
             String text = new String(padded, charset);
             return Arrays.equals(padded, text.getBytes(charset)) ? text : null;

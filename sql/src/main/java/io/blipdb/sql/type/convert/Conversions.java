@@ -1,5 +1,7 @@
 package io.blipdb.sql.type.convert;
 
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.ConversionContext;
 import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.SqlType;
@@ -62,6 +64,9 @@ public final class Conversions {
 
     /** Returns the bytes of {@code value} as a string in its own character set. */
     public static byte[] toBytes(Object value, SqlType source, ConversionContext context) {
+        if (source.collation() == Collation.WIDE_GENERAL_CI) {
+            throw SqlException.unsupported("the bytes of a ucs2, utf16 or utf32 string");
+        }
         return TextFormat.formatBytes(
                 source, value, context.getTimeZone(), source.collation().getCharacterSet());
     }

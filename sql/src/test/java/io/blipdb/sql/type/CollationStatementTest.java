@@ -1,0 +1,54 @@
+package io.blipdb.sql.type;
+
+import java.lang.invoke.MethodHandles;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.blipdb.replication.TransactionManager;
+import io.blipdb.sql.session.SqlEngine;
+import io.blipdb.sql.session.SqlEngineOptions;
+import io.blipdb.sql.testing.TestConnection;
+import io.blipdb.sql.testing.TestDatabase;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class CollationStatementTest {
+    @AutoClose
+    private final TestDatabase database = new TestDatabase();
+
+    @Test
+    void wideCharacterIsTextWhoseBytesAreRefused() {
+        TestConnection client = database.connect();
+        client.execute("CREATE TABLE t AS SELECT CHAR(233 USING utf16) AS c");
+
+        assertThat(client.queryRow("SELECT c, HEX(CONCAT(CHAR(233 USING utf32), 'a')), c = CHAR(69 USING ucs2) FROM t"))
+                .isEqualTo("é|C3A961|1");
+        assertThat(client.getErrorNumber("SELECT HEX(UPPER(CHAR(233 USING utf16)))")).isEqualTo(1235);
+    }
+
+    @Test
+    void newCollationIsRefusedBeforeClusterVersion3() {
+        TransactionManager manager = Reflection.newProxy(
+                TransactionManager.class,
+                (_, method, arguments) -> method.getName().equals("hasReachedVersion3")
+                        ? false
+                        : MethodHandles.lookup()
+                                .unreflect(method)
+                                .bindTo(database.getTransactionManager())
+                                .invokeWithArguments(arguments));
+        var options = new SqlEngineOptions(
+                "upgraded", "", 2, Duration.ofMinutes(1), Path.of(System.getProperty("java.io.tmpdir")));
+        try (var engine = new SqlEngine(manager, options, Map::of);
+                var client = new TestConnection(engine)) {
+            client.logIn("root", "", "test");
+            assertThat(client.getErrorNumber("CREATE DATABASE other COLLATE utf8mb4_swedish_ci")).isEqualTo(1235);
+            client.execute("CREATE TABLE t (name VARCHAR(9) PRIMARY KEY)");
+
+            assertThat(client.getErrorNumber("ALTER TABLE t MODIFY name VARCHAR(9) COLLATE utf8mb4_swedish_ci"))
+                    .isEqualTo(1235);
+        }
+    }
+}
