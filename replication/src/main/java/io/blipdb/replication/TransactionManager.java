@@ -65,6 +65,9 @@ public interface TransactionManager {
     /** Returns the maximum heap of the configured member that has the least. */
     long getSmallestHeapBytes();
 
+    /** Returns the space that new data may take on the member that has the least, without I/O. */
+    long getClusterDiskHeadroomBytes();
+
     /** Returns the current state and counters without waiting for the group. */
     ReplicationStatus getStatus();
 

@@ -97,6 +97,11 @@ record ReplicaTransactionManager(
     }
 
     @Override
+    public long getClusterDiskHeadroomBytes() {
+        return services.resources().getLimits().disk().sizeBytes();
+    }
+
+    @Override
     public long getTemporaryFileSpaceBytes() {
         DiskSpace space = store.getDiskSpace();
         return space.getHeadroomBytes() + space.getMarginBytes() / 2;
@@ -120,7 +125,7 @@ record ReplicaTransactionManager(
         values.put("disk_low", space.isLow() ? 1L : 0L);
         values.put(
                 "cluster_disk_headroom_bytes",
-                services.resources().getLimits().disk().sizeBytes());
+                getClusterDiskHeadroomBytes());
         values.put("client_memory_bytes", MemoryPool.getTotalUsedBytes());
         values.put("cluster_min_heap_bytes", getSmallestHeapBytes());
         return new ReplicationStatus(

@@ -168,7 +168,7 @@ public enum Collation {
         return order.createSortKeyPrefix(foldSupplementary(prefix));
     }
 
-    /** Returns whether two single characters are equal, which is how LIKE and LOCATE match. */
+    /** Returns whether two single characters are equal, which is how LIKE matches. */
     public boolean areCharactersEqual(int leftCodePoint, int rightCodePoint) {
         if (leftCodePoint == rightCodePoint) {
             return true;

@@ -1,5 +1,8 @@
 package io.blipdb.sql.testing;
 
+import java.util.function.Supplier;
+import java.lang.invoke.MethodHandles;
+import com.google.common.reflect.Reflection;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.replication.TransactionManager;
@@ -76,6 +79,16 @@ public final class TestDatabase implements AutoCloseable {
 
     public TransactionManager getTransactionManager() {
         return replica.getTransactionManager();
+    }
+
+    /** Returns a view of the transaction manager in which the named methods return other results. */
+    public TransactionManager overrideManager(Map<String, Supplier<?>> resultsByMethodName) {
+        return Reflection.newProxy(TransactionManager.class, (_, method, arguments) -> {
+            Supplier<?> result = resultsByMethodName.get(method.getName());
+            return result != null
+                    ? result.get()
+                    : MethodHandles.lookup().unreflect(method).bindTo(getTransactionManager()).invokeWithArguments(arguments);
+        });
     }
 
     public SqlEngine getEngine() {

@@ -31,14 +31,7 @@ class CollationStatementTest {
 
     @Test
     void newCollationIsRefusedBeforeClusterVersion3() {
-        TransactionManager manager = Reflection.newProxy(
-                TransactionManager.class,
-                (_, method, arguments) -> method.getName().equals("hasReachedVersion3")
-                        ? false
-                        : MethodHandles.lookup()
-                                .unreflect(method)
-                                .bindTo(database.getTransactionManager())
-                                .invokeWithArguments(arguments));
+        TransactionManager manager = database.overrideManager(Map.of("hasReachedVersion3", () -> false));
         var options = new SqlEngineOptions(
                 "upgraded", "", 2, Duration.ofMinutes(1), Path.of(System.getProperty("java.io.tmpdir")));
         try (var engine = new SqlEngine(manager, options, Map::of);

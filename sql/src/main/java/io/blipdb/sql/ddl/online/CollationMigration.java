@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl.online;
 
+import io.blipdb.replication.Keys;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.catalog.Catalog;
@@ -68,12 +69,38 @@ final class CollationMigration {
                 : List.of();
     }
 
+    /** Leaves {@code table} at version 1, without a pending change. */
+    static void recordFailure(CatalogEditor editor, Table table, MigrationFailure failure) {
+        // The message can hold a row's values, which do not belong in the log.
+        LOGGER.warn(
+                "Table {} keeps the collations of release 0.1.0; see performance_schema.blipdb_schema_changes",
+                table.getQualifiedName());
+        editor.putTable(new Table(table.getDefinition().withPendingChange(null).withMigrationFailure(failure)));
+    }
+
+    /** Nobody asked for the migration at this time, so it must not use up the space that clients' writes need. */
+    private long estimateRequiredBytes(Table table) {
+        long rebuiltBytes = listRebuiltIndexes(table).stream()
+                .mapToLong(index -> transactions
+                        .manager()
+                        .estimateRange(Keys.getKeyspaceStart(index.keyspaceId()), Keys.getKeyspaceEnd(index.keyspaceId()))
+                        .sizeBytes())
+                .sum();
+        return rebuiltBytes + rebuiltBytes / 2;
+    }
+
     private boolean isDue(Table table) {
         MigrationFailure failure = table.getDefinition().migrationFailure();
         return failure == null || clock.millis() - failure.epochMillis() >= RETRY_INTERVAL.toMillis();
     }
 
     private OptionalInt startGroup(CatalogEditor editor, List<Table> group) {
+        long requiredBytes = group.stream().mapToLong(this::estimateRequiredBytes).sum();
+        if (requiredBytes > 0 && requiredBytes > transactions.manager().getClusterDiskHeadroomBytes()) {
+            String message = "The migration needs %d MiB of disk headroom on every member".formatted(requiredBytes >> 20);
+            group.forEach(table -> recordFailure(editor, table, new MigrationFailure(message, clock.millis())));
+            return OptionalInt.empty();
+        }
         int groupId = editor.allocateId();
         List<Table> changingTables = new ArrayList<>();
         for (Table table : group) {
@@ -107,16 +134,20 @@ final class CollationMigration {
         return new ChangePlan(changingTable, editor.getOriginalCatalog()).skipEmptyPhases(Progress.Phase.BACKFILL);
     }
 
-    /** Rows are copied only if their primary key or a generated value depends on the version. */
     private static TableDefinition createTarget(Table table, CatalogEditor editor) {
+        List<Index> rebuiltIndexes = listRebuiltIndexes(table);
+        List<Index> indexes = new ArrayList<>(table.getIndexes());
+        indexes.replaceAll(index -> rebuiltIndexes.contains(index) ? index.withKeyspaceId(editor.allocateId()) : index);
+        return table.getDefinition().withCollationVersion(CollationVersion.VERSION_2, indexes);
+    }
+
+    /** Rows are copied only if their primary key or a generated value depends on the version. */
+    private static List<Index> listRebuiltIndexes(Table table) {
         boolean copiesRows = hasVersionedKeys(table, table.getPrimaryIndex())
                 || table.getColumns().stream().anyMatch(column -> CollationVersions.affectsValue(table, column));
-        List<Index> indexes = new ArrayList<>();
-        for (Index index : table.getIndexes()) {
-            indexes.add(
-                    copiesRows || hasVersionedKeys(table, index) ? index.withKeyspaceId(editor.allocateId()) : index);
-        }
-        return table.getDefinition().withCollationVersion(CollationVersion.VERSION_2, indexes);
+        return table.getIndexes().stream()
+                .filter(index -> copiesRows || hasVersionedKeys(table, index))
+                .toList();
     }
 
     /** The key of an ENUM or SET value is its number. */

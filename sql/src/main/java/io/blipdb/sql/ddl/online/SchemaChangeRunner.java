@@ -84,17 +84,12 @@ final class SchemaChangeRunner {
     void cancelChange(SqlException error) {
         endChange("cancelled with error " + error.getCode().getNumber(), (editor, table) -> {
             SchemaChange change = requireNonNull(table.getPendingChange());
-            TableDefinition definition = table.getDefinition().withPendingChange(null);
             if (change.isMigration()) {
-                // The message can hold a row's values, which do not belong in the log.
-                LOGGER.warn(
-                        "Table {} keeps the collations of release 0.1.0; see performance_schema.blipdb_schema_changes",
-                        table.getQualifiedName());
-                var failure = new MigrationFailure(requireNonNull(error.getMessage()), System.currentTimeMillis());
-                editor.putTable(new Table(definition.withMigrationFailure(failure)));
+                CollationMigration.recordFailure(
+                        editor, table, new MigrationFailure(requireNonNull(error.getMessage()), System.currentTimeMillis()));
                 editor.getTransaction().delete(CatalogKeys.encodeProgressKey(change.id()));
             } else {
-                editor.putTable(new Table(definition));
+                editor.putTable(new Table(table.getDefinition().withPendingChange(null)));
                 requireNonNull(Progress.readFrom(editor.getTransaction(), change.id()))
                         .withFailure(error)
                         .writeTo(editor.getTransaction(), change.id());

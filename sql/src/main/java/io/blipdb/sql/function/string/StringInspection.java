@@ -1,5 +1,6 @@
 package io.blipdb.sql.function.string;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import io.blipdb.sql.expression.CachedValue;
 import io.blipdb.sql.expression.Coercions;
@@ -18,13 +19,13 @@ import io.blipdb.sql.type.Members;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.Values;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Functions that measure, search or compare strings. */
 public final class StringInspection {
+    private static final CharMatcher PRINTABLE_ASCII = CharMatcher.inRange(' ', '~');
     private static final int MAX_CHARACTER_BYTES = 4;
 
     private StringInspection() {}
@@ -106,19 +107,43 @@ public final class StringInspection {
                         });
     }
 
+    /** MySQL compares the target with as many bytes of the text, so in UTF-8 e does not match é, but ss matches ß. */
     private static boolean matchesAt(String text, int start, String target, Collation collation) {
-        int textIndex = start;
-        for (int i = 0; i < target.length(); i += Character.charCount(target.codePointAt(i))) {
-            if (textIndex == text.length()
-                    || !collation.areCharactersEqual(text.codePointAt(textIndex), target.codePointAt(i))) {
+        for (int index = 0; index < target.length(); index++) {
+            if (start + index == text.length()) {
                 return false;
             }
-            textIndex += Character.charCount(text.codePointAt(textIndex));
+            char actual = text.charAt(start + index);
+            char expected = target.charAt(index);
+            if (collation.getCharacterSet().isUnicode()
+                    && !(PRINTABLE_ASCII.matches(actual) && PRINTABLE_ASCII.matches(expected))) {
+                return matchesBytesAt(text, start, target, collation);
+            }
+            if (!collation.areCharactersEqual(actual, expected)) {
+                return false;
+            }
         }
-        // MySQL compares the target with as many bytes of the text, so e does not match é in UTF-8.
-        return !collation.getCharacterSet().isUnicode()
-                || text.substring(start, textIndex).getBytes(StandardCharsets.UTF_8).length
-                        == target.getBytes(StandardCharsets.UTF_8).length;
+        return true;
+    }
+
+    private static boolean matchesBytesAt(String text, int start, String target, Collation collation) {
+        int remainingBytes = countUtf8Bytes(target);
+        int end = start;
+        while (remainingBytes > 0 && end < text.length()) {
+            remainingBytes -= countUtf8Bytes(text.charAt(end++));
+        }
+        return remainingBytes == 0
+                && !Character.isHighSurrogate(text.charAt(end - 1))
+                && collation.compare(text.substring(start, end), target) == 0;
+    }
+
+    private static int countUtf8Bytes(String text) {
+        return text.chars().map(unit -> countUtf8Bytes((char) unit)).sum();
+    }
+
+    /** Each half of a surrogate pair counts two bytes. */
+    private static int countUtf8Bytes(char unit) {
+        return unit < 0x80 ? 1 : unit < 0x800 || Character.isSurrogate(unit) ? 2 : 3;
     }
 
     private static Expression bindCompare(Call call) {

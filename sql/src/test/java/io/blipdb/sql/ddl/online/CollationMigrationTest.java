@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl.online;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.replication.TransactionManager;
@@ -30,6 +31,9 @@ class CollationMigrationTest {
 
     private static final String LETTER_WITH_BREVE = "'и\u0306'";
 
+    /** It is past the failure with which {@link #createAtVersion1} holds back the node's own migration. */
+    private static final Clock LATE_CLOCK = Clock.offset(Clock.systemUTC(), CollationMigration.RETRY_INTERVAL);
+
     @AutoClose
     private final TestDatabase database = new TestDatabase();
 
@@ -38,9 +42,7 @@ class CollationMigrationTest {
     private final CatalogTransactions transactions =
             new CatalogTransactions(manager, new CatalogCache(manager, Credential.NO_PASSWORD));
 
-    /** Its clock is past the failure with which {@link #createAtVersion1} holds back the node's own migration. */
-    private final CollationMigration migration =
-            new CollationMigration(transactions, Clock.offset(Clock.systemUTC(), CollationMigration.RETRY_INTERVAL));
+    private final CollationMigration migration = new CollationMigration(transactions, LATE_CLOCK);
 
     @Test
     void onlyIndexesOnTextAreRebuiltAndComparisonsSwitchWithThem() {
@@ -186,6 +188,16 @@ class CollationMigrationTest {
         finishGroup(migration.startNextGroup().orElseThrow());
 
         assertThat(describeFailure("t")).contains("known");
+    }
+
+    @Test
+    void migrationThatWouldFillADiskDoesNotStart() {
+        createParentAndChild();
+        var fullDisk = new CatalogTransactions(database.overrideManager(Map.of("getClusterDiskHeadroomBytes", () -> 1L)), transactions.cache());
+
+        assertThat(new CollationMigration(fullDisk, LATE_CLOCK).startNextGroup()).isEmpty();
+
+        assertThat(describeFailure("parent")).contains("disk headroom");
     }
 
     @Test
