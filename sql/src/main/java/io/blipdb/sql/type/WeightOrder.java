@@ -65,7 +65,8 @@ final class WeightOrder implements StringOrder {
                 || (codePoint >= 0x4E00 && codePoint < 0xA000)
                 || (codePoint >= 0xAC00 && codePoint < 0xD700)
                 || (codePoint >= 0x2_0000 && codePoint < 0x2_F800)
-                || (!Character.isBmpCodePoint(codePoint) && (equals(UNICODE_4) || equals(SWEDISH) || equals(ESPERANTO)));
+                || (!Character.isBmpCodePoint(codePoint)
+                        && (equals(UNICODE_4) || equals(SWEDISH) || equals(ESPERANTO)));
     }
 
     @Override

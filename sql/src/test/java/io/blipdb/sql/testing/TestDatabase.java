@@ -1,10 +1,8 @@
 package io.blipdb.sql.testing;
 
-import java.util.function.Supplier;
-import java.lang.invoke.MethodHandles;
-import com.google.common.reflect.Reflection;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.reflect.Reflection;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.node.StandaloneReplica;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
@@ -12,11 +10,13 @@ import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
 import io.blipdb.storage.Store;
 import io.blipdb.storage.memory.MemoryStore;
+import java.lang.invoke.MethodHandles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A single in-memory node with an empty database called {@code test}, for tests that run SQL text. */
@@ -87,7 +87,10 @@ public final class TestDatabase implements AutoCloseable {
             Supplier<?> result = resultsByMethodName.get(method.getName());
             return result != null
                     ? result.get()
-                    : MethodHandles.lookup().unreflect(method).bindTo(getTransactionManager()).invokeWithArguments(arguments);
+                    : MethodHandles.lookup()
+                            .unreflect(method)
+                            .bindTo(getTransactionManager())
+                            .invokeWithArguments(arguments);
         });
     }
 

@@ -1,9 +1,7 @@
 package io.blipdb.sql.type;
 
-import java.lang.invoke.MethodHandles;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.reflect.Reflection;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
@@ -26,7 +24,8 @@ class CollationStatementTest {
 
         assertThat(client.queryRow("SELECT c, HEX(CONCAT(CHAR(233 USING utf32), 'a')), c = CHAR(69 USING ucs2) FROM t"))
                 .isEqualTo("é|C3A961|1");
-        assertThat(client.getErrorNumber("SELECT HEX(UPPER(CHAR(233 USING utf16)))")).isEqualTo(1235);
+        assertThat(client.getErrorNumber("SELECT HEX(UPPER(CHAR(233 USING utf16)))"))
+                .isEqualTo(1235);
     }
 
     @Test
@@ -37,7 +36,8 @@ class CollationStatementTest {
         try (var engine = new SqlEngine(manager, options, Map::of);
                 var client = new TestConnection(engine)) {
             client.logIn("root", "", "test");
-            assertThat(client.getErrorNumber("CREATE DATABASE other COLLATE utf8mb4_swedish_ci")).isEqualTo(1235);
+            assertThat(client.getErrorNumber("CREATE DATABASE other COLLATE utf8mb4_swedish_ci"))
+                    .isEqualTo(1235);
             client.execute("CREATE TABLE t (name VARCHAR(9) PRIMARY KEY)");
 
             assertThat(client.getErrorNumber("ALTER TABLE t MODIFY name VARCHAR(9) COLLATE utf8mb4_swedish_ci"))

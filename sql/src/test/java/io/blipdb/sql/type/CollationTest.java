@@ -1,6 +1,5 @@
 package io.blipdb.sql.type;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hasher;
@@ -15,6 +14,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.CharRange;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -93,7 +93,8 @@ class CollationTest {
     /** Only a new collation may change the hash. */
     @Test
     void storedSortKeysOfVersion2NeverChange() {
-        assertThat(hashSortKeys(Collation.SUPPORTED, CollationVersion.VERSION_2)).isEqualTo("2eed34f84cde05216bd97f4dbaed4db3");
+        assertThat(hashSortKeys(Collation.SUPPORTED, CollationVersion.VERSION_2))
+                .isEqualTo("2eed34f84cde05216bd97f4dbaed4db3");
     }
 
     private static String hashSortKeys(List<Collation> collations, CollationVersion version) {

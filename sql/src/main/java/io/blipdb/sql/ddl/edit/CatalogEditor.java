@@ -1,7 +1,5 @@
 package io.blipdb.sql.ddl.edit;
 
-import io.blipdb.sql.catalog.TableDefinition;
-import io.blipdb.sql.type.Collation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -23,10 +21,12 @@ import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.ddl.table.Identifiers;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.Collation;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -210,7 +210,9 @@ public final class CatalogEditor {
 
     private void checkReadableByAllMembers(TableDefinition definition) {
         checkReadableByAllMembers(definition.collation());
-        definition.columns().forEach(column -> checkReadableByAllMembers(column.type().collation()));
+        definition
+                .columns()
+                .forEach(column -> checkReadableByAllMembers(column.type().collation()));
         if (definition.pendingChange() != null) {
             checkReadableByAllMembers(definition.pendingChange().target());
         }

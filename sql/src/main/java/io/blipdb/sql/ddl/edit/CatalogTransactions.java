@@ -16,7 +16,8 @@ public record CatalogTransactions(TransactionManager manager, CatalogCache cache
      */
     public <T> T executeEdit(Function<CatalogEditor, T> body) {
         return manager.executeBlocking(transaction -> {
-            CatalogEditor editor = new CatalogEditor(transaction, cache.getCatalog(transaction), manager.hasReachedVersion3());
+            CatalogEditor editor =
+                    new CatalogEditor(transaction, cache.getCatalog(transaction), manager.hasReachedVersion3());
             T result = body.apply(editor);
             editor.writeChanges();
             editor.checkGrowth(manager.getSmallestHeapBytes() / HEAP_BYTES_PER_CATALOG_BYTE);

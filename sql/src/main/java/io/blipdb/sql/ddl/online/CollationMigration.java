@@ -1,8 +1,8 @@
 package io.blipdb.sql.ddl.online;
 
-import io.blipdb.replication.Keys;
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.replication.Keys;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Index;
@@ -83,7 +83,8 @@ final class CollationMigration {
         long rebuiltBytes = listRebuiltIndexes(table).stream()
                 .mapToLong(index -> transactions
                         .manager()
-                        .estimateRange(Keys.getKeyspaceStart(index.keyspaceId()), Keys.getKeyspaceEnd(index.keyspaceId()))
+                        .estimateRange(
+                                Keys.getKeyspaceStart(index.keyspaceId()), Keys.getKeyspaceEnd(index.keyspaceId()))
                         .sizeBytes())
                 .sum();
         return rebuiltBytes + rebuiltBytes / 2;
@@ -95,9 +96,11 @@ final class CollationMigration {
     }
 
     private OptionalInt startGroup(CatalogEditor editor, List<Table> group) {
-        long requiredBytes = group.stream().mapToLong(this::estimateRequiredBytes).sum();
+        long requiredBytes =
+                group.stream().mapToLong(this::estimateRequiredBytes).sum();
         if (requiredBytes > 0 && requiredBytes > transactions.manager().getClusterDiskHeadroomBytes()) {
-            String message = "The migration needs %d MiB of disk headroom on every member".formatted(requiredBytes >> 20);
+            String message =
+                    "The migration needs %d MiB of disk headroom on every member".formatted(requiredBytes >> 20);
             group.forEach(table -> recordFailure(editor, table, new MigrationFailure(message, clock.millis())));
             return OptionalInt.empty();
         }

@@ -15,7 +15,6 @@ import io.blipdb.sql.catalog.MigrationFailure;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.error.ErrorCode;
@@ -86,7 +85,9 @@ final class SchemaChangeRunner {
             SchemaChange change = requireNonNull(table.getPendingChange());
             if (change.isMigration()) {
                 CollationMigration.recordFailure(
-                        editor, table, new MigrationFailure(requireNonNull(error.getMessage()), System.currentTimeMillis()));
+                        editor,
+                        table,
+                        new MigrationFailure(requireNonNull(error.getMessage()), System.currentTimeMillis()));
                 editor.getTransaction().delete(CatalogKeys.encodeProgressKey(change.id()));
             } else {
                 editor.putTable(new Table(table.getDefinition().withPendingChange(null)));

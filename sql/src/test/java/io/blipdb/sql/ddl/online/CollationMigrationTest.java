@@ -1,6 +1,5 @@
 package io.blipdb.sql.ddl.online;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.replication.TransactionManager;
@@ -14,6 +13,7 @@ import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
 import io.blipdb.sql.type.CollationVersion;
 import java.time.Clock;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -193,9 +193,11 @@ class CollationMigrationTest {
     @Test
     void migrationThatWouldFillADiskDoesNotStart() {
         createParentAndChild();
-        var fullDisk = new CatalogTransactions(database.overrideManager(Map.of("getClusterDiskHeadroomBytes", () -> 1L)), transactions.cache());
+        var fullDisk = new CatalogTransactions(
+                database.overrideManager(Map.of("getClusterDiskHeadroomBytes", () -> 1L)), transactions.cache());
 
-        assertThat(new CollationMigration(fullDisk, LATE_CLOCK).startNextGroup()).isEmpty();
+        assertThat(new CollationMigration(fullDisk, LATE_CLOCK).startNextGroup())
+                .isEmpty();
 
         assertThat(describeFailure("parent")).contains("disk headroom");
     }

@@ -91,7 +91,7 @@ public final class AutoIncrementSequence {
     }
 
     private synchronized ValueBlock findOrAwaitValues(ValueClaim claim, Reservations stored, long maxValue) {
-        if (claim.values == null) {
+        if (claim.values == null && !waitingClaims.contains(claim) && !serveClaim(claim)) {
             waitingClaims.add(claim);
         }
         adoptReservations(stored);
@@ -133,7 +133,8 @@ public final class AutoIncrementSequence {
         if (pendingReservation.isDone()) {
             long valueCount =
                     waitingClaims.stream().mapToLong(claim -> claim.valueCount).sum();
-            var request = new Reservations.Request(token, minimum, valueCount, chunkSize, maxValue);
+            var request =
+                    new Reservations.Request(token, minimum, waitingClaims.size(), valueCount, chunkSize, maxValue);
             chunkSize = Math.round(meanValueCount);
             pendingReservation = source.reserveValues(request).whenComplete((result, _) -> endReservation(result));
         }
@@ -153,7 +154,7 @@ public final class AutoIncrementSequence {
     private void adoptReservations(Reservations other) {
         if (other.version() > reservations.version()) {
             reservations = other;
+            waitingClaims.removeIf(this::serveClaim);
         }
-        waitingClaims.removeIf(this::serveClaim);
     }
 }

@@ -26,6 +26,7 @@ public record Reservations(
 
     private static final long MIN_LOOKAHEAD = 16;
     private static final long MIN_LOOKAHEAD_CYCLE_COUNT = 2;
+    private static final long CYCLES_PER_WAITING_STATEMENT = 8;
     private static final long MAX_LOOKAHEAD = 1 << 17;
 
     /** The lookahead is lost when a node restarts, so it may be at most this fraction of the column's range. */
@@ -48,10 +49,12 @@ public record Reservations(
      * What a sequence needs.
      *
      * @param minimum the lowest value that it can still generate; the counter is raised to at least this
-     * @param valueCount the number of consecutive values for which its statements are waiting
+     * @param statementCount the number of its statements that are waiting
+     * @param valueCount the number of values that they need together
      * @param maxValue the maximum of the column
      */
-    public record Request(long token, long minimum, long valueCount, long chunkSize, long maxValue) {}
+    public record Request(
+            long token, long minimum, int statementCount, long valueCount, long chunkSize, long maxValue) {}
 
     /** Returns the lowest {@code valueCount} consecutive values of {@code token} from {@code minimum} on, or null. */
     @Nullable
@@ -97,7 +100,10 @@ public record Reservations(
         boolean isConsumed = !skipsValues && UnsignedLongs.compare(request.minimum(), end) <= 0;
         long chunkSize = newOwners.stream().mapToLong(Owner::chunkSize).max().orElseThrow();
         long newLookahead = limitLookahead(
-                isConsumed ? lookahead * 2 : lookahead / 4, chunkSize * newOwners.size(), request.maxValue());
+                isConsumed ? lookahead * 2 : lookahead / 4,
+                chunkSize * newOwners.size(),
+                request.statementCount(),
+                request.maxValue());
         ValueBlock shared = ValueBlock.ofSize(exclusive.end(), newLookahead);
         appendRange(
                 newRanges,
@@ -134,9 +140,15 @@ public record Reservations(
         return newOwners;
     }
 
-    private static long limitLookahead(long proposed, long cycleSize, long maxValue) {
+    /**
+     * The waiting statements arrived during one reservation. Without room for several times as many on every node, each
+     * node's reservation would skip the range of the previous one, and no statement would ever stop waiting.
+     */
+    private static long limitLookahead(long proposed, long cycleSize, long waitingCount, long maxValue) {
+        long demand =
+                Math.max(MIN_LOOKAHEAD_CYCLE_COUNT, CYCLES_PER_WAITING_STATEMENT * (waitingCount - 1)) * cycleSize;
         long limited = Math.min(
-                Math.max(Math.clamp(proposed, MIN_LOOKAHEAD, MAX_LOOKAHEAD), MIN_LOOKAHEAD_CYCLE_COUNT * cycleSize),
+                Math.max(Math.clamp(proposed, MIN_LOOKAHEAD, MAX_LOOKAHEAD), demand),
                 Long.divideUnsigned(maxValue, MIN_LOOKAHEADS_PER_COLUMN_RANGE));
         return limited < cycleSize ? 0 : limited;
     }

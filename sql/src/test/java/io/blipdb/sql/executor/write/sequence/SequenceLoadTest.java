@@ -1,0 +1,141 @@
+package io.blipdb.sql.executor.write.sequence;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.reflect.Reflection;
+import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.Transaction;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Simulates the sequences of a cluster in which commits take time, and reservations queue for the counter's lock. */
+class SequenceLoadTest {
+    private static final long COMMIT_MICROS = 10_000;
+    private static final int STATEMENT_COUNT = 100_000;
+    private static final Transaction UNUSED_TRANSACTION = Reflection.newProxy(Transaction.class, (_, method, _) -> {
+        throw new UnsupportedOperationException(method.getName());
+    });
+
+    private record Event(long timeMicros, long order, Runnable action) {}
+
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::timeMicros).thenComparingLong(Event::order));
+    private final RangeSet<Long> generatedIds = TreeRangeSet.create();
+    private Reservations reservations = Reservations.EMPTY;
+    private long eventCount;
+    private long nowMicros;
+    private long counterUnlockMicros;
+    private long highestCommittedId;
+    private long rowCount;
+    private int completedCount;
+    private int waitedCount;
+
+    private final class DelayedSource implements SequenceSource {
+        private final int memberId;
+
+        DelayedSource(int memberId) {
+            this.memberId = memberId;
+        }
+
+        @Override
+        public CompletableFuture<Reservations> reserveValues(Reservations.Request request) {
+            var result = new CompletableFuture<Reservations>();
+            counterUnlockMicros = Math.max(counterUnlockMicros, nowMicros) + COMMIT_MICROS;
+            scheduleEvent(counterUnlockMicros, () -> {
+                reservations = reservations.reserve(request, Math.max(1, reservations.end()), memberId, _ -> true);
+                result.complete(reservations);
+            });
+            return result;
+        }
+
+        @Override
+        public Reservations readReservations(Transaction transaction) {
+            return reservations;
+        }
+
+        @Override
+        public long readHighestValue(Transaction transaction) {
+            return highestCommittedId;
+        }
+
+        @Override
+        public void raiseHighestValue(Transaction transaction, long value) {
+            highestCommittedId = Math.max(highestCommittedId, value);
+        }
+    }
+
+    /** With a skew of 3, the first of five nodes has 58% of the load and the last has 7%. */
+    @ParameterizedTest
+    @CsvSource({
+        "5, 30000, 1, 1, 0",
+        "9, 30000, 1, 1, 0",
+        "9, 3000, 1, 1, 0",
+        "5, 100, 1, 1, 0",
+        "5, 30000, 3, 4, 0",
+        "5, 3000, 3, 100, 0",
+        "5, 3000, 1, 1, 3000"
+    })
+    void statementsSeldomWaitAndIdsLastAboutAsLongAsWithInterleaving(
+            int nodeCount, int statementsPerSecond, int skew, int maxRowCount, int statementsPerBulkInsert) {
+        Random random = new Random(1);
+        List<AutoIncrementSequence> sequences = IntStream.range(0, nodeCount)
+                .mapToObj(memberId -> new AutoIncrementSequence(new DelayedSource(memberId)))
+                .toList();
+        double arrivalMicros = 0;
+        for (int index = 1; index <= STATEMENT_COUNT; index++) {
+            arrivalMicros += random.nextExponential() * 1e6 / statementsPerSecond;
+            var sequence = sequences.get((int) (Math.pow(random.nextDouble(), skew) * nodeCount));
+            boolean isBulk = statementsPerBulkInsert > 0 && index % statementsPerBulkInsert == 0;
+            var claim = new ValueClaim(sequence, isBulk ? 500 : 1 + random.nextInt(maxRowCount));
+            boolean isMeasured = index > STATEMENT_COUNT / 2;
+            scheduleEvent((long) arrivalMicros, () -> {
+                boolean hasWaited = !executeInsert(claim, highestCommittedId);
+                waitedCount += hasWaited && isMeasured ? 1 : 0;
+            });
+        }
+
+        for (Event event = events.poll(); event != null; event = events.poll()) {
+            nowMicros = event.timeMicros();
+            event.action().run();
+        }
+
+        assertThat(completedCount).isEqualTo(STATEMENT_COUNT);
+        assertThat(waitedCount).isLessThan(STATEMENT_COUNT / 2 / 100);
+        assertThat(highestCommittedId).isLessThan(rowCount * nodeCount * 3 / 2);
+    }
+
+    /** Returns false if the statement has to wait. */
+    private boolean executeInsert(ValueClaim claim, long acknowledgedId) {
+        try {
+            ValueBlock values = claim.sequence.allocateValues(claim, UNUSED_TRANSACTION, Long.MAX_VALUE);
+            Range<Long> ids = Range.closedOpen(values.start(), values.end());
+            assertThat(values.start()).isGreaterThan(acknowledgedId);
+            assertThat(values.getSize()).isEqualTo(claim.valueCount);
+            assertThat(generatedIds.intersects(ids)).isFalse();
+            generatedIds.add(ids);
+            rowCount += values.getSize();
+            completedCount++;
+            scheduleEvent(
+                    nowMicros + COMMIT_MICROS,
+                    () -> claim.sequence.recordStoredValue(UNUSED_TRANSACTION, values.end() - 1));
+            return true;
+        } catch (RestartStatementException restart) {
+            var _ = restart.getReadyFuture()
+                    .thenRun(() -> scheduleEvent(nowMicros, () -> executeInsert(claim, acknowledgedId)));
+            return false;
+        }
+    }
+
+    private void scheduleEvent(long timeMicros, Runnable action) {
+        events.add(new Event(timeMicros, eventCount++, action));
+    }
+}
