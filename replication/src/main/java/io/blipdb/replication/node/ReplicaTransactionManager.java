@@ -123,9 +123,7 @@ record ReplicaTransactionManager(
         values.put("disk_free_bytes", space.freeBytes());
         values.put("disk_headroom_bytes", space.isFull() ? 0 : space.getHeadroomBytes());
         values.put("disk_low", space.isLow() ? 1L : 0L);
-        values.put(
-                "cluster_disk_headroom_bytes",
-                getClusterDiskHeadroomBytes());
+        values.put("cluster_disk_headroom_bytes", getClusterDiskHeadroomBytes());
         values.put("client_memory_bytes", MemoryPool.getTotalUsedBytes());
         values.put("cluster_min_heap_bytes", getSmallestHeapBytes());
         return new ReplicationStatus(

@@ -22,7 +22,7 @@ public record Reservations(
     public static final Reservations EMPTY = new Reservations(0, 0, 0, 0, List.of(), List.of());
 
     /** Up to this value nothing is reserved ahead, so an installer gets 1, 2, 3 even if its session changes nodes. */
-    static final long MAX_EXACT_VALUE = Long.MAX_VALUE;
+    static final long MAX_EXACT_VALUE = 32;
 
     private static final long MIN_LOOKAHEAD = 16;
     private static final long MIN_LOOKAHEAD_CYCLE_COUNT = 2;
