@@ -525,7 +525,7 @@ final class ExecutionContext implements CommandContext {
 
     private TableLockWait getTableLockWait() {
         if (tableLockWait == null) {
-            tableLockWait = new TableLockWait(session);
+            tableLockWait = new TableLockWait(session, isReplay());
         }
         return tableLockWait;
     }

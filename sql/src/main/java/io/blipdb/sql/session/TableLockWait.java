@@ -3,6 +3,7 @@ package io.blipdb.sql.session;
 import com.google.common.base.Stopwatch;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Transaction;
+import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.TableLock;
 import io.blipdb.sql.error.ErrorCode;
@@ -16,9 +17,11 @@ import org.jspecify.annotations.Nullable;
 /** Holds back one statement while LOCK TABLES of another session excludes it, for at most {@code lock_wait_timeout}. */
 final class TableLockWait {
     private final Session session;
+    private final boolean isReplay;
     private @Nullable Stopwatch stopwatch;
 
-    TableLockWait(Session session) {
+    TableLockWait(Session session, boolean isReplay) {
+        this.isReplay = isReplay;
         this.session = session;
     }
 
@@ -46,6 +49,12 @@ final class TableLockWait {
         }
         if (!session.getEngine().getTransactionManager().isPrimary()) {
             throw Failures.createNotPrimaryError();
+        }
+        if (isReplay) {
+            // A replay keeps the row locks of its transaction, which the holder of the table lock may be waiting for.
+            throw new TransactionException(
+                    TransactionException.Reason.DEADLOCK,
+                    "Table " + use.table() + " was locked during the transaction");
         }
         if (stopwatch == null) {
             stopwatch = Stopwatch.createStarted();

@@ -69,7 +69,7 @@ class TableLockTest {
     void writeFromBeforeLockCannotCommitDuringIt() {
         other.execute("BEGIN; INSERT INTO price VALUES (1)");
         holder.execute("LOCK TABLES price WRITE");
-        assertThat(other.commitWithoutReplay()).isEqualTo(1213);
+        assertThat(other.getErrorNumber("COMMIT")).isEqualTo(1213);
     }
 
     @Test
