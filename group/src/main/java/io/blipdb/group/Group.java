@@ -29,9 +29,6 @@ public interface Group {
     /** Finds a seqno at or after every message that any member delivered before this call. Calls share rounds. */
     void requestBarrier(BarrierCallback callback);
 
-    /** Asks the group's thread for {@link BusyPolling} during the next {@code durationNanos}. */
-    default void requestPolling(long durationNanos) {}
-
     /** Reports that all batches through {@code seqno} are applied, which reopens the delivery window. */
     void acknowledge(long seqno);
 

@@ -12,7 +12,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SelectStrategy;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -21,7 +20,6 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.util.IntSupplier;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
@@ -53,9 +51,7 @@ public final class MySqlServer implements AutoCloseable {
         eventLoops = new MultiThreadIoEventLoopGroup(
                 options.eventLoopThreadCount(),
                 new DefaultThreadFactory("sql-event-loop"),
-                Epoll.isAvailable()
-                        ? EpollIoHandler.newFactory(0, () -> MySqlServer::selectEvents)
-                        : NioIoHandler.newFactory());
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
         eventLoops.forEach(
                 eventLoop -> connectionsByEventLoop.put(eventLoop, new LoopConnections(eventLoop, resources)));
         ChannelFuture binding = createBootstrap().bind(options.address()).awaitUninterruptibly();
@@ -103,11 +99,6 @@ public final class MySqlServer implements AutoCloseable {
             resources.engine().awaitIdleWorkers(Duration.ofSeconds(SHUTDOWN_TIMEOUT_SECONDS));
             stopThreads();
         }
-    }
-
-    /** Netty's default {@link SelectStrategy}, with polling around a lock handoff. */
-    private static int selectEvents(IntSupplier readyEventCount, boolean hasTasks) throws Exception {
-        return hasTasks || SqlEngine.continuePolling() ? readyEventCount.get() : SelectStrategy.SELECT;
     }
 
     private ServerBootstrap createBootstrap() {

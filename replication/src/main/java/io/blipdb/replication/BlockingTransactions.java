@@ -1,5 +1,6 @@
 package io.blipdb.replication;
 
+import io.blipdb.replication.TransactionException.Reason;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -18,7 +19,9 @@ public final class BlockingTransactions {
         Savepoint savepoint = transaction.createSavepoint();
         while (true) {
             try {
-                return body.apply(transaction);
+                T result = body.apply(transaction);
+                awaitCompletion(transaction.confirmStatement());
+                return result;
             } catch (RestartStatementException restart) {
                 transaction.rollbackTo(savepoint);
                 awaitCompletion(restart.getReadyFuture());
@@ -39,18 +42,29 @@ public final class BlockingTransactions {
     /** Executes {@code body} as a transaction of one statement, and repeats it after a conflict. */
     public static <T extends @Nullable Object> T executeTransaction(
             TransactionManager manager, IsolationLevel isolationLevel, Function<Transaction, T> body) {
-        for (int attemptCount = 1; ; attemptCount++) {
-            try (Transaction transaction = manager.begin(isolationLevel, Runnable::run)) {
-                T result = executeStatement(transaction, body);
-                awaitCompletion(transaction.commit());
-                return result;
-            } catch (TransactionException failure) {
-                boolean retryable = failure.getReason() == TransactionException.Reason.CONFLICT
-                        || failure.getReason() == TransactionException.Reason.DEADLOCK;
-                if (!retryable || attemptCount == MAX_ATTEMPT_COUNT) {
-                    throw failure;
+        Transaction transaction = manager.begin(isolationLevel, Runnable::run);
+        transaction.setStatementKind(StatementKind.AUTOCOMMIT);
+        try {
+            for (int attemptCount = 1; ; attemptCount++) {
+                try {
+                    T result = executeStatement(transaction, body);
+                    transaction.setKeepsLocksAfterFailedCommit(true);
+                    awaitCompletion(transaction.commit());
+                    return result;
+                } catch (TransactionException failure) {
+                    if (failure.getReason() == Reason.CONFLICT && attemptCount < MAX_ATTEMPT_COUNT) {
+                        transaction = transaction.beginRetry();
+                    } else if (failure.getReason() == Reason.DEADLOCK && attemptCount < MAX_ATTEMPT_COUNT) {
+                        transaction.close();
+                        transaction = manager.begin(isolationLevel, Runnable::run);
+                        transaction.setStatementKind(StatementKind.AUTOCOMMIT);
+                    } else {
+                        throw failure;
+                    }
                 }
             }
+        } finally {
+            transaction.close();
         }
     }
 }

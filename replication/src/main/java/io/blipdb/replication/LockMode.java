@@ -4,6 +4,8 @@ package io.blipdb.replication;
 public enum LockMode {
     /** A snapshot read. At SERIALIZABLE it conflicts with an earlier commit that wrote one of its columns. */
     PLAIN,
+    /** Like PLAIN at SERIALIZABLE, at every isolation level. */
+    CERTIFIED,
     /** A foreign key's parent. Conflicts only with its deletion or a write to the columns of the mask. */
     REFERENCED,
     /** FOR SHARE. Conflicts with writes and exclusive reads of any column. */

@@ -25,17 +25,32 @@ public interface Transaction extends AutoCloseable {
     /**
      * Starts the transaction's only statement on the local snapshot, without a read barrier. All its reads and the
      * whole catalog are certified at every isolation level, so a commit with writes proves that they were current. Any
-     * other outcome is valid only after {@link #confirmReads}. NOWAIT and SKIP_LOCKED fail with CONFLICT.
+     * other outcome is valid only after {@link #confirmStatement}. NOWAIT and SKIP_LOCKED fail with CONFLICT.
      *
      * @return false if the snapshot may be far behind; the caller then uses {@link #beginStatement}
      */
     boolean tryBeginSpeculativeStatement();
 
     /**
-     * Ends a speculative statement that has no writes, and releases its locks. The future completes after a read
-     * barrier, and fails with CONFLICT if anything that the statement read has changed since its snapshot.
+     * Starts the transaction's first statement on the local snapshot. The request for its locks then takes the place of
+     * the read barrier. Its result, and an error too, is valid only after {@link #confirmStatement}.
+     *
+     * @return false if the caller has to use {@link #beginStatement}
      */
-    CompletableFuture<@Nullable Void> confirmReads();
+    boolean tryBeginLockingStatement();
+
+    /** Applies to this and later statements. The default is QUERY. */
+    void setStatementKind(StatementKind kind);
+
+    /**
+     * Follows the execution of each statement, also of one that has failed and was rolled back, before the client sees
+     * anything. It takes the statement's locks, and checks that their rows are unchanged since the snapshot. For a
+     * speculative statement without writes it also waits for a read barrier and checks all reads.
+     *
+     * <p>If the future fails, which it may with {@link RestartStatementException}, the caller rolls back to the
+     * statement's savepoint and discards its output.
+     */
+    CompletableFuture<@Nullable Void> confirmStatement();
 
     /**
      * Prepares to execute the current statement again after a {@link RestartStatementException}. It may move the
@@ -47,8 +62,8 @@ public interface Transaction extends AutoCloseable {
     void cancelStatement();
 
     /**
-     * Declares that the current statement has sent output and cannot be executed again. Until the next statement, lock
-     * waits block the calling thread and the snapshot does not move.
+     * Precedes each piece of output, or other effect, after which the statement cannot be executed again. It confirms
+     * the statement so far. The first call may still restart it; later ones block the calling thread.
      */
     void disableStatementRestart();
 
@@ -91,8 +106,7 @@ public interface Transaction extends AutoCloseable {
 
     /**
      * Opens a cursor from {@code from} (inclusive) to {@code to} (exclusive), within one keyspace. The traversed range
-     * is certified in {@code mode}, except with SKIP_LOCKED, which certifies no range. A cursor takes no row locks: a
-     * locking read calls {@link #lockRow} for each row that passes its filter.
+     * is certified and locked in {@code mode}, except with SKIP_LOCKED. A locking read also calls {@link #lockRow} for each row that passes its filter.
      */
     Cursor scan(byte[] from, byte[] to, boolean reverse, long columnMask, LockMode mode, LockWaitPolicy waitPolicy);
 
@@ -114,12 +128,12 @@ public interface Transaction extends AutoCloseable {
     boolean lockRow(byte[] key, LockMode mode, LockWaitPolicy waitPolicy);
 
     /**
-     * Optionally precedes a SKIP_LOCKED read. It locks the first {@code rowCount} available rows with one request to
-     * the lock server, where {@link #lockRow} alone needs a request and a restart for each row that it examines.
+     * Optionally precedes a SKIP_LOCKED read. It locks the first {@code rowCount} available rows with one request,
+     * where {@link #lockRow} alone needs a request and a restart for each row that it examines.
      */
     RowReservation beginReservation(long rowCount, LockMode mode);
 
-    /** Reads {@code key} without a lock or certification, to evaluate the filter of a SKIP_LOCKED read. */
+    /** Reads {@code key} without a lock or certification, to evaluate the filter of a locking read. */
     byte @Nullable [] getUncertified(byte[] key);
 
     /** At every isolation level, fails the commit if {@code key} is written after the current snapshot. No I/O. */
@@ -129,6 +143,9 @@ public interface Transaction extends AutoCloseable {
 
     /** Like {@link #requireUnchanged(byte[])} for some columns. It never fails a writer that commits later. */
     void requireUnchanged(byte[] key, long columnMask);
+
+    /** Restarts the statement on a newer snapshot if {@code key} has changed, and otherwise requires it unchanged. */
+    void requireCurrent(byte[] key);
 
     /**
      * Records a plain read of {@code key}, whose value the caller has cached, as the isolation level requires. No I/O.
@@ -212,7 +229,7 @@ public interface Transaction extends AutoCloseable {
 
     /**
      * Ends the transaction. The future completes once the writes are durable on a quorum and certified, or fails with
-     * a {@link TransactionException}. Without writes it is complete on return.
+     * a {@link TransactionException}. Without writes and without explicit locks it is complete on return.
      */
     default CompletableFuture<@Nullable Void> commit() {
         return commit(null);
@@ -220,6 +237,32 @@ public interface Transaction extends AutoCloseable {
 
     /** Commits only while the stream of {@code tag} is not fenced, and otherwise fails with OUTCOME_UNKNOWN. */
     CompletableFuture<@Nullable Void> commit(@Nullable CommitTag tag);
+
+    /** Like {@link #close}. The future completes, never exceptionally, once every node would find the locks free. */
+    CompletableFuture<@Nullable Void> rollback();
+
+    /** With true, the caller follows a failed {@link #commit} with {@link #beginRetry} or {@link #close}. */
+    void setKeepsLocksAfterFailedCommit(boolean keepsLocks);
+
+    /**
+     * Ends this transaction after a conflict, and returns one without a snapshot that holds its locks. From the second
+     * retry on, that first locks everything that this one has used, so that retries cannot starve.
+     */
+    Transaction beginRetry();
+
+    /**
+     * Names the transaction, before its first statement, so that a later attempt on any node can take over its locks.
+     *
+     * @param ownerId not 0, and the same for all attempts of this transaction and no other
+     * @param attempt 0 for the first attempt
+     */
+    void setLockOwner(long ownerId, int attempt);
+
+    /** Returns whether a statement has confirmed locks that exclude across nodes. Their loss fails the transaction. */
+    boolean holdsLocks();
+
+    /** Takes the locks of an earlier attempt, or fails with LOCK_LOST. It precedes the first statement. */
+    CompletableFuture<@Nullable Void> takeOverLocks();
 
     /** Rolls back, cancels a pending wait, and releases snapshot and locks. No effect after {@link #commit()}. */
     @Override

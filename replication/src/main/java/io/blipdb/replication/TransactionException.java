@@ -10,6 +10,8 @@ public final class TransactionException extends RuntimeException {
         CONFLICT,
         /** The transaction is the victim of a lock cycle. The caller rolls the transaction back (1213). */
         DEADLOCK,
+        /** A lock that the client was told it held has been taken. The caller rolls back, and never retries (1213). */
+        LOCK_LOST,
         /** Only the statement fails (1205). */
         LOCK_WAIT_TIMEOUT,
         /** A NOWAIT read found the row locked. Only the statement fails (3572). */

@@ -1,6 +1,5 @@
 package io.blipdb.replication;
 
-import io.blipdb.group.BusyPolling;
 import io.blipdb.group.VersionRange;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -73,13 +72,6 @@ public interface TransactionManager {
 
     /** Returns the keys with the most conflicts seen by this node, in descending order of conflict count. */
     List<HotKey> getHotKeys();
-
-    /**
-     * For the idle executor of a transaction: returns true if it should poll once more, since a lock handoff is due.
-     */
-    static boolean continuePolling() {
-        return BusyPolling.continuePolling();
-    }
 
     /**
      * Executes {@code body} as a one-statement SERIALIZABLE transaction and commits it, blocking the calling thread.

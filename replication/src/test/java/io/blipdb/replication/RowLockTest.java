@@ -7,26 +7,22 @@ import static io.blipdb.replication.testing.Rows.listIds;
 import static io.blipdb.replication.testing.Rows.readValue;
 import static io.blipdb.replication.testing.Rows.writeRow;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.testing.ClusterFixture;
 import io.blipdb.replication.testing.Rows;
+import io.blipdb.replication.testing.TestCluster;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RowLockTest extends ClusterFixture {
@@ -39,7 +35,6 @@ class RowLockTest extends ClusterFixture {
     void waitersOfOneNodeQueueAndSeeThePreviousCommit() {
         assertThat(runIncrements(12, 1)).containsOnlyNulls();
         assertThat(cluster.readValue(0, 1)).isEqualTo(22);
-        assertThat(cluster.sumCounter("cluster_lock_requests")).isZero();
     }
 
     @Test
@@ -68,7 +63,8 @@ class RowLockTest extends ClusterFixture {
     void abandonedWaitIsCancelled(boolean explicitly) {
         Transaction holder = executeOn(0, incrementRow(1));
         Transaction waiter = cluster.beginTransaction(0, IsolationLevel.SERIALIZABLE);
-        assertThatThrownBy(() -> incrementRow(1).accept(waiter)).isInstanceOf(RestartStatementException.class);
+        waiter.get(createKey(1), FIRST_COLUMN, LockMode.EXCLUSIVE);
+        assertThat(waiter.confirmStatement()).isNotDone();
 
         if (explicitly) {
             waiter.cancelStatement();
@@ -83,10 +79,6 @@ class RowLockTest extends ClusterFixture {
     @ParameterizedTest(name = "second transaction on node {0}")
     @ValueSource(ints = {0, 1})
     void deadlockFailsOneTransactionAndTheOtherCommits(int secondNodeId) {
-        if (secondNodeId != 0) {
-            makeContended(1);
-            makeContended(2);
-        }
         Transaction first = executeOn(0, incrementRow(1));
         Transaction second = executeOn(secondNodeId, incrementRow(2));
         CompletableFuture<Void> waiting = cluster.startStatement(first, incrementRow(2));
@@ -100,11 +92,11 @@ class RowLockTest extends ClusterFixture {
     }
 
     @Test
-    void cycleOfALocalAndAClusterWideWaitIsDetected() {
-        makeContended(1);
+    void cycleThroughAnImplicitLockIsDetected() {
         Transaction first = executeOn(0, incrementRow(1));
-        Transaction second = executeOn(0, incrementRow(2));
+        Transaction second = executeOn(0, transaction -> writeRow(transaction, 2, 0));
         cluster.startStatement(first, incrementRow(2));
+        cluster.getScheduler().runUntilIdle();
 
         assertThat(cluster.awaitFailure(cluster.startStatement(second, incrementRow(1))))
                 .isEqualTo(Reason.DEADLOCK);
@@ -114,12 +106,14 @@ class RowLockTest extends ClusterFixture {
     void nowaitFailsOnALockOfAnyNode() {
         Consumer<Transaction> lockNowait =
                 transaction -> transaction.lockRow(createKey(1), LockMode.EXCLUSIVE, LockWaitPolicy.NOWAIT);
-        executeOn(0, lockNowait);
+        executeOn(0, lockRow(1, LockMode.EXCLUSIVE));
 
         for (int nodeId : List.of(0, 1)) {
             Transaction other = cluster.beginTransaction(nodeId, IsolationLevel.SERIALIZABLE);
             assertThat(cluster.awaitFailure(cluster.startStatement(other, lockNowait)))
                     .isEqualTo(Reason.LOCK_NOT_AVAILABLE);
+            cluster.executeStatement(other, incrementRow(2));
+            assertCommits(other);
         }
     }
 
@@ -136,7 +130,7 @@ class RowLockTest extends ClusterFixture {
     }
 
     @Test
-    void skipLockedReadsBehindManyLockedRowsRunFewAtATimeAndAllFindARow() {
+    void skipLockedReadsBehindManyLockedRowsAllFindARow() {
         insertRows(IntStream.range(0, 700).toArray());
         executeOn(0, transaction -> lockFreeRows(transaction, 600));
         executeOn(1, transaction -> lockFreeRows(transaction, 1));
@@ -148,7 +142,6 @@ class RowLockTest extends ClusterFixture {
                         .stream()
                         .map(buyer -> cluster.startStatement(buyer, _ -> lockedIds.addAll(lockFreeRows(buyer, 1))))
                         .toList();
-        assertThat(cluster.sumCounter("row_lock_waits")).isGreaterThan(10);
         cluster.getScheduler().runUntilIdle();
         assertThat(reads).allMatch(CompletableFuture::isDone);
         assertThat(lockedIds).hasSize(20).doesNotHaveDuplicates().allMatch(id -> id > 600);
@@ -156,7 +149,6 @@ class RowLockTest extends ClusterFixture {
 
     @Test
     void contendedKeyQueuesAcrossNodesAndIsReportedAsHot() {
-        makeContended(1);
 
         assertThat(runIncrements(12, 3)).containsOnlyNulls();
         assertThat(cluster.getNode(1)
@@ -169,110 +161,248 @@ class RowLockTest extends ClusterFixture {
     }
 
     @Test
-    void successorTakesTheLockWithTheCommitOfTheHolderWithoutAMessage() {
-        makeContended(1);
-        Transaction holder = executeOn(1, incrementRow(1));
-        CompletableFuture<Void> commit = startIncrement(2);
+    void sharedLocksExcludeOnlyWritersAndCanBeUpgradedPastThem() {
+        Transaction first = executeOn(0, lockRow(1, LockMode.SHARED));
+        Transaction second = executeOn(1, lockRow(1, LockMode.SHARED));
+        CompletableFuture<Void> writer = startIncrement(2);
         cluster.getScheduler().runUntilIdle();
+        assertCommits(second);
+        cluster.executeStatement(first, incrementRow(1));
+        assertThat(writer).isNotDone();
+
+        assertCommits(first);
+
+        assertThat(writer).isCompleted();
+        assertThat(cluster.readValue(0, 1)).isEqualTo(12);
+    }
+
+    @Test
+    void lockOutlastsTimeHandoversAndRestartsOfOtherNodes() {
+        Transaction holder = executeOn(1, incrementRow(1));
+        cluster.awaitSuccess(cluster.getNode(2).getCore().flushStore());
+        cluster.restartNode(2);
+        CompletableFuture<Void> commit = startIncrement(2);
+        for (int sequencerId : List.of(1, 2, 0)) {
+            cluster.advanceTime(Duration.ofSeconds(10));
+            cluster.changeSequencer(sequencerId);
+        }
         assertThat(commit).isNotDone();
 
-        cluster.setMessageFault(_ -> List.of());
         assertCommits(holder);
 
         assertThat(commit).isCompleted();
-        assertThat(cluster.readValue(0, 1)).isEqualTo(16);
+        assertThat(cluster.readValue(0, 1)).isEqualTo(12);
+        cluster.assertReplicasAreIdentical();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"WRITE", "AUTOCOMMIT"})
+    void writeWaitsForTheHolderOfAnotherNode(StatementKind kind) {
+        Transaction holder = executeOn(0, incrementRow(1));
+        Transaction writer = cluster.getNode(1).createTransaction(IsolationLevel.SERIALIZABLE);
+        writer.setStatementKind(kind);
+        CompletableFuture<Void> write = cluster.startStatement(writer, transaction -> writeRow(transaction, 1, 7));
+        cluster.advanceTime(Duration.ofSeconds(1));
+        assertThat(write).isNotDone();
+
+        assertCommits(holder);
+
+        assertThat(write).isCompleted();
+        assertCommits(writer);
+        assertThat(cluster.readValue(0, 1)).isEqualTo(7);
     }
 
     @Test
-    void localWaitersQueueAtTheSequencerOnceTheirKeyIsContended() {
-        for (int round = 0; round < 3; round++) {
-            causeConflict(1);
-        }
-        Transaction holder = executeOn(2, incrementRow(1));
-        List<CompletableFuture<Void>> commits = List.of(startIncrement(2), startIncrement(2));
-        causeConflict(1);
+    void earlierWriteOfAnotherNodeCannotFailTheHolder() {
+        Transaction writer = executeOn(1, transaction -> writeRow(transaction, 1, 7));
+        Transaction holder = executeOn(0, incrementRow(1));
+
+        assertConflicts(writer);
+        assertCommits(holder);
+    }
+
+    @Test
+    void lockedRangeKeepsOutInsertsOfOtherNodes() {
+        Transaction holder = executeOn(
+                0,
+                transaction -> listIds(
+                        transaction.scan(createKey(3), createKey(9), false, ColumnMask.ALL, LockMode.EXCLUSIVE)));
+        Transaction inserter = executeOn(1, transaction -> writeRow(transaction, 9, 0));
+        CompletableFuture<Void> insert = cluster.startStatement(inserter, transaction -> writeRow(transaction, 8, 0));
         cluster.getScheduler().runUntilIdle();
+        assertThat(insert).isNotDone();
 
-        assertThat(cluster.sumCounter("cluster_lock_requests")).isEqualTo(2);
-        holder.close();
-        commits.forEach(cluster::awaitSuccess);
+        cluster.executeStatement(holder, incrementRow(3));
+        assertCommits(holder);
+
+        assertThat(insert).isCompleted();
+        assertCommits(inserter);
     }
 
     @Test
-    void keyStaysContendedWhileEachNodesWaitersAreAdjacentInItsQueue() {
-        makeContended(1);
-        Deque<Map.Entry<Integer, Transaction>> holders = new ArrayDeque<>();
-        IntConsumer enqueueBuyer = nodeId -> {
-            Transaction buyer = cluster.getNode(nodeId).createTransaction(IsolationLevel.SERIALIZABLE);
-            cluster.startStatement(buyer, incrementRow(1)).thenRun(() -> holders.add(Map.entry(nodeId, buyer)));
-            cluster.getScheduler().runUntilIdle();
-        };
-        IntStream.range(0, 40).map(index -> index / 20).forEach(enqueueBuyer);
+    void firstLockReplacesTheBarrierAndSeesEveryCommit() {
+        cluster.getNode(1).getGroup().setConnected(false);
+        cluster.commitOn(0, incrementRow(1));
+        Transaction transaction = cluster.getNode(1).createTransaction(IsolationLevel.SERIALIZABLE);
+        assertThat(transaction.tryBeginLockingStatement()).isTrue();
+        CompletableFuture<Void> statement = TestCluster.executeBody(transaction, incrementRow(1));
 
-        for (int sale = 0; sale < 200; sale++) {
-            cluster.advanceTime(Duration.ofMillis(30));
-            assertCommits(holders.element().getValue());
-            enqueueBuyer.accept(holders.remove().getKey());
-        }
-        assertThat(cluster.sumCounter("cluster_lock_requests")).isEqualTo(240);
+        cluster.getNode(1).getGroup().setConnected(true);
+        cluster.awaitSuccess(statement);
+        assertCommits(transaction);
+
+        assertThat(cluster.getNode(1).getGroup().getBarrierCount()).isZero();
+        assertThat(cluster.getNode(1).getCounter("cluster_lock_requests")).isOne();
+        assertThat(cluster.readValue(0, 1)).isEqualTo(12);
     }
 
     @Test
-    void nodesTakeAContendedLockInRunsOfEight() {
-        makeContended(1);
+    void nodesTakeTurnsInAQueue() {
         Transaction holder = executeOn(0, incrementRow(1));
         var grantOrder = new StringBuilder();
-        for (int index = 0; index < 22; index++) {
-            int nodeId = index < 12 ? 1 : 2;
+        for (int nodeId : List.of(1, 1, 1, 1, 2, 2)) {
             Transaction buyer = cluster.getNode(nodeId).createTransaction(IsolationLevel.SERIALIZABLE);
-            cluster.startStatement(buyer, incrementRow(1).andThen(_ -> grantOrder.append(nodeId)))
-                    .thenCompose(_ -> buyer.commit());
+            cluster.startStatement(buyer, incrementRow(1)).thenCompose(_ -> {
+                grantOrder.append(nodeId);
+                return buyer.commit();
+            });
             cluster.getScheduler().runUntilIdle();
         }
+
         assertCommits(holder);
-        assertThat(grantOrder).hasToString("1".repeat(8) + "2".repeat(8) + "111122");
+
+        assertThat(grantOrder).hasToString("121211");
     }
 
-    @Test
-    void keyCostsNoRoundTripOnceItsContentionHasEnded() {
-        makeContended(1);
-        cluster.advanceTime(Duration.ofSeconds(4));
-        cluster.commitOn(2, incrementRow(1));
-
-        assertThat(cluster.sumCounter("cluster_lock_requests")).isZero();
-    }
-
-    @Test
-    void lockOfASilentNodeIsDroppedWithin80Milliseconds() {
-        makeContended(1);
-        Transaction holder = executeOn(1, incrementRow(1));
-        CompletableFuture<Void> commit = startIncrement(2);
+    @ParameterizedTest(name = "holder writes: {0}")
+    @ValueSource(booleans = {false, true})
+    void awaitedLockOfASilentNodeIsTakenAndItsHolderFails(boolean writes) {
+        Transaction holder = executeOn(1, writes ? incrementRow(1) : lockRow(1, LockMode.EXCLUSIVE));
+        Transaction unaffectedHolder = executeOn(1, incrementRow(2));
+        List<CompletableFuture<Void>> silentWaiters = List.of(startIncrement(1), startIncrement(1));
         cluster.advanceTime(Duration.ofMillis(500));
-        assertThat(commit).isNotDone();
+        Transaction successor = cluster.getNode(2).createTransaction(IsolationLevel.SERIALIZABLE);
+        CompletableFuture<Void> grant = cluster.startStatement(successor, lockRow(1, LockMode.EXCLUSIVE));
+        cluster.getScheduler().runUntilIdle();
 
         cluster.getNode(1).getGroup().setConnected(false);
-        cluster.advanceTime(Duration.ofMillis(80));
-
-        assertThat(commit).isCompleted();
+        CompletableFuture<Void> commit = holder.commit();
+        cluster.advanceTime(Duration.ofMillis(120));
+        assertThat(grant).isNotDone();
+        cluster.advanceTime(Duration.ofMillis(50));
+        assertThat(grant).isCompleted();
+        assertCommits(successor);
+        cluster.advanceTime(Duration.ofSeconds(8));
         cluster.getNode(1).getGroup().setConnected(true);
-        assertConflicts(holder);
+
+        assertThat(cluster.awaitFailure(commit)).isEqualTo(Reason.LOCK_LOST);
+        assertCommits(unaffectedHolder);
+        silentWaiters.forEach(cluster::awaitSuccess);
+        assertThat(cluster.readValue(0, 1)).isEqualTo(12);
     }
 
-    @ParameterizedTest(name = "handover: {0}")
-    @CsvSource({"true, 0", "false, 270"})
-    void waiterDoesNotDependOnASilentSequencer(boolean handover, long expectedMillis) {
-        makeContended(1);
-        cluster.getNode(0).getGroup().setConnected(false);
-        CompletableFuture<Void> commit = startIncrement(1);
+    @Test
+    void laggingNodeKeepsItsLocksAndLosesOnlyGrantsThatNoClientHasSeen() {
+        Transaction holder = executeOn(1, incrementRow(2));
+        Transaction first = executeOn(0, incrementRow(1));
+        CompletableFuture<Void> laggingBuyer = startIncrement(1);
         cluster.getScheduler().runUntilIdle();
-        assertThat(commit).isNotDone();
+        CompletableFuture<Void> otherBuyer = startIncrement(2);
+        Transaction waiter = cluster.getNode(2).createTransaction(IsolationLevel.SERIALIZABLE);
+        CompletableFuture<Void> wait = cluster.startStatement(waiter, incrementRow(2));
+        cluster.advanceTime(Duration.ofMillis(500));
 
-        if (handover) {
-            cluster.changeSequencer(2);
+        cluster.getNode(1).getGroup().setDelivering(false);
+        cluster.startStatement(holder, incrementRow(3));
+        assertCommits(first);
+        cluster.advanceTime(Duration.ofMillis(200));
+        assertThat(otherBuyer).isCompleted();
+        cluster.advanceTime(Duration.ofSeconds(2));
+        assertThat(wait).isNotDone();
+        cluster.getNode(1).getGroup().setDelivering(true);
+
+        cluster.awaitSuccess(laggingBuyer);
+        assertCommits(holder);
+        assertThat(cluster.readValue(0, 1)).isEqualTo(13);
+    }
+
+    @Test
+    void nodeThatIsCutOffRevokesNothing() {
+        Transaction holder = executeOn(0, incrementRow(1));
+        CompletableFuture<Void> commit = startIncrement(1);
+        cluster.advanceTime(Duration.ofMillis(500));
+
+        cluster.getNode(1).getGroup().setConnected(false);
+        cluster.advanceTime(Duration.ofSeconds(8));
+        cluster.getNode(1).getGroup().setConnected(true);
+        cluster.advanceTime(Duration.ofSeconds(1));
+
+        assertCommits(holder);
+        cluster.awaitSuccess(commit);
+    }
+
+    @Test
+    void restartedNodeReleasesTheLocksOfItsEarlierProcess() {
+        executeOn(1, incrementRow(1));
+        cluster.restartNode(1);
+
+        cluster.awaitSuccess(startIncrement(2));
+
+        assertThat(Duration.ofNanos(cluster.getScheduler().read())).isLessThan(Duration.ofMillis(100));
+    }
+
+    @Test
+    void laterAttemptOnAnotherNodeTakesOverTheLocks() {
+        Transaction original = beginAttempt(0, 0);
+        cluster.executeStatement(original, incrementRow(1));
+        CompletableFuture<Void> waiter = startIncrement(2);
+        cluster.advanceTime(Duration.ofMillis(500));
+        cluster.getNode(0).getGroup().setConnected(false);
+        cluster.advanceTime(Duration.ofMillis(100));
+
+        Transaction moved = beginAttempt(1, 1);
+        cluster.awaitSuccess(moved.takeOverLocks());
+        cluster.advanceTime(Duration.ofSeconds(1));
+        cluster.getNode(0).getGroup().setConnected(true);
+
+        assertThat(cluster.awaitFailure(original.commit())).isEqualTo(Reason.LOCK_LOST);
+        assertThat(cluster.awaitFailure(beginAttempt(2, 1).takeOverLocks())).isEqualTo(Reason.LOCK_LOST);
+        cluster.executeStatement(moved, incrementRow(1));
+        assertThat(waiter).isNotDone();
+        assertCommits(moved);
+        assertThat(waiter).isCompleted();
+    }
+
+    @Test
+    void retryKeepsTheLocksAndThenLocksWhatItReads() {
+        Consumer<Transaction> body = incrementRow(1).andThen(transaction -> readValue(transaction, 2));
+        Transaction transaction = executeOn(0, body);
+        CompletableFuture<Void> waiter = startIncrement(1);
+        for (int retryCount = 0; retryCount < 2; retryCount++) {
+            cluster.commitOn(2, incrementRow(2));
+            transaction.setKeepsLocksAfterFailedCommit(true);
+            assertConflicts(transaction);
+            transaction = transaction.beginRetry();
+            cluster.executeStatement(transaction, body);
         }
-        cluster.advanceTime(Duration.ofMillis(expectedMillis));
+        Transaction writer = cluster.getNode(2).createTransaction(IsolationLevel.SERIALIZABLE);
+        CompletableFuture<Void> write = cluster.startStatement(writer, incrementRow(2));
+        cluster.getScheduler().runUntilIdle();
+        assertThat(List.of(waiter, write)).noneMatch(CompletableFuture::isDone);
 
-        assertThat(commit).isCompleted();
+        assertCommits(transaction);
+
+        assertThat(List.of(waiter, write)).allMatch(CompletableFuture::isDone);
+    }
+
+    private Transaction beginAttempt(int nodeId, int attempt) {
+        Transaction transaction = cluster.getNode(nodeId).createTransaction(IsolationLevel.SERIALIZABLE);
+        transaction.setLockOwner(77, attempt);
+        return transaction;
+    }
+
+    private static Consumer<Transaction> lockRow(int id, LockMode mode) {
+        return transaction -> transaction.get(createKey(id), FIRST_COLUMN, mode);
     }
 
     private static int deleteFirstUnlockedRow(Transaction transaction) {
@@ -291,19 +421,6 @@ class RowLockTest extends ClusterFixture {
                 .filter(id -> transaction.lockRow(createKey(id), LockMode.EXCLUSIVE, LockWaitPolicy.SKIP_LOCKED))
                 .limit(rowCount)
                 .toList();
-    }
-
-    private void makeContended(int id) {
-        for (int round = 0; round < 4; round++) {
-            causeConflict(id);
-        }
-        cluster.getScheduler().runUntilIdle();
-    }
-
-    private void causeConflict(int id) {
-        Transaction conflicting = executeOn(1, incrementRow(id));
-        cluster.commitOn(0, incrementRow(id));
-        assertConflicts(conflicting);
     }
 
     private List<Reason> runIncrements(int transactionCount, int nodeCount) {

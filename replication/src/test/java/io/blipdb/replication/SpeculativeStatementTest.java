@@ -64,7 +64,7 @@ class SpeculativeStatementTest extends ClusterFixture {
         Transaction transaction = beginSpeculativeStatement(IsolationLevel.READ_COMMITTED);
         assertThat(readValue(transaction, 1)).isEqualTo(10);
 
-        CompletableFuture<?> confirmation = transaction.confirmReads();
+        CompletableFuture<?> confirmation = transaction.confirmStatement();
         cluster.advanceTime(Duration.ofSeconds(1));
         assertThat(confirmation).isNotDone();
         setConnected(true);
@@ -76,7 +76,7 @@ class SpeculativeStatementTest extends ClusterFixture {
     void confirmationHoldsNoRowLock() {
         Transaction reader = beginSpeculativeStatement(IsolationLevel.SERIALIZABLE);
         reader.get(createKey(1), ColumnMask.ALL, LockMode.EXCLUSIVE);
-        assertThat(reader.confirmReads()).isNotDone();
+        assertThat(reader.confirmStatement()).isNotDone();
 
         assertThat(beginSpeculativeStatement(IsolationLevel.SERIALIZABLE)
                         .lockRow(createKey(1), LockMode.EXCLUSIVE, LockWaitPolicy.WAIT))

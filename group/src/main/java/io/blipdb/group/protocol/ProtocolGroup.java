@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.group.BarrierCallback;
-import io.blipdb.group.BusyPolling;
 import io.blipdb.group.Channel;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.Group;
@@ -102,11 +101,6 @@ public final class ProtocolGroup implements Group, HostedProtocol {
                 callback.onNonPrimary();
             }
         });
-    }
-
-    @Override
-    public void requestPolling(long durationNanos) {
-        coreThread.execute(() -> BusyPolling.startPolling(durationNanos));
     }
 
     @Override

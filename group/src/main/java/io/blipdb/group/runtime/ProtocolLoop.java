@@ -3,7 +3,6 @@ package io.blipdb.group.runtime;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.blipdb.group.BusyPolling;
 import io.blipdb.group.protocol.HostedProtocol;
 import io.blipdb.group.transport.RoutingTransport;
 import io.blipdb.group.transport.TransferPath;
@@ -127,8 +126,8 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
             long waitNanos = nextTickNanos - inputNanos;
             if (canSendMore || waitNanos <= 0) {
                 eventLoop.runNow(MAX_TASK_BATCH_NANOS);
-            } else if (!pollInput(nextTickNanos)) {
-                eventLoop.run(Math.max(1, nextTickNanos - System.nanoTime()), MAX_TASK_BATCH_NANOS);
+            } else {
+                eventLoop.run(waitNanos, MAX_TASK_BATCH_NANOS);
             }
             long nowNanos = System.nanoTime();
             if (nowNanos - nextTickNanos >= 0) {
@@ -144,16 +143,6 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
                 protocol.flushOutput();
             }
         }
-    }
-
-    /** Returns whether input was handled, or {@code deadlineNanos} has passed, before the polling period ended. */
-    private boolean pollInput(long deadlineNanos) {
-        while (BusyPolling.continuePolling()) {
-            if (eventLoop.runNow(MAX_TASK_BATCH_NANOS) > 0 || System.nanoTime() - deadlineNanos >= 0) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** Netty would log an exception and continue. */

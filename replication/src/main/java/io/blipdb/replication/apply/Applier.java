@@ -17,6 +17,8 @@ import io.blipdb.replication.certification.Writeset;
 import io.blipdb.replication.channel.ChannelOperation;
 import io.blipdb.replication.channel.ChannelRegistry;
 import io.blipdb.replication.channel.ChannelService;
+import io.blipdb.replication.lock.LockEntryFormat;
+import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.metrics.Counter;
 import io.blipdb.replication.metrics.Counters;
 import io.blipdb.replication.snapshot.AppliedState;
@@ -51,17 +53,13 @@ public final class Applier {
         void onMarker(Delivery.Message marker);
 
         void onCertified(long seqno, long runningHash);
-
-        /**
-         * Reports the final verdict on a transaction of any node, before the snapshot at {@code seqno} is published.
-         */
-        void onTransactionDecided(long transactionId, long seqno);
     }
 
     private record LocalVerdict(Object context, long seqno, Verdict verdict) {}
 
     private final Store store;
     private final Group group;
+    private final LockManager locks;
     private final Counters counters;
     private final Supplier<PersistentState> stateLoader;
     private final FlushScheduler flushScheduler;
@@ -79,12 +77,14 @@ public final class Applier {
     public Applier(
             Store store,
             Group group,
+            LockManager locks,
             DeltaEvaluator evaluator,
             long windowCapacityBytes,
             Counters counters,
             Ticker ticker) {
         this.store = store;
         this.group = group;
+        this.locks = locks;
         this.mutations = new MutationBatch(store, this::getCurrentSnapshot);
         this.counters = counters;
         this.stateLoader = () -> PersistentState.decode(store.readRecoveryPoint(), evaluator, windowCapacityBytes);
@@ -93,6 +93,7 @@ public final class Applier {
         this.certifier = state.certifier();
         this.position = state.position();
         this.viewMemberIds = state.viewMemberIds();
+        locks.installTable(state.lockTable(), certifier.getClusterVersion());
         this.snapshot = new SharedSnapshot(
                 store.createSnapshot(), position.seqno(), certifier.getCatalogVersion(), certifier.getClusterVersion());
         this.appliedState = new AppliedState(snapshot, certifier.getWindow());
@@ -175,7 +176,7 @@ public final class Applier {
 
     @CanIgnoreReturnValue
     private CompletableFuture<DeliveryPosition> startPacedFlush() {
-        return flushScheduler.startFlush(new PersistentState(position, viewMemberIds, certifier));
+        return flushScheduler.startFlush(new PersistentState(position, viewMemberIds, certifier, locks.encodeTable()));
     }
 
     /** Replaces the store, the certifier and the position by those of a checkpoint. Delivery must be suspended. */
@@ -187,6 +188,7 @@ public final class Applier {
         certifier = state.certifier();
         position = state.position();
         viewMemberIds = state.viewMemberIds();
+        locks.installTable(state.lockTable(), certifier.getClusterVersion());
         try (var completions = new CompletionBatch()) {
             publishSnapshot(position.seqno(), certifier.getCatalogVersion(), completions);
         }
@@ -217,14 +219,21 @@ public final class Applier {
                 if (!viewMemberIds.contains(group.getLocalMemberId())) {
                     appliedState.countPrimaryLoss();
                 }
-            } else if (delivery instanceof Delivery.VersionChange change) {
+                locks.applyView(viewMemberIds, change.seqno());
+            } else if (delivery instanceof Delivery.VersionChange change
+                    && change.clusterVersion() != certifier.getClusterVersion()) {
                 certifier.setClusterVersion(change.clusterVersion());
+                locks.installTable(new byte[0], change.clusterVersion());
             }
         }
         return sizeBytes;
     }
 
     private void certifyMessage(Delivery.Message message, Iterator<Writeset> writesets, Listener listener) {
+        if (LockEntryFormat.isLockEntry(message.payload())) {
+            locks.applyEntry(message, certifier.getWindow());
+            return;
+        }
         if (Writeset.isMarker(message.payload())) {
             certifier.advanceTo(message.seqno(), mutations);
             writeMutations(listener);
@@ -240,9 +249,10 @@ public final class Applier {
             return;
         }
         Writeset writeset = writesets.next();
-        Verdict verdict = certifier.certifyWriteset(message.seqno(), writeset, mutations);
-        if (verdict.outcome() != Verdict.Outcome.TOO_OLD) {
-            listener.onTransactionDecided(writeset.transactionId(), message.seqno());
+        Verdict verdict =
+                certifier.certifyWriteset(message.seqno(), writeset, locks.findLockedAccess(writeset), mutations);
+        if (verdict.outcome() == Verdict.Outcome.COMMITTED) {
+            locks.releaseCommitted(writeset.transactionId(), message.seqno());
         }
         counters.increment(Counter.APPLIED_WRITESETS);
         listener.onCertified(message.seqno(), certifier.getRunningHash());
@@ -274,5 +284,6 @@ public final class Applier {
     private void publishSnapshot(long seqno, long catalogVersion, CompletionBatch completions) {
         snapshot = new SharedSnapshot(store.createSnapshot(), seqno, catalogVersion, certifier.getClusterVersion());
         appliedState.publishSnapshot(snapshot, certifier.getWindow(), completions);
+        locks.dispatchAnswers(completions);
     }
 }

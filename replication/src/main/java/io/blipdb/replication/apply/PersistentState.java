@@ -10,12 +10,16 @@ import io.blipdb.storage.RecoveryPoint;
 import java.util.List;
 
 /** What a flush stores with the data, and a checkpoint carries: a position in the log and the state there. */
-public record PersistentState(DeliveryPosition position, List<Integer> viewMemberIds, Certifier certifier) {
+public record PersistentState(
+        DeliveryPosition position, List<Integer> viewMemberIds, Certifier certifier, byte[] lockTable) {
     /** {@code windowCapacityBytes} applies only to an empty store; afterwards it is part of the state. */
     static PersistentState decode(RecoveryPoint point, DeltaEvaluator deltaEvaluator, long windowCapacityBytes) {
         if (point.seqno() == 0) {
             return new PersistentState(
-                    DeliveryPosition.INITIAL, List.of(), new Certifier(deltaEvaluator, windowCapacityBytes));
+                    DeliveryPosition.INITIAL,
+                    List.of(),
+                    new Certifier(deltaEvaluator, windowCapacityBytes),
+                    new byte[0]);
         }
         var reader = new BinaryReader(point.state());
         // The cluster version also fixes the format of the rest.
@@ -24,7 +28,8 @@ public record PersistentState(DeliveryPosition position, List<Integer> viewMembe
         return new PersistentState(
                 new DeliveryPosition(point.seqno(), reader.readArray()),
                 reader.readList(reader::readByte),
-                Certifier.readFrom(reader, deltaEvaluator, clusterVersion));
+                Certifier.readFrom(reader, deltaEvaluator, clusterVersion),
+                clusterVersion >= VersionRange.VERSION_3 ? reader.readArray() : new byte[0]);
     }
 
     RecoveryPoint encode() {
@@ -33,6 +38,9 @@ public record PersistentState(DeliveryPosition position, List<Integer> viewMembe
                 .writeArray(position.groupState())
                 .writeList(viewMemberIds, writer::writeByte);
         certifier.writeTo(writer);
+        if (certifier.getClusterVersion() >= VersionRange.VERSION_3) {
+            writer.writeArray(lockTable);
+        }
         return new RecoveryPoint(position.seqno(), writer.toByteArray());
     }
 }

@@ -43,6 +43,15 @@ public record Access(AccessKind kind, byte[] key, byte @Nullable [] end, long co
         return end != null && end.length < key.length ? end : key;
     }
 
+    /** Returns the smallest range that covers this access and {@code other}, of the same keyspace. */
+    public Access extendTo(Access other, AccessKind rangeKind) {
+        byte[] start = Arrays.compareUnsigned(key, other.key) <= 0 ? key : other.key;
+        byte[] firstEnd = getExclusiveEnd();
+        byte[] secondEnd = other.getExclusiveEnd();
+        byte[] rangeEnd = Arrays.compareUnsigned(firstEnd, secondEnd) >= 0 ? firstEnd : secondEnd;
+        return new Access(rangeKind, start, rangeEnd, columnMask | other.columnMask);
+    }
+
     public boolean conflictsAfter(Access committed) {
         return kind.conflictsAfter(columnMask, committed.kind, committed.columnMask)
                 && (containsKey(committed.key) || (committed.end != null && committed.containsKey(key)));
@@ -59,7 +68,7 @@ public record Access(AccessKind kind, byte[] key, byte @Nullable [] end, long co
                 + (end == null ? 0 : BinaryWriter.computeArrayBytes(end));
     }
 
-    void writeTo(BinaryWriter writer) {
+    public void writeTo(BinaryWriter writer) {
         // Adding 1 makes the most frequent mask, ALL, a single byte.
         writer.writeByte(kind.ordinal()).writeArray(key).writeVarint(columnMask + 1);
         writer.writeByte(end == null ? 0 : 1);
@@ -68,7 +77,7 @@ public record Access(AccessKind kind, byte[] key, byte @Nullable [] end, long co
         }
     }
 
-    static Access readFrom(BinaryReader reader) {
+    public static Access readFrom(BinaryReader reader) {
         AccessKind kind = reader.readConstant(AccessKind.CONSTANTS);
         byte[] key = reader.readArray();
         long columnMask = reader.readVarint() - 1;

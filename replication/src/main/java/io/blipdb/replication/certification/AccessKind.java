@@ -28,6 +28,11 @@ public enum AccessKind {
         return this == WRITE || this == DELTA;
     }
 
+    /** Returns whether the access must wait for the holder of a conflicting lock, whom its commit would fail. */
+    public boolean needsLock() {
+        return this == SHARED || this == EXCLUSIVE || isCertifiedWrite();
+    }
+
     boolean entersWindow() {
         return this != READ && this != UNCERTIFIED_WRITE;
     }

@@ -40,8 +40,14 @@ public final class Certifier {
 
     /** Certifies {@code writeset} at {@code seqno} and, if it commits, appends its mutations to {@code batch}. */
     public Verdict certifyWriteset(long seqno, Writeset writeset, MutationBatch batch) {
+        return certifyWriteset(seqno, writeset, null, batch);
+    }
+
+    /** {@code lockedAccess}, if present, conflicts with another transaction's lock, and so fails the writeset. */
+    public Verdict certifyWriteset(long seqno, Writeset writeset, @Nullable Access lockedAccess, MutationBatch batch) {
         CommitTag tag = writeset.tag();
-        Verdict verdict = tag == null || channels.admitsCommit(tag) ? checkAccesses(writeset) : Verdict.FENCED;
+        Verdict verdict =
+                tag == null || channels.admitsCommit(tag) ? checkAccesses(writeset, lockedAccess) : Verdict.FENCED;
         if (verdict.outcome() == Verdict.Outcome.COMMITTED) {
             verdict = applyWriteset(seqno, writeset, batch);
         }
@@ -110,7 +116,10 @@ public final class Certifier {
         return certifier;
     }
 
-    private Verdict checkAccesses(Writeset writeset) {
+    private Verdict checkAccesses(Writeset writeset, @Nullable Access lockedAccess) {
+        if (lockedAccess != null) {
+            return new Verdict(Verdict.Outcome.CONFLICT, lockedAccess);
+        }
         boolean covered = true;
         for (Access access : writeset.accesses()) {
             if (window.hasConflict(access, writeset.lastSeenSeqno())) {

@@ -29,6 +29,9 @@ public record Writeset(
     /** Names the encoding and the certification rules. A release that changes either adds a version. */
     static final int FORMAT_VERSION = 1;
 
+    /** The first byte of a message that holds lock commands. It needs cluster version 3. */
+    public static final int LOCK_ENTRY_TYPE = 0x10;
+
     /** Set in the version byte if a {@link CommitTag} follows the header. It needs cluster version 3. */
     static final int TAGGED_FLAG = 0x40;
 
@@ -43,9 +46,9 @@ public record Writeset(
         return payload.length == 1 && payload[0] == 0;
     }
 
-    /** Returns whether {@code payload}, a message of the total order, is neither a marker nor a channel operation. */
+    /** Returns whether {@code payload}, a message of the total order, is no marker, channel operation or lock entry. */
     public static boolean isWriteset(byte[] payload) {
-        return !isMarker(payload) && !ChannelOperation.isOperation(payload);
+        return !isMarker(payload) && !ChannelOperation.isOperation(payload) && payload[0] != LOCK_ENTRY_TYPE;
     }
 
     /** A large payload stays encoded, because its objects would take several times its size on every member. */

@@ -45,6 +45,10 @@ public final class BinaryReader {
         return Byte.toUnsignedInt(bytes[skipBytes(1)]);
     }
 
+    public boolean readBoolean() {
+        return readByte() != 0;
+    }
+
     public long readLong() {
         return ByteBuffer.wrap(bytes).getLong(skipBytes(Long.BYTES));
     }

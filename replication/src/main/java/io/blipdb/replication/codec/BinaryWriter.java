@@ -23,6 +23,11 @@ public final class BinaryWriter {
     }
 
     @CanIgnoreReturnValue
+    public BinaryWriter writeBoolean(boolean value) {
+        return writeByte(value ? 1 : 0);
+    }
+
+    @CanIgnoreReturnValue
     public BinaryWriter writeLong(long value) {
         ByteBuffer.wrap(reserveBytes(Long.BYTES)).putLong(position, value);
         position += Long.BYTES;

@@ -17,6 +17,7 @@ import io.blipdb.storage.CacheMissException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Checks at the origin that nothing committed since a snapshot conflicts with a transaction's accesses. */
 public final class Validator {
@@ -56,6 +57,18 @@ public final class Validator {
         }
         long certifiedSeqno = window.getCertifiedSeqno();
         return searchWindow(accesses, window, snapshotSeqno).isEmpty() ? certifiedSeqno : NEEDS_WORKER;
+    }
+
+    /** Returns whether {@code accesses} have a conflict, without counting it, or null if that takes a worker. */
+    public @Nullable Boolean tryFindConflict(AccessSet accesses, long snapshotSeqno) {
+        ConflictWindow window = appliedState.getWindow();
+        if (accesses.estimateSearchCost(window, snapshotSeqno) > MAX_INLINE_LOOKUP_COUNT) {
+            return null;
+        }
+        if (accesses.findConflict(window, snapshotSeqno) != null) {
+            return true;
+        }
+        return accesses.listUncovered(window, snapshotSeqno).isEmpty() ? Boolean.FALSE : null;
     }
 
     /** Like {@link #tryValidate}, for any size and age, on a worker. {@code accesses} must not change meanwhile. */

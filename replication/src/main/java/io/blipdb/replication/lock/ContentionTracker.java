@@ -11,13 +11,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** Counts conflicts by key, and decides which keys are worth a round trip to the lock server. Thread-safe. */
+/** Counts conflicts and waits by key, and decides which keys are worth an explicit lock. Thread-safe. */
 public final class ContentionTracker {
     private static final int MAX_KEY_COUNT = 4096;
     private static final int REPORTED_KEY_COUNT = 100;
 
-    /** A key is contended once this many conflicts between nodes occur within one period. */
+    /** A key is contended once this many conflicts or waits occur within one period. */
     private static final int CONTENTION_THRESHOLD = 4;
 
     private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -33,14 +34,15 @@ public final class ContentionTracker {
             .concurrencyLevel(1)
             .maximumSize(MAX_KEY_COUNT)
             .build();
-    private final Map<RowKey, Long> announcementNanosByKey = new ConcurrentHashMap<>();
+    private final Map<RowKey, Long> contendedSinceNanosByKey = new ConcurrentHashMap<>();
     private final Cache<RowKey, Boolean> observedCounters;
     private final Cache<RowKey, Boolean> hotCounters;
-    private final LockOutbox outbox;
     private final Ticker ticker;
 
-    ContentionTracker(LockOutbox outbox, Ticker ticker) {
-        this.outbox = outbox;
+    /** A decaying maximum of the keys that were refused to one SKIP LOCKED request. */
+    private final AtomicInteger expectedDeniedCount = new AtomicInteger();
+
+    public ContentionTracker(Ticker ticker) {
         this.ticker = ticker;
         this.hotCounters = CacheBuilder.newBuilder()
                 .maximumSize(MAX_KEY_COUNT)
@@ -54,7 +56,7 @@ public final class ContentionTracker {
                 .build();
     }
 
-    /** Records a conflict, or a wait that prevented one, between transactions of different nodes. */
+    /** Records a conflict, or a wait that prevented one. Every node sees all waits. */
     public synchronized void recordConflict(byte[] key) {
         var rowKey = new RowKey(key);
         KeyStatistics entry = statistics.asMap().computeIfAbsent(rowKey, _ -> new KeyStatistics());
@@ -63,9 +65,9 @@ public final class ContentionTracker {
             entry.periodStartNanos = nowNanos;
             entry.periodConflictCount = 0;
         }
-        // The winning node sees no conflicts, so it must be told, or it would starve the others.
-        if (++entry.periodConflictCount == CONTENTION_THRESHOLD) {
-            outbox.sendToAll(new LockMessage.Contended(rowKey));
+        if (++entry.periodConflictCount == CONTENTION_THRESHOLD
+                && (contendedSinceNanosByKey.size() < MAX_KEY_COUNT || isContended(rowKey))) {
+            contendedSinceNanosByKey.put(rowKey, nowNanos);
         }
     }
 
@@ -88,9 +90,12 @@ public final class ContentionTracker {
         return hotCounters.getIfPresent(rowKey) != null;
     }
 
-    /** Records a long queue of this node's transactions for {@code key}. */
-    void recordLocalQueue(RowKey key) {
-        hotCounters.put(key, true);
+    public void recordDeniedCount(int deniedCount) {
+        expectedDeniedCount.updateAndGet(count -> Math.max(deniedCount, count - Math.ceilDiv(count, 64)));
+    }
+
+    public int getExpectedDeniedCount() {
+        return expectedDeniedCount.get();
     }
 
     public synchronized List<HotKey> getHotKeys() {
@@ -102,20 +107,16 @@ public final class ContentionTracker {
     }
 
     public boolean isContended(byte[] key) {
-        return !announcementNanosByKey.isEmpty() && isContended(new RowKey(key));
+        return !contendedSinceNanosByKey.isEmpty() && isContended(new RowKey(key));
     }
 
-    boolean isContended(RowKey key) {
-        return announcementNanosByKey.containsKey(key);
-    }
-
-    /** Returns whether this call has made {@code key} contended. */
-    boolean markContended(RowKey key, long nowNanos) {
-        return (announcementNanosByKey.size() < MAX_KEY_COUNT || isContended(key))
-                && announcementNanosByKey.put(key, nowNanos) == null;
+    private boolean isContended(RowKey key) {
+        return contendedSinceNanosByKey.containsKey(key);
     }
 
     void onTick(long nowNanos) {
-        announcementNanosByKey.values().removeIf(announcementNanos -> nowNanos - announcementNanos > CONTENDED_NANOS);
+        contendedSinceNanosByKey
+                .values()
+                .removeIf(contendedSinceNanos -> nowNanos - contendedSinceNanos > CONTENDED_NANOS);
     }
 }

@@ -1,58 +1,62 @@
 package io.blipdb.replication.lock;
 
-import com.google.common.collect.Lists;
-import io.blipdb.group.Channel;
 import io.blipdb.group.Group;
-import io.blipdb.replication.snapshot.AppliedState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.Executor;
 
-/** Sends lock messages, in one frame per member for everything queued until the executor runs. Thread-safe. */
-final class LockOutbox {
-    /** With the size limit of a request, this keeps a frame below the limit of a direct message. */
-    private static final int MAX_MESSAGES_PER_FRAME = 32;
+/**
+ * Broadcasts this node's lock commands in order. Commands that arrive while enough entries are in flight share the next
+ * one. A node that lags therefore also stops requesting locks, which it would hold against everyone until it has caught
+ * up. The monitor of the {@link LockManager} guards it.
+ */
+public final class LockOutbox {
+    private static final int MAX_ENTRIES_IN_FLIGHT = 4;
+    private static final int MAX_COMMANDS_PER_ENTRY = 64;
 
-    private final Group group;
-    private final AppliedState appliedState;
-    private final Executor executor;
-    private Map<Integer, List<LockMessage>> queuedMessages = new TreeMap<>();
+    /** The context of a broadcast. */
+    public static final class Entry {
+        final List<LockCommand> commands;
 
-    LockOutbox(Group group, AppliedState appliedState, Executor executor) {
-        this.group = group;
-        this.appliedState = appliedState;
-        this.executor = executor;
-    }
-
-    boolean hasPeers() {
-        return group.getStatus().members().size() > 1;
-    }
-
-    void sendToAll(LockMessage message) {
-        group.getStatus().view().memberIds().forEach(memberId -> sendMessage(memberId, message));
-    }
-
-    synchronized void sendMessage(int memberId, LockMessage message) {
-        boolean flushScheduled = !queuedMessages.isEmpty();
-        queuedMessages.computeIfAbsent(memberId, _ -> new ArrayList<>()).add(message);
-        if (!flushScheduled) {
-            executor.execute(this::flushMessages);
+        private Entry(List<LockCommand> commands) {
+            this.commands = commands;
         }
     }
 
-    private void flushMessages() {
-        takeQueuedMessages().forEach((memberId, messages) -> {
-            for (List<LockMessage> part : Lists.partition(messages, MAX_MESSAGES_PER_FRAME)) {
-                group.send(memberId, Channel.LOCKS, new LockFrame(appliedState.getAppliedSeqno(), part).encode());
-            }
-        });
+    private final Group group;
+    private final List<LockCommand> queuedCommands = new ArrayList<>();
+    private int entriesInFlight;
+
+    LockOutbox(Group group) {
+        this.group = group;
     }
 
-    private synchronized Map<Integer, List<LockMessage>> takeQueuedMessages() {
-        Map<Integer, List<LockMessage>> messages = queuedMessages;
-        queuedMessages = new TreeMap<>();
-        return messages;
+    void sendCommand(LockCommand command) {
+        queuedCommands.add(command);
+        flushCommands();
+    }
+
+    void onEntryEnded() {
+        entriesInFlight--;
+        flushCommands();
+    }
+
+    /** Keeps the commands of an entry that the group had no room for, until the next {@link #flushCommands}. */
+    void onEntryDeferred(Entry entry) {
+        entriesInFlight--;
+        queuedCommands.addAll(0, entry.commands);
+    }
+
+    void flushCommands() {
+        // A long queue is sent whole, since the limit would otherwise bound the rate of commands.
+        if (entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
+            while (!queuedCommands.isEmpty()) {
+                List<LockCommand> sent =
+                        queuedCommands.subList(0, Math.min(queuedCommands.size(), MAX_COMMANDS_PER_ENTRY));
+                var entry = new Entry(List.copyOf(sent));
+                sent.clear();
+                entriesInFlight++;
+                group.broadcast(LockEntryFormat.encodeEntry(entry.commands), entry);
+            }
+        }
     }
 }

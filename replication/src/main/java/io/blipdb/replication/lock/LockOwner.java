@@ -1,76 +1,89 @@
 package io.blipdb.replication.lock;
 
-import static java.util.Objects.requireNonNull;
-
+import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.snapshot.Waiter;
-import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The lock state of one transaction. The monitor of the {@link LockManager} guards it. */
-public final class LockOwner extends LockTable.Owner<LockOwner> {
-    static final int MAX_LOCK_COUNT = 10_000;
+/** The lock state of one transaction of this node. The monitor of the {@link LockManager} guards it. */
+public final class LockOwner {
+    /** A request, from when it is sent until its transaction is told the result. */
+    static final class Wait {
+        final LongFunction<LockCommand.Request> requestFactory;
+        final Waiter waiter;
+        final LockPurpose purpose;
+        long requestId;
+        long remainingNanos;
+        boolean isAnswered;
+        boolean isRepeated;
 
-    private final long id;
-    private final Executor executor;
-    private final LongSupplier timeoutNanos;
-    private @Nullable Waiter waiter;
-    private long waitStartNanos;
-    private long waitTimeoutNanos;
-    private boolean holdsContendedLock;
-    private boolean hasRequestedUpdateLock;
+        @Nullable
+        TransactionException failure;
 
-    /** {@code timeoutNanos} is read at the start of each wait, on the transaction's thread. */
-    public LockOwner(long id, Executor executor, LongSupplier timeoutNanos) {
+        Wait(LongFunction<LockCommand.Request> requestFactory, Waiter waiter, LockPurpose purpose, long timeoutNanos) {
+            this.requestFactory = requestFactory;
+            this.waiter = waiter;
+            this.purpose = purpose;
+            this.remainingNanos = timeoutNanos;
+        }
+    }
+
+    final long id;
+    final Executor executor;
+    final List<ImplicitLocks.Entry> implicitLocks = new ArrayList<>();
+    OwnerIdentity identity = OwnerIdentity.NONE;
+
+    @Nullable
+    Wait wait;
+
+    /** The commands that were sent and are not yet applied. */
+    int pendingCommandCount;
+
+    /** Of those, the releases, before which the table shows locks that the transaction no longer has. */
+    int pendingReleaseCount;
+
+    /** When its update lock was granted, while that is its only explicit lock; otherwise null. */
+    @Nullable
+    Long updateLockNanos;
+
+    boolean isEnded;
+    volatile boolean hasSentCommand;
+    volatile boolean isCommitting;
+    volatile boolean holdsPromisedLocks;
+    volatile @Nullable TransactionException lockLoss;
+
+    public LockOwner(long id, Executor executor) {
         this.id = id;
         this.executor = executor;
-        this.timeoutNanos = timeoutNanos;
     }
 
     public long getId() {
         return id;
     }
 
-    /** The limit bounds memory. Further rows of the transaction are protected by certification alone. */
-    public boolean isAtLockLimit() {
-        return getHeldLockCount() >= MAX_LOCK_COUNT;
+    public void setIdentity(long ownerId, int attempt) {
+        identity = new OwnerIdentity(ownerId, attempt);
     }
 
-    /** Returns whether the transaction has locked a contended key exclusively. */
-    boolean holdsContendedLock() {
-        return holdsContendedLock;
+    public void setCommitting(boolean committing) {
+        isCommitting = committing;
     }
 
-    boolean hasRequestedUpdateLock() {
-        return hasRequestedUpdateLock;
+    /** Returns whether it has requested an explicit lock, or another transaction has made one of its locks explicit. */
+    public boolean hasSentCommand() {
+        return hasSentCommand;
     }
 
-    void recordUpdateLockRequest() {
-        hasRequestedUpdateLock = true;
+    /** Returns whether it was granted a lock for {@link LockPurpose#EXCLUSION}. */
+    public boolean holdsPromisedLocks() {
+        return holdsPromisedLocks;
     }
 
-    void recordContendedLock() {
-        holdsContendedLock = true;
-    }
-
-    CompletableFuture<@Nullable Void> startWait(long nowNanos) {
-        waiter = new Waiter(executor);
-        waitStartNanos = nowNanos;
-        waitTimeoutNanos = timeoutNanos.getAsLong();
-        return waiter.future();
-    }
-
-    /** Returns the waiter of the latest wait. */
-    Waiter getWaiter() {
-        return requireNonNull(waiter);
-    }
-
-    long getWaitNanos(long nowNanos) {
-        return nowNanos - waitStartNanos;
-    }
-
-    boolean hasTimedOut(long nowNanos) {
-        return getWaitNanos(nowNanos) >= waitTimeoutNanos;
+    /** Returns the failure of a transaction from which such a lock was taken, or null. */
+    public @Nullable TransactionException findLockLoss() {
+        return lockLoss;
     }
 }

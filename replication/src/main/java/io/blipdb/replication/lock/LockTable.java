@@ -1,213 +1,376 @@
 package io.blipdb.replication.lock;
 
-import static com.google.common.base.Preconditions.checkState;
-
-import io.blipdb.replication.RowKey;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.Writeset;
+import io.blipdb.replication.codec.BinaryReader;
+import io.blipdb.replication.codec.BinaryWriter;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedCollection;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * FIFO row-lock queues with deadlock detection. Not thread-safe.
- *
- * @param <O> the owners, each of which waits for at most one lock at a time
+ * The explicit locks of all nodes' transactions, with their queues and deadlock detection. It is a function of the log,
+ * so every node reaches the same grants without a message, and a change of the sequencer loses nothing. Not thread-safe.
  */
-final class LockTable<O extends LockTable.Owner<O>> {
-    private static final int RECENT_LOCK_COUNT = 8;
+final class LockTable {
+    /** Receives the events of every node's transactions. It must not change the table. */
+    interface Listener {
+        void onQueued(LockHolder holder, Access lock);
 
-    enum Result {
-        GRANTED,
-        QUEUED,
-        /** Waiting would close a cycle. Nothing was changed. */
-        DEADLOCK
+        /** Only a {@link LockCommand.TakeOver} is ever refused. */
+        void onAnswered(long transactionId, long requestId, boolean isGranted);
+
+        void onDeadlock(long transactionId, long requestId, Access lock);
+
+        /** Another node has cancelled the transaction's wait. */
+        void onWaitRevoked(long transactionId);
+
+        /** The transaction has lost its locks, because of {@code awaitedLock} if that is known. */
+        void onLocksLost(long transactionId, @Nullable Access awaitedLock);
     }
 
-    /** The table's state for one owner. */
-    static class Owner<O> {
-        private final List<Lock<O>> heldLocks = new ArrayList<>();
-        private @Nullable Lock<O> awaitedLock;
-        private RowLockMode awaitedMode = RowLockMode.EXCLUSIVE;
+    private final Listener listener;
+    private final Map<Long, LockHolder> holders = new LinkedHashMap<>();
+    private final LockQueues queues = new LockQueues();
 
-        final int getHeldLockCount() {
-            return heldLocks.size();
+    /** The awaited locks behind those that the current change has removed. */
+    private final NavigableSet<Lock> grantCandidates = new TreeSet<>(Lock.QUEUE_ORDER);
+
+    private long arrivalCount;
+    private long seqno;
+
+    LockTable(Listener listener) {
+        this.listener = listener;
+    }
+
+    Collection<LockHolder> getHolders() {
+        return holders.values();
+    }
+
+    @Nullable
+    LockHolder findHolder(long transactionId) {
+        return holders.get(transactionId);
+    }
+
+    boolean isHeld(long transactionId, Access access) {
+        RowLockMode mode = RowLockMode.of(access);
+        return queues.isCovered(
+                access,
+                lock -> lock.holder.transactionId == transactionId && lock.isGranted && lock.mode.includes(mode));
+    }
+
+    /** Returns whether another transaction holds a conflicting lock, or with {@code countsWaiters} awaits one. */
+    boolean hasConflict(long transactionId, Access access, boolean countsWaiters) {
+        RowLockMode mode = RowLockMode.of(access);
+        return queues.hasLock(
+                access,
+                lock -> lock.holder.transactionId != transactionId
+                        && (lock.isGranted || countsWaiters)
+                        && !lock.mode.isCompatibleWith(mode));
+    }
+
+    /** Returns a lock of {@code holder} for which a transaction of another member waits, or null. */
+    @Nullable
+    Access findBlockingLock(LockHolder holder) {
+        for (Lock granted : holder.grantedLocks) {
+            if (queues.hasLock(
+                    granted.access,
+                    lock -> !lock.isGranted && lock.holder.memberId != holder.memberId && lock.waitsFor(granted))) {
+                return granted.access;
+            }
         }
+        return null;
+    }
 
-        /** Searches only the latest locks. While the owner is not queued, no other thread changes what this reads. */
-        final boolean hasRecentLock(byte[] key, RowLockMode mode) {
-            for (int index = heldLocks.size() - 1;
-                    index >= Math.max(0, heldLocks.size() - RECENT_LOCK_COUNT);
-                    index--) {
-                Lock<O> lock = heldLocks.get(index);
-                if (Arrays.equals(lock.key.bytes(), key)) {
-                    return lock.mode.includes(mode);
+    /** Returns an access for which {@code writeset} must be rejected, because its commit would fail a lock's holder. */
+    @Nullable
+    Access findLockedAccess(Writeset writeset) {
+        LockHolder committer = holders.get(writeset.transactionId());
+        for (Access access : writeset.accesses()) {
+            if ((committer != null && committer.isRevoked)
+                    || (access.kind().needsLock() && hasConflict(writeset.transactionId(), access, false))) {
+                return access;
+            }
+        }
+        return null;
+    }
+
+    /** {@code changedSince} tells whether a commit after a seqno conflicts with an access. */
+    void applyCommand(LockCommand command, int memberId, long commandSeqno, BiPredicate<Access, Long> changedSince) {
+        seqno = commandSeqno;
+        LockHolder holder = holders.get(command.transactionId());
+        switch (command) {
+            case LockCommand.Acquire request -> acquireLocks(addHolder(request, memberId, request.identity()), request);
+            case LockCommand.TryAcquire request ->
+                takeAvailableLocks(addHolder(request, memberId, request.identity()), request, changedSince);
+            case LockCommand.TakeOver request -> {
+                boolean isTaken = tryTakeOverLocks(request.transactionId(), memberId, request.identity());
+                listener.onAnswered(request.transactionId(), request.requestId(), isTaken);
+            }
+            case LockCommand.Release request -> {
+                if (holder != null) {
+                    removeHolder(holder);
+                }
+                listener.onAnswered(request.transactionId(), request.requestId(), true);
+            }
+            case LockCommand.CancelWait _ -> {
+                if (holder != null) {
+                    cancelWait(holder);
                 }
             }
+            case LockCommand.Revoke revocation -> {
+                if (holder != null && holder.grantSeqno == revocation.grantSeqno()) {
+                    revokeLocks(holder, revocation.takesLocks() ? findBlockingLock(holder) : null);
+                }
+            }
+        }
+        grantWaiters();
+    }
+
+    void releaseCommitted(long transactionId, long commitSeqno) {
+        LockHolder holder = holders.get(transactionId);
+        if (holder != null) {
+            seqno = commitSeqno;
+            removeHolder(holder);
+            grantWaiters();
+        }
+    }
+
+    /** Removes the transactions of the members that are not in the view of {@code memberIds}. */
+    void retainMembers(List<Integer> memberIds, long viewSeqno) {
+        seqno = viewSeqno;
+        for (LockHolder holder : List.copyOf(holders.values())) {
+            if (!memberIds.contains(holder.memberId)) {
+                removeHolder(holder);
+                listener.onLocksLost(holder.transactionId, null);
+            }
+        }
+        grantWaiters();
+    }
+
+    void writeTo(BinaryWriter writer) {
+        writer.writeVarint(arrivalCount).writeList(holders.values(), holder -> holder.writeTo(writer));
+    }
+
+    static LockTable readFrom(BinaryReader reader, Listener listener) {
+        var table = new LockTable(listener);
+        table.arrivalCount = reader.readVarint();
+        for (LockHolder holder : reader.readList(() -> LockHolder.readFrom(reader))) {
+            table.holders.put(holder.transactionId, holder);
+            holder.getLocks().forEach(table.queues::addLock);
+        }
+        return table;
+    }
+
+    private LockHolder addHolder(LockCommand request, int memberId, OwnerIdentity identity) {
+        if (identity.attempt() > 0) {
+            tryTakeOverLocks(request.transactionId(), memberId, identity);
+        }
+        return holders.computeIfAbsent(request.transactionId(), id -> new LockHolder(id, memberId, identity));
+    }
+
+    private void acquireLocks(LockHolder holder, LockCommand.Acquire request) {
+        cancelWait(holder);
+        holder.requestId = request.requestId();
+        holder.isInstant = request.isInstant() && holder.grantedLocks.isEmpty();
+        holder.remainingLocks = request.locks();
+        acquireRemainingLocks(holder);
+    }
+
+    private void acquireRemainingLocks(LockHolder holder) {
+        List<Access> locks = holder.remainingLocks;
+        for (int index = 0; index < locks.size(); index++) {
+            if (!tryAcquireLock(holder, locks.get(index)) && !enqueueLock(holder, locks.get(index))) {
+                holder.remainingLocks = locks.subList(index + 1, locks.size());
+                if (isDeadlocked(holder)) {
+                    cancelWait(holder);
+                    listener.onDeadlock(holder.transactionId, holder.requestId, locks.get(index));
+                } else {
+                    listener.onQueued(holder, locks.get(index));
+                }
+                return;
+            }
+        }
+        holder.remainingLocks = List.of();
+        holder.grantSeqno = seqno;
+        if (holder.isInstant) {
+            removeHolder(holder);
+        }
+        listener.onAnswered(holder.transactionId, holder.requestId, true);
+    }
+
+    private boolean tryAcquireLock(LockHolder holder, Access access) {
+        if (!holder.grantedLocks.isEmpty() && isHeld(holder.transactionId, access)) {
+            return true;
+        }
+        if (hasConflict(holder.transactionId, access, true)) {
             return false;
         }
+        var lock = new Lock(holder, access, Lock.FIRST_RANK, ++arrivalCount);
+        queues.addLock(lock);
+        grantLock(lock);
+        return true;
+    }
 
-        final boolean isQueued() {
-            return awaitedLock != null;
+    /** Makes {@code access} the awaited lock of {@code holder}, and returns true if it is granted at once. */
+    private boolean enqueueLock(LockHolder holder, Access access) {
+        var lock = new Lock(holder, access, chooseRank(holder.memberId, access), ++arrivalCount);
+        queues.addLock(lock);
+        holder.awaitedLock = lock;
+        lock.passesWaiters = isDeadlocked(holder);
+        if (isBlocked(lock)) {
+            return false;
+        }
+        holder.awaitedLock = null;
+        grantLock(lock);
+        return true;
+    }
+
+    /**
+     * With arrival order alone, the backlog of a node that returns from a blip would stop the other nodes. Only a waiter
+     * for a single key passes others, and only those for the same key.
+     */
+    private long chooseRank(int memberId, Access access) {
+        long rank = Lock.FIRST_RANK + 1;
+        for (List<Lock> queue : queues.listQueues(access)) {
+            boolean isFirstWaiter = true;
+            for (Lock lock : queue) {
+                if (lock.holder.memberId == memberId) {
+                    rank = Math.max(rank, lock.rank + 1);
+                } else if (isFirstWaiter || lock.isGranted || access.end() != null || lock.access.end() != null) {
+                    rank = Math.max(rank, lock.rank);
+                }
+                isFirstWaiter &= lock.isGranted;
+            }
+        }
+        return rank;
+    }
+
+    private void takeAvailableLocks(
+            LockHolder holder, LockCommand.TryAcquire request, BiPredicate<Access, Long> changedSince) {
+        int grantedCount = 0;
+        for (int index = 0; index < request.locks().size() && grantedCount < request.maxCount(); index++) {
+            Access access = request.locks().get(index);
+            if (tryAcquireUnchanged(holder, access, request.sinceSeqno(), changedSince)) {
+                grantedCount++;
+            }
+        }
+        listener.onAnswered(holder.transactionId, request.requestId(), true);
+    }
+
+    private boolean tryAcquireUnchanged(
+            LockHolder holder, Access access, long sinceSeqno, BiPredicate<Access, Long> changedSince) {
+        return !hasConflict(holder.transactionId, access, false)
+                && !changedSince.test(access, sinceSeqno)
+                && tryAcquireLock(holder, access);
+    }
+
+    @CanIgnoreReturnValue
+    private boolean tryTakeOverLocks(long transactionId, int memberId, OwnerIdentity identity) {
+        LockHolder holder = holders.values().stream()
+                .filter(other -> other.identity.precedes(identity) && !other.isRevoked)
+                .findFirst()
+                .orElse(null);
+        if (holder == null || holders.containsKey(transactionId)) {
+            return false;
+        }
+        var predecessor = new LockHolder(holder.transactionId, holder.memberId, holder.identity);
+        predecessor.isRevoked = true;
+        holders.put(predecessor.transactionId, predecessor);
+        cancelWait(holder);
+        holder.transactionId = transactionId;
+        holder.memberId = memberId;
+        holder.identity = identity;
+        holder.grantSeqno = seqno;
+        holders.put(transactionId, holder);
+        listener.onLocksLost(predecessor.transactionId, null);
+        return true;
+    }
+
+    private void revokeLocks(LockHolder holder, @Nullable Access blockingLock) {
+        if (blockingLock != null) {
+            removeLocks(holder);
+            holder.isRevoked = true;
+            listener.onLocksLost(holder.transactionId, blockingLock);
+        } else if (holder.awaitedLock != null) {
+            cancelWait(holder);
+            listener.onWaitRevoked(holder.transactionId);
         }
     }
 
-    private static final class Lock<O> {
-        final RowKey key;
-        final List<O> holders = new ArrayList<>(1);
-        final Deque<O> waiters = new ArrayDeque<>(0);
-        RowLockMode mode = RowLockMode.EXCLUSIVE;
+    private void removeHolder(LockHolder holder) {
+        holders.remove(holder.transactionId);
+        removeLocks(holder);
+    }
 
-        Lock(RowKey key) {
-            this.key = key;
+    private void removeLocks(LockHolder holder) {
+        cancelWait(holder);
+        for (Lock lock : holder.grantedLocks) {
+            queues.removeLock(lock, grantCandidates);
         }
+        holder.grantedLocks.clear();
+    }
 
-        boolean isHeldBy(O owner, RowLockMode requestedMode) {
-            return mode.includes(requestedMode) && holders.contains(owner);
-        }
-
-        boolean isCompatible(O owner, RowLockMode requestedMode) {
-            return holders.isEmpty()
-                    || mode.isCompatibleWith(requestedMode)
-                    || (holders.size() == 1 && holders.contains(owner));
-        }
-
-        boolean isAvailable(O owner, RowLockMode requestedMode) {
-            return isCompatible(owner, requestedMode) && (waiters.isEmpty() || holders.contains(owner));
+    private void cancelWait(LockHolder holder) {
+        if (holder.awaitedLock != null) {
+            queues.removeLock(holder.awaitedLock, grantCandidates);
+            holder.awaitedLock = null;
+            holder.remainingLocks = List.of();
         }
     }
 
-    private final Map<RowKey, Lock<O>> locks = new HashMap<>();
-
-    boolean isHeld(O owner, RowKey key, RowLockMode mode) {
-        Lock<O> lock = locks.get(key);
-        return lock != null && lock.isHeldBy(owner, mode);
-    }
-
-    /** Returns whether {@link #acquireLock} would return GRANTED. */
-    boolean isAvailable(O owner, RowKey key, RowLockMode mode) {
-        Lock<O> lock = locks.get(key);
-        return lock == null || lock.isAvailable(owner, mode);
-    }
-
-    List<O> getHolders(RowKey key) {
-        Lock<O> lock = locks.get(key);
-        return lock == null ? List.of() : lock.holders;
-    }
-
-    /** Returns the owners that are queued for {@code key}, the next holder first. */
-    SequencedCollection<O> getWaiters(RowKey key) {
-        Lock<O> lock = locks.get(key);
-        return lock == null ? List.of() : lock.waiters;
-    }
-
-    /** Moves the first waiter that matches {@code predicate} to the head of its queue. The key is held exclusively. */
-    @Nullable
-    O promoteWaiter(RowKey key, Predicate<O> predicate) {
-        SequencedCollection<O> waiters = getWaiters(key);
-        O waiter = waiters.stream().filter(predicate).findFirst().orElse(null);
-        if (waiter != null) {
-            waiters.remove(waiter);
-            waiters.addFirst(waiter);
+    private void grantLock(Lock lock) {
+        if (lock.holder.grantedLocks.isEmpty()) {
+            lock.holder.firstGrantSeqno = seqno;
         }
-        return waiter;
+        lock.isGranted = true;
+        lock.holder.grantedLocks.add(lock);
+        lock.holder.grantSeqno = seqno;
     }
 
-    boolean tryAcquireLock(O owner, RowKey key, RowLockMode mode) {
-        return isAvailable(owner, key, mode) && acquireLock(owner, key, mode) == Result.GRANTED;
-    }
-
-    Result acquireLock(O owner, RowKey key, RowLockMode mode) {
-        checkState(!owner.isQueued(), "The owner already waits for a lock");
-        Lock<O> lock = locks.computeIfAbsent(key, Lock::new);
-        if (lock.isAvailable(owner, mode)) {
-            grantLock(lock, owner, mode);
-            return Result.GRANTED;
-        }
-        if (wouldDeadlock(owner, lock)) {
-            return Result.DEADLOCK;
-        }
-        getState(owner).awaitedLock = lock;
-        getState(owner).awaitedMode = mode;
-        // An upgrade goes first, because every other waiter waits for its owner.
-        if (lock.holders.contains(owner)) {
-            lock.waiters.addFirst(owner);
-        } else {
-            lock.waiters.addLast(owner);
-        }
-        return Result.QUEUED;
-    }
-
-    /** Removes {@code owner} from its queue, and reports the waiters that this grants to {@code grantListener}. */
-    void cancelWait(O owner, Consumer<O> grantListener) {
-        Lock<O> lock = getState(owner).awaitedLock;
-        if (lock != null) {
-            getState(owner).awaitedLock = null;
-            lock.waiters.remove(owner);
-            grantWaiters(lock, grantListener);
+    private void grantWaiters() {
+        for (Lock lock = grantCandidates.pollFirst(); lock != null; lock = grantCandidates.pollFirst()) {
+            if (lock.equals(lock.holder.awaitedLock) && !isBlocked(lock)) {
+                lock.holder.awaitedLock = null;
+                grantLock(lock);
+                acquireRemainingLocks(lock.holder);
+            }
         }
     }
 
-    void releaseAll(O owner, Consumer<O> grantListener) {
-        cancelWait(owner, grantListener);
-        for (Lock<O> lock : getState(owner).heldLocks) {
-            lock.holders.remove(owner);
-            grantWaiters(lock, grantListener);
-        }
-        getState(owner).heldLocks.clear();
+    private boolean isBlocked(Lock lock) {
+        return queues.hasLock(lock.access, lock::waitsFor);
     }
 
-    private void grantLock(Lock<O> lock, O owner, RowLockMode mode) {
-        if (!lock.holders.contains(owner)) {
-            lock.mode = mode;
-            lock.holders.add(owner);
-            getState(owner).heldLocks.add(lock);
-        } else if (!lock.mode.includes(mode)) {
-            lock.mode = RowLockMode.EXCLUSIVE;
+    /** Returns whether the awaited lock of {@code start} closes a cycle. It follows the edges backwards. */
+    private boolean isDeadlocked(LockHolder start) {
+        if (start.grantedLocks.isEmpty()) {
+            // Whoever waits behind its request waits for the same holders, so a cycle would not depend on it.
+            return false;
         }
-    }
-
-    private void grantWaiters(Lock<O> lock, Consumer<O> grantListener) {
-        O next;
-        while ((next = lock.waiters.peek()) != null && lock.isCompatible(next, getState(next).awaitedMode)) {
-            lock.waiters.remove();
-            getState(next).awaitedLock = null;
-            grantLock(lock, next, getState(next).awaitedMode);
-            grantListener.accept(next);
-        }
-        if (lock.holders.isEmpty()) {
-            locks.remove(lock.key);
-        }
-    }
-
-    /** With FIFO queues a waiter depends on every holder, so the search follows locks, not individual waiters. */
-    private boolean wouldDeadlock(O owner, Lock<O> requested) {
-        Set<Lock<O>> visited = new HashSet<>();
-        Deque<Lock<O>> pending = new ArrayDeque<>(List.of(requested));
-        while (!pending.isEmpty()) {
-            for (O holder : pending.remove().holders) {
-                Lock<O> awaited = getState(holder).awaitedLock;
-                if (awaited != null && visited.add(awaited)) {
-                    if (awaited.holders.contains(owner)) {
-                        return true;
+        Set<LockHolder> visited = new HashSet<>();
+        Deque<LockHolder> pending = new ArrayDeque<>(List.of(start));
+        while (!pending.isEmpty() && !visited.contains(start)) {
+            for (Lock lock : pending.remove().getLocks()) {
+                for (List<Lock> queue : queues.listQueues(lock.access)) {
+                    for (Lock waiter : queue) {
+                        if (!waiter.isGranted && waiter.waitsFor(lock) && visited.add(waiter.holder)) {
+                            pending.add(waiter.holder);
+                        }
                     }
-                    pending.add(awaited);
                 }
             }
         }
-        return false;
-    }
-
-    /** Private fields are not accessible through a type variable. */
-    private Owner<O> getState(O owner) {
-        return owner;
+        return visited.contains(start);
     }
 }

@@ -1,22 +1,31 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
-import java.util.List;
 
-/** The mode in which a row lock is held. The declaration order is part of the lock messages. */
-public enum RowLockMode {
-    SHARED,
+/** The mode of the lock that protects an access. */
+enum RowLockMode {
+    SHARED(AccessKind.SHARED),
     /** Held by guarded deltas, which commute with each other but would fail a concurrent SHARED or EXCLUSIVE holder. */
-    INCREMENT,
-    EXCLUSIVE;
+    INCREMENT(AccessKind.DELTA),
+    EXCLUSIVE(AccessKind.EXCLUSIVE);
 
-    static final List<RowLockMode> CONSTANTS = List.of(values());
+    private final AccessKind kind;
 
-    /** Returns the access of a locking read of {@code key} in this mode. */
-    Access createAccess(byte[] key) {
-        return Access.ofKey(this == SHARED ? AccessKind.SHARED : AccessKind.EXCLUSIVE, key, ColumnMask.ALL);
+    RowLockMode(AccessKind kind) {
+        this.kind = kind;
+    }
+
+    static RowLockMode of(Access access) {
+        return switch (access.kind()) {
+            case READ, SNAPSHOT_READ, REFERENCE, SHARED -> SHARED;
+            case DELTA -> INCREMENT;
+            case EXCLUSIVE, WRITE, UNCERTIFIED_WRITE -> EXCLUSIVE;
+        };
+    }
+
+    AccessKind getKind() {
+        return kind;
     }
 
     boolean isCompatibleWith(RowLockMode other) {

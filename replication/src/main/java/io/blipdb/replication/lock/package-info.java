@@ -1,5 +1,2 @@
-/**
- * Advisory row locks, within a node and at the sequencer. They turn conflicts into waits. Safety comes from
- * certification alone, so any lock may be dropped at any time.
- */
+/** Row and range locks: a table that every node derives from the log, and each node's side of it. */
 package io.blipdb.replication.lock;

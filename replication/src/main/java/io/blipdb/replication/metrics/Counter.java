@@ -14,8 +14,8 @@ public enum Counter {
     SNAPSHOT_ADVANCES,
     ROW_LOCK_WAITS,
     CLUSTER_LOCK_REQUESTS,
-    /** Locks taken at the verdict on the previous holder, without a further message. */
-    CONDITIONAL_GRANTS,
+    /** Local transactions whose locks were taken while this node was silent or behind. */
+    REVOKED_LOCK_HOLDERS,
     /** Reads that waited for an update lock, or for the snapshot that follows it. */
     UPDATE_LOCK_WAITS,
     DEADLOCKS,

@@ -16,7 +16,10 @@ import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.replication.commit.Committer;
 import io.blipdb.replication.commit.PendingCommit;
 import io.blipdb.replication.commit.Validator;
-import io.blipdb.replication.lock.LockService;
+import io.blipdb.replication.lock.ContentionTracker;
+import io.blipdb.replication.lock.LockManager;
+import io.blipdb.replication.lock.LockOutbox;
+import io.blipdb.replication.lock.UpdatePredictor;
 import io.blipdb.replication.metrics.Counters;
 import io.blipdb.replication.resource.ClusterResources;
 import io.blipdb.replication.snapshot.AppliedState;
@@ -87,16 +90,19 @@ public final class ReplicaCore {
         Ticker ticker = environment.ticker();
         LongSupplier uniqueIds = new AtomicLong(environment.firstUniqueId())::incrementAndGet;
 
-        applier = new Applier(store, group, evaluator, options.windowCapacityBytes(), counters, ticker);
+        var contention = new ContentionTracker(ticker);
+        var locks = new LockManager(group, contention, counters, ticker);
+        applier = new Applier(store, group, locks, evaluator, options.windowCapacityBytes(), counters, ticker);
         appliedState = applier.getAppliedState();
-        var locks = new LockService(group, appliedState, counters, controlExecutor, applyExecutor, ticker);
-        var validator = new Validator(appliedState, evaluator, locks.getContention(), workers, counters);
+        var validator = new Validator(appliedState, evaluator, contention, workers, counters);
         services = new TransactionServices(
                 appliedState,
                 new ReadBarrier(group::requestBarrier, appliedState),
                 validator,
                 new Committer(group, validator, workers, counters, ticker),
                 locks,
+                contention,
+                new UpdatePredictor(),
                 evaluator,
                 new MemoryBudget(options.transactionMemoryBytes()),
                 new ClusterResources(
@@ -148,7 +154,7 @@ public final class ReplicaCore {
     /** Must be called on the control executor. After a stop it still fails the requests that wait. */
     public void onTick() {
         try {
-            services.locks().onTick();
+            services.locks().onTick(appliedState);
             services.committer().retryDeferredCommits();
             channels.onTick(appliedState.isPrimary());
             services.resources().onTick(transfer.isReceiving());
@@ -223,6 +229,8 @@ public final class ReplicaCore {
         public void onBroadcastFailed(Object context, BroadcastFailure failure) {
             if (context instanceof ReplicaVerifier.Request request) {
                 request.report().completeExceptionally(AppliedState.createNotPrimaryException());
+            } else if (context instanceof LockOutbox.Entry entry) {
+                services.locks().onBroadcastFailed(entry, failure);
             } else if (context instanceof ChannelService.Request request) {
                 request.applied().completeExceptionally(AppliedState.createNotPrimaryException());
             } else {
@@ -243,14 +251,12 @@ public final class ReplicaCore {
         }
 
         @Override
-        public void onSequencerChanged(int sequencerId, long epoch) {
-            controlExecutor.execute(() -> services.locks().onSequencerChanged(sequencerId));
-        }
+        public void onSequencerChanged(int sequencerId, long epoch) {}
 
         @Override
         public void onDirectMessage(int senderId, Channel channel, byte[] payload) {
             switch (channel) {
-                case LOCKS -> dispatchMessage(controlExecutor, services.locks()::handleFrame, senderId, payload);
+                case LOCKS -> dispatchMessage(controlExecutor, services.locks()::handleHeartbeat, senderId, payload);
                 case STATE_TRANSFER, TRANSFER_CHUNKS ->
                     dispatchMessage(transferExecutor, transfer::handleMessage, senderId, payload);
                 case SESSIONS -> dispatchMessage(controlExecutor, messenger::handleMessage, senderId, payload);
@@ -273,11 +279,6 @@ public final class ReplicaCore {
         @Override
         public void onCertified(long seqno, long runningHash) {
             verifier.recordRunningHash(seqno, runningHash);
-        }
-
-        @Override
-        public void onTransactionDecided(long transactionId, long seqno) {
-            services.locks().getManager().onTransactionDecided(transactionId, seqno);
         }
 
         private static void dispatchMessage(

@@ -2,11 +2,11 @@ package io.blipdb.replication.node;
 
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.blipdb.group.BusyPolling;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
@@ -59,7 +59,7 @@ final class ReplicaThreads {
                 threadCount,
                 0,
                 TimeUnit.SECONDS,
-                BusyPolling.createTaskQueue(),
+                new LinkedBlockingQueue<>(),
                 createThreadFactory(namePrefix),
                 new ThreadPoolExecutor.DiscardPolicy());
     }

@@ -138,7 +138,7 @@ record ReplicaTransactionManager(
 
     @Override
     public List<HotKey> getHotKeys() {
-        return services.locks().getContention().getHotKeys();
+        return services.contention().getHotKeys();
     }
 
     private ReplicationStatus.State getState() {

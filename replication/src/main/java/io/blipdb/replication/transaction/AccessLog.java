@@ -6,7 +6,6 @@ import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.commit.AccessSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -72,6 +71,19 @@ final class AccessLog {
         accesses = new AccessSet(certified);
     }
 
+    /** Forgets the plain reads with which the first statement at READ COMMITTED was validated. */
+    void removeSnapshotReads() {
+        List<Access> remaining = new ArrayList<>(accesses.getAccesses());
+        remaining.removeIf(access -> access.kind() == AccessKind.SNAPSHOT_READ);
+        accesses = new AccessSet(remaining);
+        weightBytes = sumWeights(remaining);
+    }
+
+    List<Access> getStatementAccesses() {
+        return accesses.getAccesses()
+                .subList(statementStartIndex, accesses.getAccesses().size());
+    }
+
     void beginStatement() {
         statementStartIndex = accesses.getAccesses().size();
         statementStartDeltaCount = deltas.size();
@@ -116,17 +128,12 @@ final class AccessLog {
     private static Collection<Access> coverByRanges(List<Access> reads) {
         Map<CoveringKey, Access> ranges = new LinkedHashMap<>();
         for (Access read : reads) {
-            ranges.merge(new CoveringKey(Keys.getKeyspaceId(read.key()), read.kind()), read, AccessLog::coverBoth);
+            ranges.merge(
+                    new CoveringKey(Keys.getKeyspaceId(read.key()), read.kind()),
+                    read,
+                    (first, second) -> first.extendTo(second, first.kind()));
         }
         return ranges.values();
-    }
-
-    private static Access coverBoth(Access first, Access second) {
-        byte[] start = Arrays.compareUnsigned(first.key(), second.key()) <= 0 ? first.key() : second.key();
-        byte[] firstEnd = first.getExclusiveEnd();
-        byte[] secondEnd = second.getExclusiveEnd();
-        byte[] end = Arrays.compareUnsigned(firstEnd, secondEnd) >= 0 ? firstEnd : secondEnd;
-        return new Access(first.kind(), start, end, first.columnMask() | second.columnMask());
     }
 
     private static long sumWeights(List<Access> part) {

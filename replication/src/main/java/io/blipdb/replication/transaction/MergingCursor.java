@@ -20,8 +20,8 @@ final class MergingCursor implements Cursor {
         /** Returns the value that {@code write} gives to its key. */
         byte @Nullable [] resolveWrite(Write write);
 
-        /** Called once. {@code to} may equal {@code from}; {@code exhausted} says that the whole range was read. */
-        void onClosed(Cursor cursor, byte[] from, byte[] to, boolean exhausted);
+        /** Called once. {@code to} may equal {@code from}; {@code entryCount} is the number of entries passed. */
+        void onClosed(Cursor cursor, byte[] from, byte[] to, long entryCount);
     }
 
     private final Range range;
@@ -37,6 +37,7 @@ final class MergingCursor implements Cursor {
     private byte @Nullable [] currentValue;
     private boolean storedKeyConsumed = true;
     private boolean closed;
+    private long passedCount;
 
     MergingCursor(Range range, TransactionSnapshot snapshot, WriteBuffer writes, Listener listener) {
         this.range = range;
@@ -56,7 +57,7 @@ final class MergingCursor implements Cursor {
         while (!closed) {
             byte[] key = takeNextKey();
             if (key == null) {
-                closeRange(range.from(), range.to(), true);
+                closeRange(range.from(), range.to());
                 return false;
             }
             Write write = writes.findWrite(key, visibleWriteCount);
@@ -64,6 +65,7 @@ final class MergingCursor implements Cursor {
             currentValue = write == null ? null : listener.resolveWrite(write);
             if (write == null ? storedKeyConsumed : currentValue != null) {
                 currentKey = key;
+                passedCount++;
                 return true;
             }
         }
@@ -74,6 +76,7 @@ final class MergingCursor implements Cursor {
     public int skipEntries(int maxCount) {
         int skipCount =
                 visibleWriteCount == 0 && currentKey != null && !closed ? stored.skipEntries(null, maxCount - 1) : 0;
+        passedCount += skipCount;
         return next() ? skipCount + 1 : skipCount;
     }
 
@@ -83,7 +86,7 @@ final class MergingCursor implements Cursor {
                 ? snapshot.findEntryCount(stored)
                 : OptionalLong.empty();
         if (entryCount.isPresent()) {
-            closeRange(range.from(), range.to(), true);
+            closeRange(range.from(), range.to());
         }
         return entryCount;
     }
@@ -112,11 +115,11 @@ final class MergingCursor implements Cursor {
             return;
         }
         if (currentKey == null) {
-            closeRange(range.from(), range.from(), false);
+            closeRange(range.from(), range.from());
         } else if (range.reverse()) {
-            closeRange(currentKey, range.to(), false);
+            closeRange(currentKey, range.to());
         } else {
-            closeRange(range.from(), Keys.getSuccessor(currentKey), false);
+            closeRange(range.from(), Keys.getSuccessor(currentKey));
         }
     }
 
@@ -142,9 +145,9 @@ final class MergingCursor implements Cursor {
         writtenKey = key != null && Keys.isInRange(key, range.from(), range.to()) ? key : null;
     }
 
-    private void closeRange(byte[] from, byte[] to, boolean exhausted) {
+    private void closeRange(byte[] from, byte[] to) {
         closed = true;
         stored.close();
-        listener.onClosed(this, from, to, exhausted);
+        listener.onClosed(this, from, to, passedCount);
     }
 }

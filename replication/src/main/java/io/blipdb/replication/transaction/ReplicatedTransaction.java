@@ -3,6 +3,7 @@ package io.blipdb.replication.transaction;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
 import io.blipdb.replication.ColumnMask;
@@ -12,56 +13,83 @@ import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
+import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.RowReservation;
 import io.blipdb.replication.Savepoint;
+import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.commit.CommitRequest;
 import io.blipdb.replication.lock.ContentionTracker;
+import io.blipdb.replication.lock.LockOwner;
+import io.blipdb.replication.lock.LockPurpose;
+import io.blipdb.replication.lock.LockSets;
 import io.blipdb.replication.resource.WriteLimits;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Implements the life cycle of a {@link Transaction}, and maps its operations to kinds of access. */
 public final class ReplicatedTransaction implements Transaction, CommitRequest {
     private static final long MAX_INLINE_ENCODING_BYTES = 256 << 10;
-    private static final Duration DEFAULT_LOCK_WAIT_TIMEOUT = Duration.ofSeconds(50);
+
+    /** From this retry on, a transaction first locks everything that its predecessor used. */
+    private static final int FIRST_LOCKING_RETRY = 2;
+
     private static final MergingCursor.Range CATALOG_RANGE = new MergingCursor.Range(
             Keys.getKeyspaceStart(Keys.CATALOG_KEYSPACE_ID), Keys.getKeyspaceEnd(Keys.CATALOG_KEYSPACE_ID), false);
 
     private static final Access CATALOG_READ =
             new Access(AccessKind.READ, CATALOG_RANGE.from(), CATALOG_RANGE.to(), ColumnMask.ALL);
-    private static final CompletableFuture<@Nullable Void> COMPLETED =
-            CompletableFuture.<@Nullable Void>completedFuture(null);
+    static final CompletableFuture<@Nullable Void> COMPLETED = CompletableFuture.<@Nullable Void>completedFuture(null);
 
     private final TransactionServices services;
     private final IsolationLevel isolationLevel;
     private final Executor executor;
+    private final TransactionSettings settings;
     private final TransactionSnapshot snapshot;
 
     /** Created on demand: a point query needs none, and other statements need none while they wait for a barrier. */
     private @Nullable TransactionData data;
 
-    private Duration lockWaitTimeout = DEFAULT_LOCK_WAIT_TIMEOUT;
+    private int retryCount;
+    private List<Access> plannedLocks = List.of();
+    private List<Access> committedAccesses = List.of();
+    private boolean keepsLocksAfterFailedCommit;
+
+    /** The commit after whose failure the locks are still held, until a retry takes them or the caller closes. */
+    private @Nullable CompletableFuture<?> lockKeepingCommit;
+
     private boolean localRead;
     private boolean singleQuery;
     private boolean speculative;
     private boolean updateLocksAllowed;
     private boolean certifiesReads;
+    private boolean recordsSnapshotReads;
     private boolean addsData;
     private boolean ended;
 
     public ReplicatedTransaction(TransactionServices services, IsolationLevel isolationLevel, Executor executor) {
+        this(services, isolationLevel, executor, new TransactionSettings(services, executor));
+    }
+
+    private ReplicatedTransaction(
+            TransactionServices services,
+            IsolationLevel isolationLevel,
+            Executor executor,
+            TransactionSettings settings) {
         this.services = services;
+        this.settings = settings;
         this.isolationLevel = isolationLevel;
         this.executor = executor;
         this.snapshot = new TransactionSnapshot(services, executor);
@@ -85,26 +113,70 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         checkState(!ended, "The transaction has ended");
         cancelStatement();
         if (snapshot.isPresent()) {
-            getData().endStatement();
+            endPreviousStatement();
             getData().getLocks().beginStatement();
         }
         if (!localRead && !services.appliedState().isPrimary()) {
             return createNotPrimaryFuture();
         }
-        if (localRead || (snapshot.isPresent() && isolationLevel != IsolationLevel.READ_COMMITTED)) {
+        if (localRead
+                || (snapshot.isPresent()
+                        && !snapshot.isUnverified()
+                        && isolationLevel != IsolationLevel.READ_COMMITTED)) {
             return COMPLETED;
         }
-        CompletableFuture<@Nullable Void> barrier = services.barrier().awaitBarrier(executor);
+        CompletableFuture<@Nullable Void> barrier =
+                plannedLocks.isEmpty() ? snapshot.requestBarrier() : acquirePlannedLocks();
         return snapshot.isPresent()
                 ? snapshot.advanceAfter(barrier, getData().getAccessLog())
                 : snapshot.takeLatestAfter(barrier);
     }
 
+    private void endPreviousStatement() {
+        if (snapshot.isUnverified()) {
+            // It failed before its confirmation, so the client has learned nothing from it.
+            getData().discardStatement();
+        } else if (recordsSnapshotReads) {
+            recordsSnapshotReads = false;
+            getData().closeCursors();
+            getData().getAccessLog().removeSnapshotReads();
+        }
+        getData().endStatement();
+    }
+
+    private CompletableFuture<@Nullable Void> acquirePlannedLocks() {
+        List<Access> locks = plannedLocks;
+        plannedLocks = List.of();
+        CompletableFuture<@Nullable Void> wait = services.locks()
+                .acquireLocks(
+                        settings.getLockOwner(),
+                        locks,
+                        locks,
+                        LockPurpose.PROGRESS,
+                        settings.getLockWaitTimeoutNanos());
+        return snapshot.continueAfter(wait == null ? COMPLETED : wait, snapshot::requestBarrier);
+    }
+
+    @Override
+    public boolean tryBeginLockingStatement() {
+        checkState(!ended, "The transaction has ended");
+        if (snapshot.isPresent()
+                || !plannedLocks.isEmpty()
+                || !services.locks().isReplicated()
+                || !services.appliedState().isPrimary()) {
+            return false;
+        }
+        snapshot.takeUnverified();
+        recordsSnapshotReads = isolationLevel == IsolationLevel.READ_COMMITTED;
+        return true;
+    }
+
     @Override
     public boolean tryBeginSpeculativeStatement() {
         checkState(!ended && !snapshot.isPresent(), "A speculative statement must be the first of its transaction");
-        speculative =
-                services.appliedState().isPrimary() && services.committer().hasRecentCommit();
+        speculative = plannedLocks.isEmpty()
+                && services.appliedState().isPrimary()
+                && services.committer().hasRecentCommit();
         if (speculative) {
             snapshot.takeLatest();
         }
@@ -112,20 +184,36 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     }
 
     @Override
-    public CompletableFuture<@Nullable Void> confirmReads() {
-        checkState(speculative && !hasWrites(), "Only a speculative statement without writes is confirmed");
-        endLastStatement();
-        try (var completions = new CompletionBatch()) {
-            getData().getLocks().releaseAll(0, completions);
+    public CompletableFuture<@Nullable Void> confirmStatement() {
+        if (data == null && !speculative && !snapshot.isUnverified()) {
+            return COMPLETED;
         }
-        return snapshot.advanceAfter(
-                services.barrier().awaitBarrier(executor), getData().getAccessLog());
+        try {
+            getData().closeCursors();
+            CompletableFuture<@Nullable Void> confirmation =
+                    getData().getLocks().confirmStatement();
+            return speculative && !hasWrites()
+                    ? snapshot.continueAfter(confirmation, this::confirmSpeculativeReads)
+                    : confirmation;
+        } catch (RestartStatementException | TransactionException failure) {
+            return CompletableFuture.<@Nullable Void>failedFuture(failure);
+        }
+    }
+
+    private CompletableFuture<@Nullable Void> confirmSpeculativeReads() {
+        endLastStatement();
+        return snapshot.advanceAfter(snapshot.requestBarrier(), getData().getAccessLog());
+    }
+
+    @Override
+    public void setStatementKind(StatementKind kind) {
+        settings.setStatementKind(kind);
     }
 
     @Override
     public void restartStatement() {
         getData().discardStatement();
-        if (updateLocksAllowed
+        if ((updateLocksAllowed || snapshot.isUnverified() || settings.getStatementKind() == StatementKind.AUTOCOMMIT)
                 && getData().getAccessLog().getAccessSet().getAccesses().isEmpty()) {
             // Nothing depends on the old snapshot, on which a statement that has waited for a lock would restart again.
             snapshot.moveToLatest();
@@ -135,8 +223,11 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     @Override
     public void cancelStatement() {
         snapshot.cancelAdvance();
-        if (data != null) {
-            data.getLocks().cancelWait();
+        if (settings.hasLockOwner()) {
+            services.locks().cancelWait(settings.getLockOwner());
+        }
+        if (data != null && data.getLocks().hasFailedConfirmation()) {
+            data.discardStatement();
         }
     }
 
@@ -165,7 +256,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public void setLockWaitTimeout(Duration timeout) {
-        lockWaitTimeout = timeout;
+        settings.setLockWaitTimeout(timeout);
     }
 
     @Override
@@ -180,7 +271,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public Cursor scanCatalog() {
-        return getData().openCursor(CATALOG_RANGE, WriteBuffer.EMPTY, 0, null);
+        return getData().openCursor(CATALOG_RANGE, WriteBuffer.EMPTY, 0, null, LockWaitPolicy.WAIT);
     }
 
     @Override
@@ -210,7 +301,11 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         AccessKind kind = waitPolicy == LockWaitPolicy.SKIP_LOCKED ? null : getAccessKind(mode);
         return getData()
                 .openCursor(
-                        new MergingCursor.Range(from, to, reverse), getData().getWrites(), columnMask, kind);
+                        new MergingCursor.Range(from, to, reverse),
+                        getData().getWrites(),
+                        columnMask,
+                        kind,
+                        waitPolicy);
     }
 
     @Override
@@ -220,12 +315,21 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public RowReservation beginReservation(long rowCount, LockMode mode) {
-        return getData().beginReservation(rowCount, getLockingKind(mode));
+        return getData().getLocks().beginReservation(rowCount, getLockingKind(mode));
     }
 
     @Override
     public void requireUnchanged(byte[] key, long columnMask) {
         getData().recordRead(Access.ofKey(AccessKind.READ, key, columnMask | ColumnMask.EXISTENCE));
+    }
+
+    @Override
+    public void requireCurrent(byte[] key) {
+        Access read = Access.ofKey(AccessKind.READ, key, ColumnMask.ALL);
+        if (services.appliedState().getWindow().hasConflict(read, getSnapshotSeqno())) {
+            throw getData().restartOnLatestSnapshot();
+        }
+        requireUnchanged(key);
     }
 
     @Override
@@ -274,7 +378,9 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public void writeIndexEntry(byte[] key, byte @Nullable [] value) {
-        getData().addWrite(Access.ofKey(AccessKind.WRITE, key, ColumnMask.ALL), value, null);
+        Access access = Access.ofKey(AccessKind.WRITE, key, ColumnMask.ALL);
+        getData().getLocks().getClaims().addIndexEntry(access);
+        getData().addWrite(access, value, null);
     }
 
     @Override
@@ -289,13 +395,17 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     private void addRangeDeletion(AccessKind kind, byte[] from, byte[] to) {
         if (Arrays.compareUnsigned(from, to) < 0) {
-            getData().addWrite(new Access(kind, from, to, ColumnMask.ALL), null, null);
+            var access = new Access(kind, from, to, ColumnMask.ALL);
+            if (kind.needsLock()) {
+                getData().getLocks().getClaims().ranges.add(access);
+            }
+            getData().addWrite(access, null, null);
         }
     }
 
     @Override
     public boolean certifyReadsIfHot(byte[] counterKey) {
-        ContentionTracker contention = services.locks().getContention();
+        ContentionTracker contention = services.contention();
         if (!certifiesReads && contention.isHotCounter(counterKey) && !contention.isObservedCounter(counterKey)) {
             certifiesReads = true;
             getData().getAccessLog().certifySnapshotReads();
@@ -305,6 +415,10 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public boolean addDelta(byte[] key, byte[] delta, long columnMask) {
+        if (snapshot.isUnverified()) {
+            // The guard is no recorded read, so the confirmation could not tell that it still holds.
+            throw new RestartStatementException(snapshot.requestBarrier());
+        }
         requireDiskSpace(key);
         return getData().addDelta(key, delta, columnMask);
     }
@@ -335,29 +449,131 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     @Override
     public CompletableFuture<@Nullable Void> commit(@Nullable CommitTag tag) {
         checkState(!ended, "The transaction has ended");
-        boolean hasWrites = hasWrites();
-        if (!hasWrites || !services.appliedState().isPrimary()) {
+        TransactionException lockLoss = settings.findLockLoss();
+        if (lockLoss != null) {
             close();
-            return hasWrites ? createNotPrimaryFuture() : COMPLETED;
+            return CompletableFuture.<@Nullable Void>failedFuture(lockLoss);
+        }
+        if (!hasWrites()) {
+            return releaseLocksAndClose();
+        }
+        if (!services.appliedState().isPrimary()) {
+            close();
+            return createNotPrimaryFuture();
         }
         checkState(!localRead && !singleQuery, "A read-only transaction has writes");
         ended = true;
         endLastStatement();
-        return services.committer().submitCommit(this, tag, requireNonNull(snapshot.detach()), executor);
+        LockOwner owner = settings.getLockOwner();
+        owner.setCommitting(true);
+        CompletableFuture<@Nullable Void> outcome =
+                services.committer().submitCommit(this, tag, requireNonNull(snapshot.detach()), executor);
+        lockKeepingCommit = keepsLocksAfterFailedCommit ? outcome : null;
+        return !owner.holdsPromisedLocks()
+                ? outcome
+                : outcome.exceptionallyCompose(failure -> {
+                    boolean isConflict = failure instanceof TransactionException exception
+                            && exception.getReason() == TransactionException.Reason.CONFLICT;
+                    return CompletableFuture.<@Nullable Void>failedFuture(
+                            isConflict ? requireNonNullElse(owner.findLockLoss(), failure) : failure);
+                });
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> rollback() {
+        if (ended) {
+            close();
+            return COMPLETED;
+        }
+        return releaseLocksAndClose().<@Nullable Void>handle((_, _) -> null);
+    }
+
+    /** The release goes through the log, where a revocation would have preceded it. */
+    private CompletableFuture<@Nullable Void> releaseLocksAndClose() {
+        if (!settings.hasLockOwner() || !services.locks().hasExplicitLocks(settings.getLockOwner())) {
+            close();
+            return COMPLETED;
+        }
+        cancelStatement();
+        discardState();
+        return services.locks().releaseLocks(settings.getLockOwner()).whenComplete((_, _) -> releaseLocks());
     }
 
     @Override
     public void close() {
-        if (ended) {
-            return;
+        if (!ended) {
+            discardState();
+            releaseLocks();
+        } else if (lockKeepingCommit != null && lockKeepingCommit.state() != Future.State.SUCCESS) {
+            lockKeepingCommit.whenComplete((_, _) -> releaseLocks());
+            lockKeepingCommit = null;
         }
+    }
+
+    @Override
+    public void setKeepsLocksAfterFailedCommit(boolean keepsLocks) {
+        keepsLocksAfterFailedCommit = keepsLocks;
+    }
+
+    @Override
+    public Transaction beginRetry() {
+        checkState(
+                !ended || (lockKeepingCommit != null && lockKeepingCommit.isCompletedExceptionally()),
+                "Only an open transaction, or one that has kept its locks after a failed commit, can be retried");
+        var retry = new ReplicatedTransaction(services, isolationLevel, executor, settings);
+        retry.retryCount = retryCount + 1;
+        retry.updateLocksAllowed = updateLocksAllowed;
+        retry.singleQuery = singleQuery;
+        if (retry.retryCount >= FIRST_LOCKING_RETRY) {
+            List<Access> accesses = new ArrayList<>(
+                    ended
+                            ? committedAccesses
+                            : getData().getAccessLog().getAccessSet().getAccesses());
+            accesses.remove(CATALOG_READ);
+            retry.plannedLocks = LockSets.coverAccesses(accesses);
+        }
+        lockKeepingCommit = null;
+        settings.getLockOwner().setCommitting(false);
+        if (!ended) {
+            cancelStatement();
+            discardState();
+        }
+        return retry;
+    }
+
+    @Override
+    public void setLockOwner(long ownerId, int attempt) {
+        checkArgument(ownerId != 0 && attempt >= 0, "ownerId %s or attempt %s is invalid", ownerId, attempt);
+        settings.getLockOwner().setIdentity(ownerId, attempt);
+    }
+
+    @Override
+    public boolean holdsLocks() {
+        return settings.hasLockOwner() && settings.getLockOwner().holdsPromisedLocks();
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> takeOverLocks() {
+        return services.locks().takeOverLocks(settings.getLockOwner());
+    }
+
+    private void discardState() {
         ended = true;
         if (data != null) {
             data.closeCursors();
+            data.releaseResources();
         }
-        try (SharedSnapshot _ = snapshot.detach();
-                var completions = new CompletionBatch()) {
-            releaseResources(0, completions);
+        SharedSnapshot detached = snapshot.detach();
+        if (detached != null) {
+            detached.close();
+        }
+    }
+
+    private void releaseLocks() {
+        if (settings.hasLockOwner()) {
+            try (var completions = new CompletionBatch()) {
+                services.locks().endTransaction(settings.getLockOwner(), completions);
+            }
         }
     }
 
@@ -370,7 +586,8 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public Encoded encodeWriteset() {
-        Encoded writeset = getData().takeWriteset();
+        Encoded writeset = getData().takeWriteset(settings.getLockOwner().getId());
+        committedAccesses = writeset.accesses().getAccesses();
         WriteLimits limits = services.resources().getLimits();
         limits.checkWritesetSize(
                 writeset.payload().length, writeset.accesses().getAccesses().size());
@@ -382,15 +599,15 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public void releaseResources(long commitSeqno, CompletionBatch completions) {
-        if (data != null) {
-            data.releaseResources(commitSeqno, completions);
+        getData().releaseResources();
+        if (commitSeqno != 0 || !keepsLocksAfterFailedCommit) {
+            services.locks().endTransaction(settings.getLockOwner(), completions);
         }
     }
 
     private TransactionData getData() {
         if (data == null) {
-            data = new TransactionData(
-                    services, snapshot, executor, () -> TimeUnit.NANOSECONDS.convert(lockWaitTimeout));
+            data = new TransactionData(services, settings, snapshot, executor);
             data.getUpdateLocks().setEnabled(updateLocksAllowed);
         }
         return data;
@@ -419,7 +636,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     private Access lockForWrite(byte[] key, long changedColumnMask) {
         Access access = Access.ofKey(AccessKind.WRITE, key, changedColumnMask);
-        getData().getLocks().lockKey(access, LockWaitPolicy.WAIT);
+        getData().getLocks().getClaims().addWrite(access);
         return access;
     }
 
@@ -427,6 +644,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     private @Nullable AccessKind getAccessKind(LockMode mode) {
         return switch (mode) {
             case SHARED, EXCLUSIVE -> getLockingKind(mode);
+            case CERTIFIED -> AccessKind.READ;
             case REFERENCED -> AccessKind.REFERENCE;
             case PLAIN ->
                 (certifiesReads || speculative)
@@ -434,7 +652,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
                         : switch (singleQuery ? IsolationLevel.READ_COMMITTED : isolationLevel) {
                             case SERIALIZABLE -> AccessKind.READ;
                             case REPEATABLE_READ -> AccessKind.SNAPSHOT_READ;
-                            case READ_COMMITTED -> null;
+                            case READ_COMMITTED -> snapshot.isUnverified() ? AccessKind.SNAPSHOT_READ : null;
                         };
         };
     }

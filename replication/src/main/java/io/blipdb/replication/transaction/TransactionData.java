@@ -8,24 +8,21 @@ import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.RestartStatementException;
-import io.blipdb.replication.RowReservation;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.commit.CommitRequest;
 import io.blipdb.replication.metrics.Counter;
-import io.blipdb.replication.snapshot.CompletionBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The reads and writes of one transaction over its snapshot, and what each of them records for certification. */
-final class TransactionData {
+final class TransactionData implements TransactionLocks.Statement {
     private final TransactionServices services;
     private final TransactionSnapshot snapshot;
     private final TransactionLocks locks;
@@ -40,13 +37,13 @@ final class TransactionData {
 
     TransactionData(
             TransactionServices services,
+            TransactionSettings settings,
             TransactionSnapshot snapshot,
-            Executor executor,
-            LongSupplier lockTimeoutNanos) {
+            Executor executor) {
         this.services = services;
         this.snapshot = snapshot;
         this.executor = executor;
-        this.locks = new TransactionLocks(services, snapshot, executor, lockTimeoutNanos, this::restartAtSeqno);
+        this.locks = new TransactionLocks(services, settings, snapshot, this);
         this.updateLocks = new UpdateLocks(services, locks);
     }
 
@@ -74,7 +71,12 @@ final class TransactionData {
 
     /** Opens a cursor whose traversed range is recorded as {@code kind}, or not at all if that is null. */
     Cursor openCursor(
-            MergingCursor.Range range, WriteBuffer visibleWrites, long columnMask, @Nullable AccessKind kind) {
+            MergingCursor.Range range,
+            WriteBuffer visibleWrites,
+            long columnMask,
+            @Nullable AccessKind kind,
+            LockWaitPolicy policy) {
+        locks.getClaims().skipsLockedRows |= policy == LockWaitPolicy.SKIP_LOCKED;
         reserveReadMemory();
         if (kind != null && Arrays.compareUnsigned(range.from(), range.to()) < 0) {
             updateLocks.lockIfPredicted(new Access(kind, range.from(), range.to(), columnMask | ColumnMask.EXISTENCE));
@@ -86,12 +88,13 @@ final class TransactionData {
             }
 
             @Override
-            public void onClosed(Cursor cursor, byte[] from, byte[] to, boolean exhausted) {
+            public void onClosed(Cursor cursor, byte[] from, byte[] to, long entryCount) {
                 openCursors.remove(cursor);
+                locks.getClaims().rowCount += kind == null ? 0 : entryCount;
                 if (kind != null && Arrays.compareUnsigned(from, to) < 0) {
                     var access = new Access(kind, from, to, columnMask | ColumnMask.EXISTENCE);
-                    if (exhausted && !kind.isColumnRead()) {
-                        locks.requireCurrent(access);
+                    if (!kind.isColumnRead()) {
+                        locks.claimRead(access, policy);
                     }
                     recordAccess(access);
                     updateLocks.trackRead(access);
@@ -102,31 +105,20 @@ final class TransactionData {
         return opened;
     }
 
-    /** Locks and records a single-key access, and returns false if SKIP_LOCKED skips it. */
+    /** Claims the lock of a single-key read and records it, and returns false if SKIP_LOCKED skips it. */
     @CanIgnoreReturnValue
     boolean lockAndRecord(AccessKind kind, byte[] key, LockWaitPolicy policy) {
         Access access = Access.ofKey(kind, key, ColumnMask.ALL);
         Write write = writes.findWrite(key);
         if (write != null && write.delta() != null) {
-            services.locks().getContention().recordObservedCounter(key);
+            services.contention().recordObservedCounter(key);
         }
-        if (!locks.lockKey(access, policy)) {
+        if (!locks.claimRead(access, policy)) {
             return false;
         }
         recordAccess(access);
         reserveMemory();
         return true;
-    }
-
-    RowReservation beginReservation(long rowCount, AccessKind kind) {
-        try {
-            locks.acquireReservationPermit();
-        } catch (RestartStatementException wait) {
-            // Unless the snapshot can advance, the scan also passes over the rows that were taken during the wait.
-            discardStatement();
-            throw new RestartStatementException(wait.getReadyFuture().thenCompose(_ -> snapshot.tryAdvance(accessLog)));
-        }
-        return locks.beginReservation(rowCount, kind);
     }
 
     void recordRead(Access access) {
@@ -151,7 +143,7 @@ final class TransactionData {
 
     boolean addDelta(byte[] key, byte[] step, long columnMask) {
         Write previous = writes.findWrite(key);
-        if (previous == null && services.locks().getContention().isObservedCounter(key)) {
+        if (previous == null && services.contention().isObservedCounter(key)) {
             return false;
         }
         byte[] result = GuardedDelta.applySteps(services.deltaEvaluator(), readValue(key, 0), List.of(step));
@@ -167,7 +159,7 @@ final class TransactionData {
                     recordAccess(Access.ofKey(AccessKind.READ, key, ColumnMask.ALL));
                 }
                 Access write = Access.ofKey(AccessKind.WRITE, key, columnMask);
-                locks.lockKey(write, LockWaitPolicy.WAIT);
+                locks.getClaims().addWrite(write);
                 addWrite(write, result, null);
                 return true;
             }
@@ -175,7 +167,7 @@ final class TransactionData {
         }
         steps.add(step);
         Access access = Access.ofKey(AccessKind.DELTA, key, columnMask & ~ColumnMask.EXISTENCE);
-        locks.lockKey(access, LockWaitPolicy.WAIT);
+        locks.getClaims().addWrite(access);
         var delta = new GuardedDelta(key, steps, snapshot.getCurrent().getSeqno(), result);
         accessLog.addDelta(delta);
         addWrite(access, null, delta);
@@ -208,6 +200,7 @@ final class TransactionData {
     void discardStatement() {
         closeCursors();
         discardedDeltaReads.clear();
+        locks.discardClaims();
         accessLog.discardStatement();
     }
 
@@ -218,19 +211,18 @@ final class TransactionData {
     }
 
     /** Encodes the writeset and drops the buffers, so that a large transaction is not in memory twice. */
-    CommitRequest.Encoded takeWriteset() {
+    CommitRequest.Encoded takeWriteset(long transactionId) {
         List<Access> accesses = accessLog.getAccessSet().getAccesses();
         updateLocks.recordOutcome(accesses, false);
-        CommitRequest.Encoded writeset = WritesetBuilder.buildWriteset(locks.getTransactionId(), writes, accesses);
+        CommitRequest.Encoded writeset = WritesetBuilder.buildWriteset(transactionId, writes, accesses);
         writes = WriteBuffer.EMPTY;
         accessLog = new AccessLog();
         return writeset;
     }
 
-    void releaseResources(long commitSeqno, CompletionBatch completions) {
+    void releaseResources() {
         updateLocks.recordOutcome(
                 accessLog.getAccessSet().getAccesses(), lastAdvance != null && lastAdvance.isCompletedExceptionally());
-        locks.releaseAll(commitSeqno, completions);
         services.memoryBudget().releaseReservation(reservedBytes);
         reservedBytes = 0;
     }
@@ -253,7 +245,19 @@ final class TransactionData {
         return writes.estimateHeapBytes() + accessLog.getWeightBytes() / 2;
     }
 
-    private RestartStatementException restartAtSeqno(long seqno) {
+    @Override
+    public List<Access> getAccesses() {
+        return accessLog.getStatementAccesses();
+    }
+
+    @Override
+    public boolean hasWrites() {
+        return writes.getWriteCount() > 0;
+    }
+
+    @Override
+    public RestartStatementException restartOnLatestSnapshot() {
+        long seqno = services.appliedState().getWindow().getCertifiedSeqno();
         // The cursors must be closed before the snapshot under them is.
         discardStatement();
         CompletableFuture<@Nullable Void> applied = services.appliedState().awaitSeqno(seqno, executor);

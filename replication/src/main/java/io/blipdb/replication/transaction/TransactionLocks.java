@@ -1,201 +1,393 @@
 package io.blipdb.replication.transaction;
 
+import static io.blipdb.replication.transaction.StatementClaims.concat;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.BlockingTransactions;
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.RowReservation;
+import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
-import io.blipdb.replication.certification.ConflictWindow;
 import io.blipdb.replication.lock.LockManager;
+import io.blipdb.replication.lock.LockManager.Availability;
 import io.blipdb.replication.lock.LockOwner;
-import io.blipdb.replication.lock.RowLockMode;
+import io.blipdb.replication.lock.LockPurpose;
+import io.blipdb.replication.lock.LockSets;
 import io.blipdb.replication.metrics.Counter;
-import io.blipdb.replication.snapshot.AppliedState;
-import io.blipdb.replication.snapshot.CompletionBatch;
-import java.util.concurrent.Executor;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongFunction;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The locking reads and writes of one transaction. Besides taking the row lock, they make sure that the snapshot holds
- * the latest version of the row, since the transaction would otherwise be certain to fail certification.
+ * The locks of one transaction. A statement executes without a wait and only claims locks. Its confirmation then takes
+ * them together, and checks that no commit has changed their rows since the snapshot. If one has, the statement is
+ * executed again on a newer snapshot, with its locks held.
  */
 final class TransactionLocks {
-    /** After this many advances a statement continues on its snapshot, and its commit reports the conflict. */
-    private static final int MAX_ADVANCES_PER_STATEMENT = 16;
+    /** A statement that reads more rows would keep losing to small writers, so it locks what it has read. */
+    private static final int LARGE_ROW_COUNT = 1000;
+
+    /** A statement of any size does so once it has been executed in vain this often. */
+    private static final int MAX_STALE_EXECUTION_COUNT = 2;
 
     private static final long MAX_UPDATE_LOCK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** The transaction's record of the current statement. */
+    interface Statement {
+        List<Access> getAccesses();
+
+        boolean hasWrites();
+
+        /** Discards the execution, and starts to move the snapshot past every commit so far. */
+        RestartStatementException restartOnLatestSnapshot();
+    }
+
     private final TransactionServices services;
+    private final LockManager manager;
+    private final TransactionSettings settings;
     private final TransactionSnapshot snapshot;
-    private final LongFunction<RestartStatementException> restartAtSeqno;
-    private final Executor executor;
-    private final LongSupplier timeoutNanos;
-    private @Nullable LockOwner owner;
+    private final Statement statement;
+    private StatementClaims claims = new StatementClaims();
+
+    /** The locks that NOWAIT or SKIP LOCKED did not get during the current statement. */
+    private @Nullable Set<Access> deniedLocks;
 
     private boolean restartAllowed = true;
-    private boolean restarted;
-    private boolean permitRequested;
-    private long maxWaitNanos = Long.MAX_VALUE;
-    private int advanceCount;
+    private boolean isConfirming;
+    private boolean hasAwaitedHolders;
+    private int staleExecutionCount;
     private long statementStartSeqno;
 
-    /** {@code restartAtSeqno} starts to move the snapshot to a seqno or beyond. */
     TransactionLocks(
             TransactionServices services,
+            TransactionSettings settings,
             TransactionSnapshot snapshot,
-            Executor executor,
-            LongSupplier timeoutNanos,
-            LongFunction<RestartStatementException> restartAtSeqno) {
+            Statement statement) {
         this.services = services;
+        this.manager = services.locks();
+        this.settings = settings;
         this.snapshot = snapshot;
-        this.restartAtSeqno = restartAtSeqno;
-        this.executor = executor;
-        this.timeoutNanos = timeoutNanos;
-    }
-
-    long getTransactionId() {
-        return getOwner().getId();
-    }
-
-    void disableRestart() {
-        restartAllowed = false;
-    }
-
-    void cancelWait() {
-        if (restarted) {
-            try (var completions = new CompletionBatch()) {
-                getManager().resetStatement(getOwner(), completions);
-            }
-        }
+        this.statement = statement;
     }
 
     void beginStatement() {
+        discardClaims();
+        deniedLocks = null;
         restartAllowed = true;
-        restarted = false;
-        permitRequested = false;
-        advanceCount = 0;
+        hasAwaitedHolders = false;
+        staleExecutionCount = 0;
         statementStartSeqno = services.appliedState().getAppliedSeqno();
     }
 
-    /** Locks the key of {@code access}, and returns false if SKIP_LOCKED skips it. */
-    @CanIgnoreReturnValue
-    boolean lockKey(Access access, LockWaitPolicy policy) {
-        if (policy == LockWaitPolicy.SKIP_LOCKED && wasLockedDuringStatement(access)) {
-            return false;
+    void discardClaims() {
+        isConfirming = false;
+        if (!claims.isEmpty() || claims.rowCount > 0 || claims.skipsLockedRows) {
+            claims = new StatementClaims();
         }
-        if (getOwner().isAtLockLimit() || acquireLock(access, policy)) {
-            requireCurrent(access);
+    }
+
+    StatementClaims getClaims() {
+        return claims;
+    }
+
+    /** After a statement's failure, returns whether it failed for want of a lock, and so has shown nothing. */
+    boolean hasFailedConfirmation() {
+        return isConfirming && restartAllowed;
+    }
+
+    /** Claims the lock of a locking read, and returns false if SKIP_LOCKED skips it. */
+    @CanIgnoreReturnValue
+    boolean claimRead(Access access, LockWaitPolicy policy) {
+        boolean isClaimed = switch (policy) {
+            case WAIT -> true;
+            case SKIP_LOCKED -> tryLockKey(access);
+            case NOWAIT -> claimImmediately(access);
+        };
+        if (isClaimed) {
+            claims.addRead(access);
+        }
+        return isClaimed || policy == LockWaitPolicy.NOWAIT;
+    }
+
+    RowReservation beginReservation(long rowCount, AccessKind kind) {
+        claims.skipsLockedRows = true;
+        return new LockReservation(this, services.contention(), restartAllowed ? rowCount : 0, kind);
+    }
+
+    /** A row that was committed while the statement ran was locked during it, so skipping it needs no new snapshot. */
+    Availability getAvailability(Access access) {
+        if ((deniedLocks != null && deniedLocks.contains(access))
+                || services.appliedState().getWindow().hasConflict(access, getStatementSeqno())) {
+            return Availability.UNAVAILABLE;
+        }
+        return manager.getAvailability(settings.getLockOwner(), access);
+    }
+
+    /** Takes the first {@code maxCount} of {@code keys} that are available, and restarts the statement. */
+    RestartStatementException requestAvailableKeys(List<Access> keys, int maxCount) {
+        return new RestartStatementException(requestAvailableLocks(keys, maxCount, getStatementSeqno()));
+    }
+
+    /** See {@link UpdateLocks}. A transaction that has passed a queue, or asked before, takes none. */
+    void acquireUpdateLock(byte[] key, Access read) {
+        if (!restartAllowed) {
+            return;
+        }
+        LockOwner owner = settings.getLockOwner();
+        if (!owner.hasSentCommand()) {
+            List<Access> locks = List.of(Access.ofKey(AccessKind.EXCLUSIVE, key, ColumnMask.ALL));
+            long timeoutNanos = Math.min(MAX_UPDATE_LOCK_WAIT_NANOS, settings.getLockWaitTimeoutNanos());
+            CompletableFuture<@Nullable Void> wait =
+                    manager.acquireLocks(owner, locks, List.of(), LockPurpose.UPDATE_LOCK, timeoutNanos);
+            if (wait != null) {
+                throw new RestartStatementException(snapshot.recordBarrier(wait));
+            }
+        }
+        if (staleExecutionCount < MAX_STALE_EXECUTION_COUNT
+                && services.appliedState()
+                        .getWindow()
+                        .hasConflict(read, snapshot.getCurrent().getSeqno())) {
+            throw restartStaleStatement();
+        }
+    }
+
+    /** Precedes output. From now on a wait blocks the thread, and a changed row fails the transaction. */
+    void disableRestart() {
+        BlockingTransactions.awaitCompletion(confirmClaims(true));
+        restartAllowed = false;
+    }
+
+    /** See {@link io.blipdb.replication.Transaction#confirmStatement}. */
+    CompletableFuture<@Nullable Void> confirmStatement() {
+        return confirmClaims(false);
+    }
+
+    private CompletableFuture<@Nullable Void> confirmClaims(boolean isExecuting) {
+        TransactionException lockLoss = settings.findLockLoss();
+        if (lockLoss != null) {
+            throw lockLoss;
+        }
+        if (claims.isEmpty() && !snapshot.isUnverified() && !locksPlainReads()) {
+            return ReplicatedTransaction.COMPLETED;
+        }
+        isConfirming = true;
+        return new Confirmation(isExecuting).lockReads();
+    }
+
+    private boolean locksPlainReads() {
+        return switch (settings.getStatementKind()) {
+            case QUERY -> false;
+            case WRITE -> claims.rowCount > LARGE_ROW_COUNT || staleExecutionCount >= MAX_STALE_EXECUTION_COUNT;
+            case AUTOCOMMIT ->
+                (claims.rowCount > LARGE_ROW_COUNT || staleExecutionCount >= MAX_STALE_EXECUTION_COUNT)
+                        && statement.hasWrites();
+            case BACKGROUND -> staleExecutionCount >= MAX_STALE_EXECUTION_COUNT;
+        };
+    }
+
+    private boolean tryLockKey(Access access) {
+        claims.skipsLockedRows = true;
+        Availability availability = getAvailability(access);
+        if (availability == Availability.UNKNOWN) {
+            awaitOrRestart(requestAvailableLocks(List.of(access), 1, getStatementSeqno()));
+            availability = getAvailability(access);
+        }
+        return availability == Availability.HELD;
+    }
+
+    /** Returns whether the lock is held. A range that is not available is left to certification. */
+    private boolean claimImmediately(Access access) {
+        if (manager.getAvailability(settings.getLockOwner(), access) == Availability.HELD) {
             return true;
         }
-        if (policy == LockWaitPolicy.NOWAIT) {
-            throw new TransactionException(TransactionException.Reason.LOCK_NOT_AVAILABLE, "The row is locked");
+        if (deniedLocks == null || !deniedLocks.contains(access)) {
+            claims.immediateLocks.add(access);
+        } else if (access.end() == null) {
+            isConfirming = true;
+            throw new TransactionException(Reason.LOCK_NOT_AVAILABLE, "The row is locked");
         }
         return false;
     }
 
-    /** See {@link UpdateLocks}. */
-    void acquireUpdateLock(byte[] key) {
-        if (!restartAllowed) {
-            return;
-        }
-        restarted = true;
-        maxWaitNanos = MAX_UPDATE_LOCK_WAIT_NANOS;
-        try {
-            getManager().requestUpdateLock(getOwner(), key);
-        } finally {
-            maxWaitNanos = Long.MAX_VALUE;
-        }
-    }
-
-    /** Restarts the statement on a newer snapshot if a commit since the current one conflicts with {@code access}. */
-    void requireCurrent(Access access) {
-        AppliedState appliedState = services.appliedState();
-        long seqno = appliedState
-                .getWindow()
-                .findConflict(access, snapshot.getCurrent().getSeqno());
-        if (seqno == ConflictWindow.NO_CONFLICT || !restartAllowed || advanceCount == MAX_ADVANCES_PER_STATEMENT) {
-            return;
-        }
-        advanceCount++;
-        services.counters().increment(Counter.SNAPSHOT_ADVANCES);
-        throw restartAtSeqno.apply(seqno);
-    }
-
-    void acquireReservationPermit() {
-        if (restartAllowed && !permitRequested) {
-            permitRequested = true;
-            restarted = true;
-            services.locks().getReserver().acquirePermit(getOwner());
-        }
-    }
-
-    RowReservation beginReservation(long rowCount, AccessKind kind) {
-        restarted = true;
-        return services.locks()
-                .getReserver()
-                .beginReservation(getOwner(), restartAllowed ? rowCount : 0, getLockMode(kind), getStatementSeqno());
-    }
-
-    void releaseAll(long commitSeqno, CompletionBatch completions) {
-        if (owner != null) {
-            getManager().releaseAll(owner, commitSeqno, completions);
-        }
-    }
-
-    private boolean acquireLock(Access access, LockWaitPolicy policy) {
-        RowLockMode mode = getLockMode(access.kind());
-        while (restartAllowed || snapshot.isBlockingAllowed()) {
-            try {
-                if (policy != LockWaitPolicy.WAIT) {
-                    return getManager().tryAcquireLock(getOwner(), access.key(), mode);
-                }
-                getManager().acquireLock(getOwner(), access.key(), mode);
-                break;
-            } catch (RestartStatementException wait) {
-                restarted = true;
-                if (restartAllowed) {
-                    throw wait;
-                }
-                BlockingTransactions.awaitCompletion(wait.getReadyFuture());
+    private CompletableFuture<@Nullable Void> requestAvailableLocks(List<Access> locks, int maxCount, long sinceSeqno) {
+        LockOwner owner = settings.getLockOwner();
+        CompletableFuture<@Nullable Void> answer = manager.requestAvailableLocks(owner, locks, maxCount, sinceSeqno);
+        return snapshot.continueAfter(snapshot.recordBarrier(answer), () -> {
+            List<Access> denied = manager.listDenied(owner, locks, maxCount);
+            services.contention().recordDeniedCount(denied.size());
+            // A commit after an unverified snapshot may precede the statement, and is then no reason to skip a row.
+            if (!snapshot.isUnverified() || sinceSeqno == Long.MAX_VALUE) {
+                deniedLocks = deniedLocks == null ? new HashSet<>() : deniedLocks;
+                deniedLocks.addAll(denied);
             }
-        }
-        return true;
+            return ReplicatedTransaction.COMPLETED;
+        });
     }
 
-    /** A row that was committed while the statement ran was locked during it, so skipping it needs no new snapshot. */
-    private boolean wasLockedDuringStatement(Access access) {
-        return services.appliedState().getWindow().hasConflict(access, getStatementSeqno());
+    private void awaitOrRestart(CompletableFuture<@Nullable Void> wait) {
+        if (restartAllowed) {
+            throw new RestartStatementException(wait);
+        }
+        BlockingTransactions.awaitCompletion(wait);
+    }
+
+    private RestartStatementException restartStaleStatement() {
+        if (!restartAllowed) {
+            throw new TransactionException(
+                    Reason.CONFLICT, "A row was changed after a statement that cannot be executed again had read it");
+        }
+        staleExecutionCount++;
+        services.counters().increment(Counter.SNAPSHOT_ADVANCES);
+        return statement.restartOnLatestSnapshot();
     }
 
     private long getStatementSeqno() {
         return Math.max(statementStartSeqno, snapshot.getCurrent().getSeqno());
     }
 
-    private static RowLockMode getLockMode(AccessKind kind) {
-        return switch (kind) {
-            case SHARED -> RowLockMode.SHARED;
-            case DELTA -> RowLockMode.INCREMENT;
-            default -> RowLockMode.EXCLUSIVE;
-        };
-    }
+    /** The steps that confirm the claims so far. Each step continues with the next, at once or after a wait. */
+    private final class Confirmation {
+        private final LockOwner owner = settings.getLockOwner();
+        private final StatementKind kind = settings.getStatementKind();
+        private final boolean isOnlyStatement = kind == StatementKind.AUTOCOMMIT || kind == StatementKind.BACKGROUND;
+        private final boolean isExecuting;
+        private List<Access> reads = concat(claims.readKeys, claims.ranges);
+        private boolean hasLockedReads;
 
-    private LockManager getManager() {
-        return services.locks().getManager();
-    }
-
-    private LockOwner getOwner() {
-        if (owner == null) {
-            owner = new LockOwner(
-                    services.transactionIds().getAsLong(),
-                    executor,
-                    () -> Math.min(maxWaitNanos, timeoutNanos.getAsLong()));
+        Confirmation(boolean isExecuting) {
+            this.isExecuting = isExecuting;
         }
-        return owner;
+
+        CompletableFuture<@Nullable Void> lockReads() {
+            if (!claims.immediateLocks.isEmpty()) {
+                return lockImmediately();
+            }
+            boolean excludes = claims.hasReads()
+                    && (kind == StatementKind.QUERY || (kind == StatementKind.WRITE && !owner.holdsPromisedLocks()));
+            if (locksPlainReads()) {
+                reads = concat(reads, listPlainReads());
+            } else if (!excludes) {
+                return lockRemainingClaims();
+            }
+            hasLockedReads = true;
+            // Its few writes travel with the request, so that no later lock of another node can fail this holder.
+            boolean locksWrites = excludes && claims.writtenKeys.size() <= LARGE_ROW_COUNT;
+            List<Access> keys = locksWrites ? concat(claims.readKeys, claims.writtenKeys) : claims.readKeys;
+            List<Access> locks = LockSets.coverAccesses(locksWrites ? concat(reads, claims.writtenKeys) : reads);
+            reads = reads.size() > LARGE_ROW_COUNT ? locks : reads;
+            LockPurpose purpose = excludes ? LockPurpose.EXCLUSION : LockPurpose.PROGRESS;
+            return acquireLocks(locks, keys, purpose, this::lockRemainingClaims);
+        }
+
+        private CompletableFuture<@Nullable Void> lockImmediately() {
+            List<Access> locks = List.copyOf(
+                    claims.immediateLocks.subList(0, Math.min(claims.immediateLocks.size(), LockSets.MAX_LOCK_COUNT)));
+            awaitOrRestart(requestAvailableLocks(locks, locks.size(), Long.MAX_VALUE));
+            List<Access> requested = List.copyOf(claims.immediateLocks);
+            claims.immediateLocks.clear();
+            requested.forEach(access -> claimRead(access, LockWaitPolicy.NOWAIT));
+            return new Confirmation(isExecuting).lockReads();
+        }
+
+        private CompletableFuture<@Nullable Void> lockRemainingClaims() {
+            List<Access> keys = hasLockedReads ? claims.writtenKeys : concat(claims.readKeys, claims.writtenKeys);
+            List<Access> ranges = hasLockedReads ? List.of() : claims.ranges;
+            if (keys.isEmpty() && ranges.isEmpty() && claims.indexEntries.isEmpty()) {
+                return awaitBarrier();
+            }
+            boolean keepsLocks = !isOnlyStatement || isExecuting || statement.hasWrites();
+            if (!keepsLocks && hasAwaitedHolders) {
+                return completeConfirmation();
+            }
+            boolean isContended = keepsLocks && (isContended(keys) || isContended(ranges));
+            boolean isFree = manager.tryLockImplicitly(
+                    owner, keys, concat(ranges, claims.indexEntries), keepsLocks && !isContended);
+            if (isFree && !isContended) {
+                return keepsLocks ? awaitBarrier() : completeConfirmation();
+            }
+            List<Access> locks = LockSets.coverAccesses(
+                    concat(concat(keys, ranges), manager.listBlocked(owner, claims.indexEntries)));
+            if (isFree || !isOnlyStatement || hasAwaitedHolders || hasLockedReads || isExecuting || !restartAllowed) {
+                return acquireLocks(locks, keys, LockPurpose.PROGRESS, this::awaitBarrier);
+            }
+            // Most such statements find nothing to do after the wait, as for a sold seat, and need not take turns.
+            hasAwaitedHolders = true;
+            return acquireLocks(locks, keys, LockPurpose.INSTANT, () -> {
+                throw statement.restartOnLatestSnapshot();
+            });
+        }
+
+        private CompletableFuture<@Nullable Void> awaitBarrier() {
+            return continueAfter(snapshot.needsBarrier() ? snapshot.requestBarrier() : null, this::validateClaims);
+        }
+
+        private CompletableFuture<@Nullable Void> validateClaims() {
+            if (snapshot.isUnverified() && (claims.skipsLockedRows || isExecuting)) {
+                throw statement.restartOnLatestSnapshot();
+            }
+            List<Access> accesses =
+                    snapshot.isUnverified() ? statement.getAccesses() : concat(reads, claims.writtenKeys);
+            return snapshot.checkCurrent(accesses).thenCompose(isCurrent -> {
+                if (!isCurrent) {
+                    throw restartStaleStatement();
+                }
+                return completeConfirmation();
+            });
+        }
+
+        private CompletableFuture<@Nullable Void> completeConfirmation() {
+            discardClaims();
+            return ReplicatedTransaction.COMPLETED;
+        }
+
+        private CompletableFuture<@Nullable Void> acquireLocks(
+                List<Access> locks, List<Access> keys, LockPurpose purpose, TransactionSnapshot.Step nextStep) {
+            CompletableFuture<@Nullable Void> wait = locks.isEmpty()
+                    ? null
+                    : manager.acquireLocks(owner, locks, keys, purpose, settings.getLockWaitTimeoutNanos());
+            return continueAfter(wait == null ? null : snapshot.recordBarrier(wait), nextStep);
+        }
+
+        /** During its execution a statement waits like any other, without a thread, for as long as it can restart. */
+        private CompletableFuture<@Nullable Void> continueAfter(
+                @Nullable CompletableFuture<@Nullable Void> wait, TransactionSnapshot.Step nextStep) {
+            if (wait != null && !isExecuting) {
+                return snapshot.continueAfter(wait, nextStep);
+            }
+            if (wait != null) {
+                awaitOrRestart(wait);
+            }
+            return nextStep.runStep();
+        }
+
+        /** Catalog keys are left out, since a schema change then restarts the statement once. */
+        private List<Access> listPlainReads() {
+            List<Access> plainReads = new ArrayList<>();
+            for (Access access : statement.getAccesses()) {
+                if (access.kind() == AccessKind.READ && Keys.getKeyspaceId(access.key()) != Keys.CATALOG_KEYSPACE_ID) {
+                    plainReads.add(access);
+                }
+            }
+            return plainReads;
+        }
+
+        private boolean isContended(List<Access> accesses) {
+            for (Access access : accesses) {
+                if (access.kind() != AccessKind.DELTA && services.contention().isContended(access.getContentionKey())) {
+                    return true;
+                }
+            }
+            return false;
+        }
     }
 }

@@ -3,7 +3,9 @@ package io.blipdb.replication.transaction;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.commit.Committer;
 import io.blipdb.replication.commit.Validator;
-import io.blipdb.replication.lock.LockService;
+import io.blipdb.replication.lock.ContentionTracker;
+import io.blipdb.replication.lock.LockManager;
+import io.blipdb.replication.lock.UpdatePredictor;
 import io.blipdb.replication.metrics.Counters;
 import io.blipdb.replication.resource.ClusterResources;
 import io.blipdb.replication.snapshot.AppliedState;
@@ -21,7 +23,9 @@ public record TransactionServices(
         ReadBarrier barrier,
         Validator validator,
         Committer committer,
-        LockService locks,
+        LockManager locks,
+        ContentionTracker contention,
+        UpdatePredictor predictor,
         DeltaEvaluator deltaEvaluator,
         MemoryBudget memoryBudget,
         ClusterResources resources,

@@ -3,6 +3,7 @@ package io.blipdb.replication.transaction;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.replication.WouldBlockException;
+import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.commit.AccessSet;
 import io.blipdb.replication.commit.Validator;
@@ -26,10 +27,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransactionSnapshot {
 
+    /** What follows a wait. */
+    interface Step {
+        CompletableFuture<@Nullable Void> runStep();
+    }
+
     private final TransactionServices services;
     private final Executor executor;
     private @Nullable SharedSnapshot current;
     private boolean blockingAllowed = true;
+
+    /** Whether neither a read barrier nor a lock request has completed since the transaction began. */
+    private volatile boolean needsBarrier;
+
+    /** Whether the snapshot was taken before that, so that it may lack an acknowledged commit. */
+    private boolean isUnverified;
 
     /** Invalidates an advance that is still pending when the session has abandoned the statement. */
     private int generation;
@@ -96,12 +108,90 @@ final class TransactionSnapshot {
         current = services.appliedState().acquireSnapshot();
     }
 
+    /** Takes the latest local snapshot as the first one, and leaves the barrier to the statement's confirmation. */
+    void takeUnverified() {
+        takeLatest();
+        needsBarrier = true;
+        isUnverified = true;
+    }
+
+    boolean isUnverified() {
+        return isUnverified;
+    }
+
+    boolean needsBarrier() {
+        return needsBarrier;
+    }
+
+    CompletableFuture<@Nullable Void> requestBarrier() {
+        return recordBarrier(services.barrier().awaitBarrier(executor));
+    }
+
+    /** {@code round} is a read barrier or a lock request. */
+    CompletableFuture<@Nullable Void> recordBarrier(CompletableFuture<@Nullable Void> round) {
+        return !needsBarrier
+                ? round
+                : round.<@Nullable Void>thenApply(_ -> {
+                    needsBarrier = false;
+                    return null;
+                });
+    }
+
+    /** Runs {@code step} after {@code wait}, unless the statement is abandoned first. */
+    CompletableFuture<@Nullable Void> continueAfter(CompletableFuture<@Nullable Void> wait, Step step) {
+        int expectedGeneration = generation;
+        return wait.<@Nullable Void>thenCompose(_ -> {
+            checkGeneration(expectedGeneration);
+            return step.runStep();
+        });
+    }
+
+    /**
+     * Finds out whether no commit since the snapshot conflicts with {@code accesses}. If so, an unverified snapshot,
+     * all of whose accesses those must be, is replaced by the latest one.
+     */
+    CompletableFuture<Boolean> checkCurrent(List<Access> accesses) {
+        try (SharedSnapshot latest = services.appliedState().acquireSnapshot()) {
+            if (isUnverified && latest.getCatalogVersion() != getCurrent().getCatalogVersion()) {
+                return CompletableFuture.completedFuture(false);
+            }
+            Boolean hasConflict = services.validator()
+                    .tryFindConflict(new AccessSet(accesses), getCurrent().getSeqno());
+            if (hasConflict == null) {
+                return checkCurrentOnWorker(accesses, latest.retain());
+            }
+            if (!hasConflict && isUnverified) {
+                replaceSnapshot(latest, generation);
+            }
+            return CompletableFuture.completedFuture(!hasConflict);
+        }
+    }
+
+    private CompletableFuture<Boolean> checkCurrentOnWorker(List<Access> accesses, SharedSnapshot latest) {
+        int expectedGeneration = generation;
+        var waiter = new Waiter(executor);
+        services.validator()
+                .validateOnWorker(new AccessSet(new ArrayList<>(accesses)), getCurrent())
+                .whenComplete((_, failure) -> waiter.dispatchCompletion(failure));
+        return waiter.future().handle((_, failure) -> {
+            try (latest) {
+                checkGeneration(expectedGeneration);
+                if (failure == null && isUnverified) {
+                    replaceSnapshot(latest, expectedGeneration);
+                }
+                return failure == null;
+            }
+        });
+    }
+
     /** The transaction must have no recorded access. A stopped node has no latest snapshot, so nothing changes. */
     synchronized void moveToLatest() {
         if (services.appliedState().isPrimary()) {
+            boolean precedesBarrier = needsBarrier;
             try (SharedSnapshot latest = services.appliedState().acquireSnapshot()) {
                 replaceSnapshot(latest, generation);
             }
+            isUnverified = precedesBarrier;
         }
     }
 
@@ -130,12 +220,6 @@ final class TransactionSnapshot {
             }
         });
         return waiter.future();
-    }
-
-    /** Moves to the latest snapshot unless that conflicts with {@code accesses}, and reports whether it did. */
-    CompletableFuture<Boolean> tryAdvance(AccessLog accesses) {
-        return advanceAfter(CompletableFuture.<@Nullable Void>completedFuture(null), accesses)
-                .handle((_, failure) -> failure == null);
     }
 
     synchronized void cancelAdvance() {
@@ -197,6 +281,7 @@ final class TransactionSnapshot {
         if (generation == expectedGeneration) {
             getCurrent().close();
             current = replacement.retain();
+            isUnverified = needsBarrier;
         }
     }
 

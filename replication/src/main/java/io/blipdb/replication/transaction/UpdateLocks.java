@@ -28,8 +28,8 @@ final class UpdateLocks {
 
     UpdateLocks(TransactionServices services, TransactionLocks locks) {
         this.services = services;
-        this.contention = services.locks().getContention();
-        this.predictor = services.locks().getPredictor();
+        this.contention = services.contention();
+        this.predictor = services.predictor();
         this.locks = locks;
     }
 
@@ -91,8 +91,7 @@ final class UpdateLocks {
 
     private void lockKey(byte[] key, Access read) {
         try {
-            locks.acquireUpdateLock(key);
-            locks.requireCurrent(read);
+            locks.acquireUpdateLock(key, read);
         } catch (RestartStatementException wait) {
             services.counters().increment(Counter.UPDATE_LOCK_WAITS);
             throw new RestartStatementException(wait.getReadyFuture().<@Nullable Void>handle((_, failure) -> {

@@ -8,6 +8,8 @@ import io.blipdb.group.DeliveryPosition;
 import io.blipdb.replication.apply.Applier;
 import io.blipdb.replication.certification.ConflictWindow;
 import io.blipdb.replication.certification.Verdict;
+import io.blipdb.replication.lock.ContentionTracker;
+import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.metrics.Counters;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
@@ -54,6 +56,11 @@ final class ApplyBenchmark {
         applier = new Applier(
                 store,
                 new LoopbackGroup(),
+                new LockManager(
+                        new LoopbackGroup(),
+                        new ContentionTracker(Ticker.systemTicker()),
+                        new Counters(),
+                        Ticker.systemTicker()),
                 new Rows(),
                 ConflictWindow.DEFAULT_CAPACITY_BYTES,
                 new Counters(),
@@ -187,8 +194,5 @@ final class ApplyBenchmark {
 
         @Override
         public void onCertified(long seqno, long runningHash) {}
-
-        @Override
-        public void onTransactionDecided(long transactionId, long seqno) {}
     }
 }

@@ -43,10 +43,12 @@ public final class FakeGroup implements Group {
     private long deliveredSeqno;
     private boolean connected = true;
     private boolean primary = true;
+    private boolean delivering = true;
     private boolean hiddenFromJoiners;
     private boolean awaitingSnapshot;
     private int rejectedBroadcastCount;
     private int pinCount;
+    private int barrierCount;
 
     FakeGroup(Shared shared, int memberId, Scheduler scheduler) {
         this.shared = shared;
@@ -65,6 +67,12 @@ public final class FakeGroup implements Group {
         this.hiddenFromJoiners = hiddenFromJoiners;
     }
 
+    /** While false, the member lags, but sends and receives direct messages. */
+    public void setDelivering(boolean delivering) {
+        this.delivering = delivering;
+        network.execute(this::deliverEntries);
+    }
+
     public void setPrimary(boolean primary) {
         this.primary = primary;
         listener.onPrimaryChanged(primary);
@@ -73,6 +81,10 @@ public final class FakeGroup implements Group {
     /** Answers the next {@code count} broadcasts with QUEUE_FULL. */
     public void rejectBroadcasts(int count) {
         rejectedBroadcastCount = count;
+    }
+
+    public int getBarrierCount() {
+        return barrierCount;
     }
 
     public int getPinCount() {
@@ -111,6 +123,7 @@ public final class FakeGroup implements Group {
 
     @Override
     public void requestBarrier(BarrierCallback callback) {
+        barrierCount++;
         network.execute(() -> callback.onBarrier(shared.log.size()));
     }
 
@@ -181,7 +194,7 @@ public final class FakeGroup implements Group {
     }
 
     private void deliverEntries() {
-        while (!awaitingSnapshot && deliveredSeqno < shared.log.size()) {
+        while (delivering && !awaitingSnapshot && deliveredSeqno < shared.log.size()) {
             if (deliveredSeqno + 1 < shared.firstRetainedSeqno) {
                 awaitingSnapshot = true;
                 listener.onSnapshotNeeded(shared.members.keySet().stream()

@@ -180,17 +180,21 @@ public final class TestCluster {
         assertThat(nodes.values()).extracting(TestNode::getFailure).containsOnlyNulls();
     }
 
-    private static CompletableFuture<Void> executeBody(Transaction transaction, Consumer<Transaction> body) {
+    /** Executes and confirms a statement that has begun. */
+    public static CompletableFuture<Void> executeBody(Transaction transaction, Consumer<Transaction> body) {
         Savepoint savepoint = transaction.createSavepoint();
-        try {
-            body.accept(transaction);
-            return CompletableFuture.completedFuture(null);
-        } catch (RestartStatementException restart) {
-            transaction.rollbackTo(savepoint);
-            return restart.getReadyFuture().thenCompose(_ -> {
-                transaction.restartStatement();
-                return executeBody(transaction, body);
-            });
-        }
+        return CompletableFuture.completedFuture(transaction)
+                .thenAccept(body)
+                .thenCompose(_ -> transaction.confirmStatement())
+                .exceptionallyCompose(failure -> {
+                    transaction.rollbackTo(savepoint);
+                    if (!(failure.getCause() instanceof RestartStatementException restart)) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    return restart.getReadyFuture().thenCompose(_ -> {
+                        transaction.restartStatement();
+                        return executeBody(transaction, body);
+                    });
+                });
     }
 }

@@ -36,5 +36,10 @@ public interface ExecutableStatement {
         return false;
     }
 
+    /** Returns whether a WRITE statement locks the rows that it reads, as an ordinary UPDATE does. */
+    default boolean locksTargetRows() {
+        return false;
+    }
+
     void execute(StatementContext context, ResultSink sink);
 }

@@ -19,6 +19,11 @@ final class ConflictErrors {
 
     /** Names the table and index of {@code conflict}, unless {@code account} has no privilege on that table. */
     static SqlException describeConflict(TransactionException conflict, Catalog catalog, Account account) {
+        String cause = switch (conflict.getReason()) {
+            case DEADLOCK -> "lock cycle";
+            case LOCK_LOST -> "lost lock";
+            default -> "conflict";
+        };
         if (conflict.getKeyspaceId() == Keys.CATALOG_KEYSPACE_ID) {
             return createError("conflict with a change of the schema or of accounts");
         }
@@ -27,11 +32,13 @@ final class ConflictErrors {
                 if (index.keyspaceId() == conflict.getKeyspaceId()
                         && account.canAccessTable(table.getDatabaseName(), table.getName())) {
                     return createError(
-                            "conflict on table '%s', index '%s'".formatted(table.getQualifiedName(), index.name()));
+                            "%s on table '%s', index '%s'".formatted(cause, table.getQualifiedName(), index.name()));
                 }
             }
         }
-        return new SqlException(ErrorCode.LOCK_DEADLOCK);
+        return conflict.getReason() == TransactionException.Reason.CONFLICT
+                ? new SqlException(ErrorCode.LOCK_DEADLOCK)
+                : createError(cause);
     }
 
     private static SqlException createError(String detail) {

@@ -127,10 +127,10 @@ final class ExecutionContext implements CommandContext {
     /** Precedes an effect that cannot be undone, such as sending rows. The statement then runs only once. */
     void preventRepetition() {
         control.requireWorkerThread();
-        isRepeatable = false;
         if (transaction != null) {
             transaction.disableStatementRestart();
         }
+        isRepeatable = false;
     }
 
     /** Precedes an effect outside the transaction, after which the transaction is not replayed and its session not moved. */

@@ -55,6 +55,13 @@ final class Failures {
         };
     }
 
+    /** Returns whether {@code failure} ends a replay for another reason than a changed response. */
+    static boolean preventsReplay(Throwable failure) {
+        return isUnavailability(failure)
+                || hasReason(failure, TransactionException.Reason.DEADLOCK)
+                || hasReason(failure, TransactionException.Reason.LOCK_LOST);
+    }
+
     /** Returns whether this node cannot serve any transaction at present. */
     static boolean isUnavailability(Throwable failure) {
         return hasReason(failure, TransactionException.Reason.NOT_PRIMARY)
@@ -114,7 +121,7 @@ final class Failures {
 
     private static SqlException toSqlException(TransactionException.Reason reason, String message) {
         return switch (reason) {
-            case CONFLICT, DEADLOCK -> new SqlException(ErrorCode.LOCK_DEADLOCK);
+            case CONFLICT, DEADLOCK, LOCK_LOST -> new SqlException(ErrorCode.LOCK_DEADLOCK);
             case LOCK_WAIT_TIMEOUT -> new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
             case LOCK_NOT_AVAILABLE -> new SqlException(ErrorCode.LOCK_NOWAIT);
             case NOT_PRIMARY -> createNotPrimaryError();

@@ -153,11 +153,6 @@ public final class SqlEngine implements AutoCloseable {
         return counters[counter.ordinal()];
     }
 
-    /** Returns whether the calling event loop, which is idle, should poll once more instead of sleeping. */
-    public static boolean continuePolling() {
-        return TransactionManager.continuePolling();
-    }
-
     TransactionManager getTransactionManager() {
         return transactionManager;
     }

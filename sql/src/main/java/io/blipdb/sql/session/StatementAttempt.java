@@ -41,6 +41,7 @@ final class StatementAttempt implements ResultSink {
 
     private int columnCount;
     private UpdateResult updateResult = UpdateResult.EMPTY;
+    private @Nullable Savepoint savepoint;
 
     StatementAttempt(Session session, StatementRequest request, ExecutionControl control) {
         this.session = session;
@@ -96,13 +97,21 @@ final class StatementAttempt implements ResultSink {
         state.getTransaction().confirmSnapshot();
         Transaction transaction = state.getTransaction().getTransaction();
         transaction.setBlockingAllowed(control.canBlock());
-        Savepoint savepoint = transaction.createSavepoint();
+        savepoint = transaction.createSavepoint();
         try {
             executePlan(catalogs.getAtSnapshot(transaction), transaction);
         } catch (Throwable failure) {
             transaction.rollbackTo(savepoint);
             throw failure;
         }
+    }
+
+    /** Undoes an execution whose confirmation has failed. */
+    void rollBack() {
+        if (savepoint != null) {
+            state.getTransaction().getTransaction().rollbackTo(savepoint);
+        }
+        discardEffects();
     }
 
     /** Undoes the effects of the last execution on the session and on the client's buffer. */

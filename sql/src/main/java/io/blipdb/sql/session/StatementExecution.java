@@ -1,6 +1,9 @@
 package io.blipdb.sql.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.replication.RestartStatementException;
+import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.catalog.Catalog;
@@ -68,6 +71,7 @@ final class StatementExecution {
     private boolean isOnWorker;
     private boolean isAborted;
     private boolean isCommitting;
+    private boolean isConfirming;
     private boolean isCatalogCurrent;
     /** Whether the transaction consists of this statement alone, so that executing it again loses nothing. */
     private boolean ownsTransaction;
@@ -95,7 +99,7 @@ final class StatementExecution {
     }
 
     String describeState() {
-        return awaitedFuture == null ? "executing" : phase.waitDescription;
+        return awaitedFuture == null ? "executing" : (isConfirming ? Phase.RESTART : phase).waitDescription;
     }
 
     void start() {
@@ -126,6 +130,7 @@ final class StatementExecution {
                 return;
             }
             awaitedFuture = null;
+            isConfirming = false;
             if (phase == Phase.REPLY) {
                 reply();
                 return;
@@ -164,6 +169,11 @@ final class StatementExecution {
         if (isAborted) {
             // The client was told that the statement failed, so it must not commit.
             reply();
+        } else if (isConfirming
+                && control.isInterrupted()
+                && !requireNonNull(awaitedFuture).isDone()) {
+            awaitedFuture = null;
+            resume(new SqlException(ErrorCode.QUERY_INTERRUPTED));
         } else {
             resume(workerFailure);
         }
@@ -235,7 +245,12 @@ final class StatementExecution {
             isSpeculative =
                     !predictsLongExecution && shouldSpeculate(plan) && transaction.tryBeginSpeculativeStatement();
             canSpeculate = false;
-            awaitedFuture = isSpeculative ? null : transaction.beginStatement(plan.syntax() instanceof Query);
+            boolean skipsBarrier = isSpeculative
+                    || (!predictsLongExecution && plan.locksRows() && transaction.tryBeginLockingStatement());
+            awaitedFuture = skipsBarrier ? null : transaction.beginStatement(plan.syntax() instanceof Query);
+            transaction
+                    .getTransaction()
+                    .setStatementKind(ownsTransaction ? StatementKind.AUTOCOMMIT : plan.getStatementKind());
         } else if (!isCatalogCurrent && plan.readsCatalogWithoutSnapshot()) {
             refreshCatalog();
         }
@@ -254,14 +269,22 @@ final class StatementExecution {
     private Phase execute() {
         attempt.execute();
         request.getPlan().workHistory().recordExecution(control.hasExceededEventLoopBudget());
-        if (isSpeculative && !transaction.getTransaction().hasWrites()) {
-            awaitedFuture = transaction.getTransaction().confirmReads();
+        if (request.getPlan().usesTransaction()) {
+            confirmStatement();
+        } else if (request.getPlan().syntax() instanceof SessionStatement.Rollback) {
+            awaitedFuture = transaction.getLockRelease();
         }
         if (takesFirstSnapshot && !ownsTransaction && request.getPlan().readsOnlyMetadata()) {
             // As in MySQL, the snapshot of a transaction dates from its first statement that reads rows.
             transaction.discardSnapshot();
         }
         return transaction.isOpen() && transaction.isAutocommitted() ? Phase.AUTOCOMMIT : Phase.REPLY;
+    }
+
+    /** Takes the statement's locks. Its result or error is valid only afterwards. */
+    private void confirmStatement() {
+        isConfirming = true;
+        awaitedFuture = transaction.getTransaction().confirmStatement();
     }
 
     private Phase restart() {
@@ -289,6 +312,18 @@ final class StatementExecution {
     /** Chooses how to continue after the current phase, or the wait before it, failed with {@code cause}. */
     private void recover(Throwable cause) {
         failure = null;
+        if (isConfirming) {
+            isConfirming = false;
+            attempt.rollBack();
+        } else if (cause instanceof SqlException
+                && phase == Phase.EXECUTE
+                && request.getPlan().usesTransaction()
+                && !control.isInterrupted()) {
+            failure = cause;
+            confirmStatement();
+            phase = Phase.AUTOCOMMIT;
+            return;
+        }
         if (isSpeculative && recoverSpeculation(cause)) {
             return;
         }
@@ -321,12 +356,6 @@ final class StatementExecution {
             retryTransaction();
             return true;
         }
-        if (cause instanceof SqlException && phase == Phase.EXECUTE && !control.isInterrupted()) {
-            failure = cause;
-            awaitedFuture = transaction.getTransaction().confirmReads();
-            phase = Phase.AUTOCOMMIT;
-            return true;
-        }
         return false;
     }
 
@@ -356,6 +385,9 @@ final class StatementExecution {
         }
         session.getState().getUserVariables().commitAssignments();
         boolean replaysTransaction = failure != null && canReplayAfter(failure);
+        if (!replaysTransaction) {
+            transaction.releaseFailedCommit();
+        }
         if (!session.endStatement(request, !replaysTransaction)) {
             return;
         }
@@ -395,7 +427,7 @@ final class StatementExecution {
                         if (replayFailure == null) {
                             session.startStatement(request.createRepetition(replayCount));
                         } else {
-                            sendError(Failures.isUnavailability(replayFailure) ? replayFailure : conflict);
+                            sendError(Failures.preventsReplay(replayFailure) ? replayFailure : conflict);
                         }
                     });
         }

@@ -32,7 +32,7 @@ final class TableLockWait {
         for (TableUse use : plan.tableUses()) {
             TableLock snapshotLock = locks.findExcludingLock(snapshotCatalog, use);
             // A writer from before the lock may hold row locks that the holder needs. If so, it cannot commit anyway.
-            boolean mayWait = snapshotLock != null || !transaction.hasWrites();
+            boolean mayWait = snapshotLock != null || (!transaction.hasWrites() && !transaction.holdsLocks());
             if (mayWait && isExcluded(latestCatalog, use)) {
                 throw TableLocks.createWait();
             }

@@ -58,7 +58,9 @@ final class TransactionReplay {
         record.getStatements().reversed().forEach(remainingStatements::addFirst);
         replayCount++;
         session.getEngine().getCounter(StatusCounter.TRANSACTION_REPLAYS).increment();
-        session.getRecorder().rewind(record);
+        session.getState()
+                .getTransaction()
+                .keepLocksDuring(() -> session.getRecorder().rewind(record));
         scheduleNextStatement();
     }
 

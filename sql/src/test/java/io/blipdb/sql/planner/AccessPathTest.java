@@ -8,7 +8,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each query has a write that a plainer plan would have certified, and a phantom that the chosen plan must certify. */
 class AccessPathTest extends SeatFixture {
@@ -26,13 +25,13 @@ class AccessPathTest extends SeatFixture {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             SUM(amount) FROM sales WHERE state <> 'paid'                      | 6    | state = 'new' WHERE id = 5
-            SUM(amount) FROM sales WHERE state NOT IN ('paid', 'new') FOR UPDATE | 6 | state = 'open' WHERE id = 5
+            SUM(amount) FROM sales WHERE state NOT IN ('paid', 'new')         | 6    | state = 'open' WHERE id = 5
             SUM(amount) FROM sales WHERE NOT (id >= 9)                        | 9    | id = -1 WHERE id = 50
             SUM(amount) FROM sales WHERE 7 IS NULL OR seat_id = 7             | 30   | seat_id = 7 WHERE id = 5
             SUM(amount) FROM sales WHERE shop = 3 AND state = 'void'          | 6    | state = 'void' WHERE id = 3
             SUM(amount) FROM sales WHERE state = 'paid' AND seat_id > 198     | 30   | seat_id = 500 WHERE id = 5
             SUM(amount) FROM sales WHERE moment BETWEEN 100 AND 109           | 10   | shop = 9, moment = 100 WHERE id = 4000
-            SUM(amount) FROM sales WHERE moment = 100 FOR SHARE               | 1    | moment = 100 WHERE id = 4001
+            SUM(amount) FROM sales WHERE moment = 100                         | 1    | moment = 100 WHERE id = 4001
             COUNT(DISTINCT state) FROM sales                                  | 2    | state = 'refund' WHERE id = 4000
             SUM(m) FROM (SELECT MIN(moment) m FROM sales GROUP BY shop) x     | 6    | moment = -1 WHERE id = 4001
             SUM(m) FROM (SELECT MAX(moment) m FROM sales GROUP BY shop) x     | 23990 | moment = 9000 WHERE id = 4001
@@ -67,12 +66,20 @@ class AccessPathTest extends SeatFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"moment = 100", "state <> 'paid'", "shop BETWEEN 1 AND 2 AND moment < 200"})
-    void lockingReadCertifiesPhantomsAtRepeatableRead(String condition) {
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        moment = 100 FOR UPDATE                         | INSERT INTO sales VALUES (9000, 2, 100, 'new', 0, 1)
+        state <> 'paid' FOR UPDATE                      | INSERT INTO sales VALUES (9000, 2, 100, 'new', 0, 1)
+        shop BETWEEN 1 AND 2 AND moment < 200 FOR UPDATE | INSERT INTO sales VALUES (9000, 2, 100, 'new', 0, 1)
+        state NOT IN ('paid', 'new') FOR UPDATE         | UPDATE sales SET state = 'open' WHERE id = 5
+        moment = 100 FOR SHARE                          | UPDATE sales SET moment = 100 WHERE id = 4001
+        """)
+    void lockingReadKeepsOutPhantomsAtRepeatableRead(String condition, String phantom) {
+        second.execute("SET innodb_lock_wait_timeout = 1");
         first.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; BEGIN; INSERT INTO audit VALUES (1)");
-        first.execute("SELECT amount FROM sales WHERE " + condition + " FOR UPDATE");
-        second.execute("INSERT INTO sales VALUES (9000, 2, 100, 'new', 0, 1)");
-        assertThat(first.commitWithoutReplay()).isEqualTo(1213);
+        first.execute("SELECT amount FROM sales WHERE " + condition);
+        second.execute("DELETE FROM sales WHERE id = 3003");
+        assertThat(second.getErrorNumber(phantom)).isEqualTo(1205);
+        assertThat(first.commitWithoutReplay()).isZero();
     }
 
     @Test

@@ -40,10 +40,27 @@ class LockingReadTest extends SeatFixture {
                 "s.id FROM seats s JOIN events e ON s.price = e.id * 475",
                 "id FROM seat_view WHERE id = 25"
             })
-    void onlyRowsOfTheResultAreLocked(String query) {
-        first.execute("CREATE VIEW seat_view AS SELECT * FROM seats; BEGIN; SELECT " + query + " FOR UPDATE");
+    void onlyRowsOfTheResultAreLockedAtReadCommitted(String query) {
+        first.execute("CREATE VIEW seat_view AS SELECT * FROM seats; SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
+        first.execute("BEGIN; SELECT " + query + " FOR UPDATE");
         List<String> unlockedIds = second.query("SELECT id FROM seats FOR SHARE SKIP LOCKED");
         assertThat(unlockedIds).hasSize(199).doesNotContain("25");
+    }
+
+    @Test
+    void scannedRangeIsLockedAboveReadCommitted() {
+        first.execute("BEGIN; SELECT id FROM seats WHERE id <= 25 AND price = 475 FOR UPDATE");
+        assertThat(second.queryRow("SELECT MIN(id) FROM (SELECT id FROM seats FOR SHARE SKIP LOCKED) free"))
+                .isEqualTo("26");
+    }
+
+    @Test
+    void absentKeyIsNotLockedAtReadCommitted() {
+        first.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN; UPDATE seats SET price = 1 WHERE id = 1");
+        assertThat(first.query("SELECT id FROM seats WHERE id = 900 FOR UPDATE"))
+                .isEmpty();
+        assertThat(second.getErrorNumber("SET innodb_lock_wait_timeout = 1; UPDATE seats SET id = 900 WHERE id = 2"))
+                .isZero();
     }
 
     @Test

@@ -38,7 +38,7 @@ final class HistoryCheck {
     private static final List<String> MECHANISM_COUNTERS = List.of(
             "guarded_deltas",
             "cluster_lock_requests",
-            "conditional_grants",
+            "row_lock_waits",
             "update_lock_waits",
             "snapshot_advances",
             "autocommit_retries");

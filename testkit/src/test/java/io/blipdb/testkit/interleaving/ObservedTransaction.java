@@ -51,8 +51,11 @@ final class ObservedTransaction {
                 && !exchanges.getLast().sql().equals("ROLLBACK");
     }
 
+    /** A replay waits for locks, so a commit can also be the victim of a deadlock. That does not count. */
     boolean hasFailedCommit() {
-        return isAborted() && exchanges.getLast().sql().equals("COMMIT");
+        return isAborted()
+                && exchanges.getLast().sql().equals("COMMIT")
+                && !exchanges.getLast().response().toString().contains("(lock cycle");
     }
 
     /** Returns the first generated id of each statement that has one and was not rolled back to a savepoint. */

@@ -39,7 +39,7 @@ class RandomSimulationTest {
                         "node with guarded_deltas",
                         "node with row_lock_waits",
                         "node with cluster_lock_requests",
-                        "node with conditional_grants",
+                        "node with revoked_lock_holders",
                         "node with update_lock_waits",
                         "node with snapshot_advances",
                         "cluster of 3 nodes",

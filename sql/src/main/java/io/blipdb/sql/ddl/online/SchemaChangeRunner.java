@@ -7,6 +7,7 @@ import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.catalog.Catalog;
@@ -70,7 +71,8 @@ final class SchemaChangeRunner {
                 case TOO_LARGE ->
                     cancelChange(
                             SqlException.withMessage(ErrorCode.TRANS_CACHE_FULL, requireNonNull(failure.getMessage())));
-                case CONFLICT, DEADLOCK, LOCK_WAIT_TIMEOUT, LOCK_NOT_AVAILABLE -> batchExecutor.recordConflict();
+                case CONFLICT, DEADLOCK, LOCK_LOST, LOCK_WAIT_TIMEOUT, LOCK_NOT_AVAILABLE ->
+                    batchExecutor.recordConflict();
             }
             return true;
         } catch (SqlException error) {
@@ -105,6 +107,7 @@ final class SchemaChangeRunner {
         Stopwatch totalTime = Stopwatch.createStarted();
         Stopwatch executionTime = Stopwatch.createUnstarted();
         try (Transaction transaction = transactions.manager().begin(IsolationLevel.SERIALIZABLE, Runnable::run)) {
+            transaction.setStatementKind(StatementKind.BACKGROUND);
             BlockingTransactions.awaitCompletion(transaction.beginStatement());
             executionTime.start();
             if (!BlockingTransactions.executeStatement(transaction, this::executeBatch)) {

@@ -2,6 +2,8 @@ package io.blipdb.sql.executor.scan;
 
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
+import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.IndexLayout;
@@ -83,7 +85,10 @@ public record IndexScan(
             StatementContext context,
             RowConsumer consumer) {
         Transaction transaction = context.getTransaction();
-        byte[] value = transaction.get(key, getEntryMask(), access.lockMode(), access.waitPolicy());
+        LockMode mode = omitsGapLocks(transaction) && transaction.getUncertified(key) == null
+                ? LockMode.CERTIFIED
+                : access.lockMode();
+        byte[] value = transaction.get(key, getEntryMask(), mode, access.waitPolicy());
         return value == null
                 || skipper.skipEntry()
                 || !loadRow(key, value, true, context, frame)
@@ -96,8 +101,16 @@ public record IndexScan(
     }
 
     private Cursor openRange(KeyRange range, boolean isReverse, StatementContext context) {
-        return context.getTransaction()
-                .scan(range.from(), range.to(), isReverse, getEntryMask(), access.lockMode(), access.waitPolicy());
+        Transaction transaction = context.getTransaction();
+        LockMode mode = omitsGapLocks(transaction) && access.waitPolicy() != LockWaitPolicy.SKIP_LOCKED
+                ? LockMode.CERTIFIED
+                : access.lockMode();
+        return transaction.scan(range.from(), range.to(), isReverse, getEntryMask(), mode, access.waitPolicy());
+    }
+
+    /** As in InnoDB, a locking read at READ COMMITTED locks neither absent keys nor ranges. It certifies them. */
+    private boolean omitsGapLocks(Transaction transaction) {
+        return access.isLocking() && transaction.getIsolationLevel() == IsolationLevel.READ_COMMITTED;
     }
 
     private boolean readEntries(

@@ -25,6 +25,11 @@ record DeleteStatement(PlannedRows rows, List<Target> targets, boolean joined, b
     }
 
     @Override
+    public boolean locksTargetRows() {
+        return true;
+    }
+
+    @Override
     public void execute(StatementContext statement, ResultSink sink) {
         WriteContext context = new WriteContext(statement, ignore);
         for (Target target : targets) {

@@ -46,6 +46,11 @@ record UpdateStatement(PlannedRows rows, List<Target> targets, boolean joined, b
     }
 
     @Override
+    public boolean locksTargetRows() {
+        return true;
+    }
+
+    @Override
     public void execute(StatementContext statement, ResultSink sink) {
         WriteContext context = new WriteContext(statement, ignore);
         List<RowChange> changes = collectChanges(context);

@@ -135,13 +135,7 @@ public final class NamedLockService implements AutoCloseable {
 
     /** Restarts the statement of {@code transaction} on a newer snapshot if the lock {@code name} has changed. */
     void refreshSnapshot(Transaction transaction, String name) {
-        byte[] key = encodeKey(name);
-        // Unlike a locking point read, a locking scan takes no row lock, which would delay the next holder.
-        try (Cursor cursor = transaction.scan(key, Keys.getSuccessor(key), false, ColumnMask.ALL, LockMode.SHARED)) {
-            while (cursor.next()) {
-                // The snapshot moves when the cursor is exhausted.
-            }
-        }
+        transaction.requireCurrent(encodeKey(name));
     }
 
     TransactionManager getTransactionManager() {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session.plan;
 
+import io.blipdb.replication.StatementKind;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Database;
@@ -74,6 +75,16 @@ public record Plan(
 
     public boolean usesTransaction() {
         return getKind() == ExecutableStatement.Kind.READ || getKind() == ExecutableStatement.Kind.WRITE;
+    }
+
+    /** Returns whether the statement is expected to request row locks, which can replace its read barrier. */
+    public boolean locksRows() {
+        return getKind() == ExecutableStatement.Kind.READ ? hasLockingRead : executable.locksTargetRows();
+    }
+
+    /** Returns the kind that the statement has in a transaction of several statements. */
+    public StatementKind getStatementKind() {
+        return getKind() == ExecutableStatement.Kind.READ || hasLockingRead ? StatementKind.QUERY : StatementKind.WRITE;
     }
 
     public boolean changesData() {

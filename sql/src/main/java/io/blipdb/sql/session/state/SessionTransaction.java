@@ -32,7 +32,7 @@ public final class SessionTransaction {
     private static final int MAX_SAVEPOINT_COUNT = 100_000;
     private static final int SAVEPOINT_OVERHEAD_BYTES = 160;
     private static final SequencedMap<String, Savepoint> NO_SAVEPOINTS = Collections.emptySortedMap();
-    private static final CompletableFuture<?> COMMITTED = CompletableFuture.completedFuture(true);
+    private static final CompletableFuture<?> COMPLETED = CompletableFuture.completedFuture(true);
 
     /** The isolation level and access mode of a transaction. */
     public record Characteristics(IsolationLevel isolationLevel, boolean readOnly) {}
@@ -45,8 +45,16 @@ public final class SessionTransaction {
     private SequencedMap<String, Savepoint> savepoints = NO_SAVEPOINTS;
 
     private @Nullable Transaction transaction;
+
+    /** The transaction whose commit has started, until the statement ends. */
+    private @Nullable Transaction committed;
+
+    /** Holds the locks of a transaction that is being replayed, until its first statement. */
+    private @Nullable Transaction retry;
+
     private boolean hasSnapshot;
     private boolean isInFirstStatement;
+    private CompletableFuture<?> lockRelease = COMPLETED;
     private boolean isExplicit;
     private boolean isAborted;
     private int number;
@@ -182,6 +190,11 @@ public final class SessionTransaction {
         return prepareTransaction(isQuery).beginStatement();
     }
 
+    /** See {@link Transaction#tryBeginLockingStatement}. */
+    public boolean tryBeginLockingStatement() {
+        return !isAutocommitted() && prepareTransaction(false).tryBeginLockingStatement();
+    }
+
     /** See {@link Transaction#tryBeginSpeculativeStatement}. */
     public boolean tryBeginSpeculativeStatement() {
         return prepareTransaction(false).tryBeginSpeculativeStatement();
@@ -191,7 +204,8 @@ public final class SessionTransaction {
         isInFirstStatement = !hasSnapshot;
         if (transaction == null) {
             characteristics = getCharacteristics();
-            transaction = transactionManager.begin(characteristics.isolationLevel(), eventLoop);
+            transaction = retry == null ? transactionManager.begin(characteristics.isolationLevel(), eventLoop) : retry;
+            retry = null;
             if (isQuery && isAutocommitted()) {
                 transaction.declareSingleQuery();
             } else {
@@ -230,9 +244,11 @@ public final class SessionTransaction {
     public CompletableFuture<?> commit(Supplier<@Nullable CompletableFuture<@Nullable CommitTag>> tagSupplier) {
         Transaction committing = transaction == null ? null : getTransaction();
         clearState();
+        releaseKeptLocks();
         if (committing == null) {
-            return COMMITTED;
+            return COMPLETED;
         }
+        committing.setKeepsLocksAfterFailedCommit(true);
         CompletableFuture<@Nullable CommitTag> tag;
         try {
             tag = committing.hasWrites() ? tagSupplier.get() : null;
@@ -248,18 +264,51 @@ public final class SessionTransaction {
             return tag.handleAsync((_, _) -> submitCommit(committing, tag), eventLoop)
                     .thenCompose(commit -> commit);
         }
-        try (committing) {
-            return committing.commit(tag == null ? null : tag.join());
+        try {
+            CompletableFuture<?> outcome = committing.commit(tag == null ? null : tag.join());
+            committed = committing;
+            return outcome;
+        } catch (RuntimeException failure) {
+            committing.close();
+            throw failure;
+        }
+    }
+
+    /** Releases the locks that a failed commit has kept for a replay. */
+    public void releaseFailedCommit() {
+        if (committed != null) {
+            committed.close();
+            committed = null;
+        }
+    }
+
+    /** Runs {@code rewind}, which rolls back after a conflict. The replay then starts with the same row locks. */
+    public void keepLocksDuring(Runnable rewind) {
+        Transaction failed = transaction == null ? committed : getTransaction();
+        Transaction successor = failed == null ? null : failed.beginRetry();
+        transaction = null;
+        committed = null;
+        rewind.run();
+        retry = successor;
+    }
+
+    private void releaseKeptLocks() {
+        releaseFailedCommit();
+        if (retry != null) {
+            retry.close();
+            retry = null;
         }
     }
 
     public void rollback() {
+        releaseKeptLocks();
         discardSnapshot();
         clearState();
     }
 
     /** Rolls back an autocommit statement, whose next execution keeps the characteristics of SET TRANSACTION. */
     public void rollbackForRetry() {
+        releaseFailedCommit();
         if (isOpen()) {
             rollback();
         }
@@ -269,10 +318,15 @@ public final class SessionTransaction {
     /** Drops the replicated transaction but stays in the SQL transaction, whose next statement starts another. */
     public void discardSnapshot() {
         if (transaction != null) {
-            getTransaction().close();
+            lockRelease = getTransaction().rollback();
             transaction = null;
             hasSnapshot = false;
         }
+    }
+
+    /** Returns a future that completes once every node would find the locks of the last rollback free. */
+    public CompletableFuture<?> getLockRelease() {
+        return lockRelease;
     }
 
     public void createSavepoint(String name) {

@@ -8,6 +8,7 @@ import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.RowReservation;
 import io.blipdb.replication.Savepoint;
+import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.CatalogKeys;
 import java.time.Duration;
@@ -35,8 +36,18 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
-    public CompletableFuture<@Nullable Void> confirmReads() {
-        return replicated.confirmReads();
+    public boolean tryBeginLockingStatement() {
+        return replicated.tryBeginLockingStatement();
+    }
+
+    @Override
+    public void setStatementKind(StatementKind kind) {
+        replicated.setStatementKind(kind);
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> confirmStatement() {
+        return replicated.confirmStatement();
     }
 
     @Override
@@ -120,6 +131,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     @Override
     public void requireUnchanged(byte[] key, long columnMask) {
         replicated.requireUnchanged(key, columnMask);
+    }
+
+    @Override
+    public void requireCurrent(byte[] key) {
+        replicated.requireCurrent(key);
     }
 
     @Override
@@ -218,6 +234,41 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     public CompletableFuture<@Nullable Void> commit(@Nullable CommitTag tag) {
         store.prepareCommit();
         return replicated.commit(tag).whenComplete((_, failure) -> store.finishCommit(failure == null));
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> rollback() {
+        CompletableFuture<@Nullable Void> release = replicated.rollback();
+        close();
+        return release;
+    }
+
+    @Override
+    public void setKeepsLocksAfterFailedCommit(boolean keepsLocks) {
+        replicated.setKeepsLocksAfterFailedCommit(keepsLocks);
+    }
+
+    /** The result is not attached to the temporary tables. */
+    @Override
+    public Transaction beginRetry() {
+        Transaction retry = replicated.beginRetry();
+        close();
+        return retry;
+    }
+
+    @Override
+    public void setLockOwner(long ownerId, int attempt) {
+        replicated.setLockOwner(ownerId, attempt);
+    }
+
+    @Override
+    public boolean holdsLocks() {
+        return replicated.holdsLocks();
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> takeOverLocks() {
+        return replicated.takeOverLocks();
     }
 
     @Override

@@ -207,7 +207,8 @@ class PendingChangeTest {
     @Test
     void parentDeletionThatMissedAnUnindexedChildCannotCommitAfterValidation() {
         PausedChange change = new PausedChange(database, "ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES parent (id)");
-        client.execute("BEGIN; DELETE FROM parent WHERE id = 1");
+        // After an explicit lock, those of a write are implicit, so the validation does not wait for them.
+        client.execute("BEGIN; DO (SELECT id FROM parent WHERE id = 3 FOR SHARE); DELETE FROM parent WHERE id = 1");
 
         change.executeStep();
         change.executeStep();

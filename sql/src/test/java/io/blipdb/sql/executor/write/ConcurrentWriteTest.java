@@ -162,8 +162,10 @@ class ConcurrentWriteTest {
     })
     void childInsertAndParentDeleteNeverBothCommit(String isolationLevel, boolean childCommitsFirst) {
         String begin = "SET TRANSACTION ISOLATION LEVEL " + isolationLevel + "; BEGIN; ";
+        first.execute("CREATE TABLE mutex (id INT PRIMARY KEY); INSERT INTO mutex VALUES (1)");
         first.execute(begin + "INSERT INTO orders (event_id) VALUES (1)");
-        second.execute(begin + "DELETE FROM events WHERE id = 1");
+        // After an explicit lock, those of a write are implicit, so that certification alone decides.
+        second.execute(begin + "DELETE FROM mutex; DELETE FROM events WHERE id = 1");
 
         (childCommitsFirst ? first : second).execute("COMMIT");
 

@@ -3,6 +3,7 @@ package io.blipdb.testkit.simulation.invariant;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.LockMode;
 import io.blipdb.testkit.simulation.model.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,11 +22,16 @@ public final class TransactionRecord {
     /** A statement with its result, and the snapshot that the transaction had at its end. */
     public record Observation(Statement statement, Statement.Result result, long snapshotSeqno) {}
 
+    /** A row that a locking read has returned to the client. */
+    public record RowLock(int rowId, LockMode mode, long startNanos) {}
+
     private final int id;
     private final int nodeId;
     private final IsolationLevel isolationLevel;
     private final long startNanos;
     private final List<Observation> observations = new ArrayList<>();
+    private final List<RowLock> rowLocks = new ArrayList<>();
+    private long commitStartNanos;
     private boolean writer;
     private Outcome outcome = Outcome.PENDING;
     private long endNanos;
@@ -72,6 +78,18 @@ public final class TransactionRecord {
 
     public void addObservation(Observation observation) {
         observations.add(observation);
+    }
+
+    public List<RowLock> getRowLocks() {
+        return rowLocks;
+    }
+
+    public long getCommitStartNanos() {
+        return commitStartNanos;
+    }
+
+    public void recordCommitStart(long nowNanos) {
+        commitStartNanos = nowNanos;
     }
 
     public void markWriter() {

@@ -4,8 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.LockMode;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.Savepoint;
+import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.testkit.simulation.cluster.NodeProcess;
@@ -56,6 +58,7 @@ final class ClientTransaction {
     void start() {
         record.discardAttempt();
         transaction.setUpdateLocksAllowed(true);
+        transaction.setStatementKind(isAutocommit() ? StatementKind.AUTOCOMMIT : StatementKind.QUERY);
         isSpeculative = isAutocommit() && retryCount == 0 && transaction.tryBeginSpeculativeStatement();
         beginStatement();
     }
@@ -70,15 +73,19 @@ final class ClientTransaction {
             endStatement(statement, Statement.Result.NONE);
             return;
         }
-        continueAfter(isSpeculative ? CompletableFuture.allOf() : transaction.beginStatement(), () -> {
-            if (takesSnapshot && !isSpeculative) {
-                checkFreshness();
-            }
-            executeStatement(statement);
-        });
+        if (!isAutocommit()) {
+            transaction.setStatementKind(
+                    statement instanceof Statement.Read ? StatementKind.QUERY : StatementKind.WRITE);
+        }
+        // Any first statement may skip the barrier, although only one that takes a lock gains by it.
+        boolean skipsBarrier =
+                isSpeculative || (!isAutocommit() && record.getId() % 2 == 0 && transaction.tryBeginLockingStatement());
+        continueAfter(
+                skipsBarrier ? CompletableFuture.allOf() : transaction.beginStatement(),
+                () -> executeStatement(statement, takesSnapshot));
     }
 
-    private void executeStatement(Statement statement) {
+    private void executeStatement(Statement statement, boolean takesSnapshot) {
         Statement.Result result;
         try {
             result = new StatementExecutor(transaction).executeStatement(statement);
@@ -86,14 +93,34 @@ final class ClientTransaction {
                 insertMarker();
             }
         } catch (RestartStatementException restart) {
-            transaction.rollbackTo(savepoints.getLast());
-            continueAfter(restart.getReadyFuture(), () -> {
-                transaction.restartStatement();
-                executeStatement(statement);
-            });
+            restartStatement(restart, statement, takesSnapshot);
             return;
         }
-        endStatement(statement, result);
+        CompletableFuture<?> confirmation = transaction.confirmStatement();
+        continueAfter(confirmation.handle((_, _) -> true), () -> {
+            try {
+                BlockingTransactions.awaitCompletion(confirmation);
+            } catch (RestartStatementException restart) {
+                restartStatement(restart, statement, takesSnapshot);
+                return;
+            }
+            if (isSpeculative && !transaction.hasWrites()) {
+                isSpeculative = false;
+                context.trace().getCounts().add("speculative statement without writes");
+            }
+            if (takesSnapshot && !isSpeculative) {
+                checkFreshness();
+            }
+            endStatement(statement, result);
+        });
+    }
+
+    private void restartStatement(RestartStatementException restart, Statement statement, boolean takesSnapshot) {
+        transaction.rollbackTo(savepoints.getLast());
+        continueAfter(restart.getReadyFuture(), () -> {
+            transaction.restartStatement();
+            executeStatement(statement, takesSnapshot);
+        });
     }
 
     private void insertMarker() {
@@ -104,14 +131,13 @@ final class ClientTransaction {
     }
 
     private void endStatement(Statement statement, Statement.Result result) {
-        if (isSpeculative && !transaction.hasWrites()) {
-            isSpeculative = false;
-            context.trace().getCounts().add("speculative statement without writes");
-            continueAfter(transaction.confirmReads(), () -> {
-                checkFreshness();
-                endStatement(statement, result);
-            });
-            return;
+        if (!isAutocommit()
+                && statement instanceof Statement.Read read
+                && (read.mode() == LockMode.SHARED || read.mode() == LockMode.EXCLUSIVE)) {
+            long nowNanos = context.scheduler().getNowNanos();
+            result.valuesById()
+                    .keySet()
+                    .forEach(id -> record.getRowLocks().add(new TransactionRecord.RowLock(id, read.mode(), nowNanos)));
         }
         record.addObservation(new TransactionRecord.Observation(statement, result, transaction.getSnapshotSeqno()));
         if (isLastStatement()) {
@@ -123,6 +149,7 @@ final class ClientTransaction {
     }
 
     private void commit() {
+        record.recordCommitStart(context.scheduler().getNowNanos());
         if (transaction.hasWrites()) {
             record.markWriter();
         }
@@ -166,6 +193,9 @@ final class ClientTransaction {
             context.trace().getCounts().add("autocommit retry");
             new ClientTransaction(context, process, operation, statements, record, retryCount + 1).start();
         } else {
+            if (reason == TransactionException.Reason.LOCK_LOST) {
+                context.trace().getCounts().add("lost lock");
+            }
             boolean unknown = reason == TransactionException.Reason.OUTCOME_UNKNOWN;
             finishWith(unknown ? TransactionRecord.Outcome.UNKNOWN : TransactionRecord.Outcome.FAILED);
         }

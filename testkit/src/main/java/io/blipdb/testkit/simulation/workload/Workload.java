@@ -3,12 +3,14 @@ package io.blipdb.testkit.simulation.workload;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.group.Delivery;
 import io.blipdb.group.format.Payloads;
+import io.blipdb.replication.certification.Writeset;
 import io.blipdb.testkit.simulation.cluster.NodeProcess;
 import io.blipdb.testkit.simulation.cluster.SimulatedCluster;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.invariant.ConsistentSnapshots;
 import io.blipdb.testkit.simulation.invariant.IdenticalVerdicts;
+import io.blipdb.testkit.simulation.invariant.LockExclusion;
 import io.blipdb.testkit.simulation.invariant.Serializability;
 import io.blipdb.testkit.simulation.invariant.StoreContents;
 import io.blipdb.testkit.simulation.invariant.TransactionRecord;
@@ -95,6 +97,7 @@ public final class Workload {
                 .toList();
         IdenticalVerdicts.checkStores(stores);
         TruthfulOutcomes.checkHistory(history, stores.getFirst());
+        LockExclusion.checkHistory(history);
         ConsistentSnapshots.checkHistory(history, serializability.checkHistory(history, stores.getFirst()));
     }
 
@@ -127,7 +130,7 @@ public final class Workload {
     }
 
     private void recordOrdered(Delivery.Message message) {
-        if (message.seqno() > highestOrderedSeqno) {
+        if (message.seqno() > highestOrderedSeqno && Writeset.isWriteset(message.payload())) {
             highestOrderedSeqno = message.seqno();
             serializability.recordOrdered(EventSchema.findTransactionId(message.payload()), message.seqno());
         }

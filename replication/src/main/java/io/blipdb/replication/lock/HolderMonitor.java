@@ -1,0 +1,135 @@
+package io.blipdb.replication.lock;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.blipdb.group.Channel;
+import io.blipdb.group.Group;
+import io.blipdb.replication.codec.BinaryReader;
+import io.blipdb.replication.codec.BinaryWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * Finds the lock holders that keep others waiting because their node is silent, or has not applied their first grant. Nodes
+ * exchange heartbeats while locks are in use. The timers only decide when to propose a revocation; it takes effect in
+ * the log, where the holder's node learns of it. The monitor of the {@link LockManager} guards it.
+ */
+final class HolderMonitor {
+    /** Long enough for a router to move a session with its locks, and short enough for the latency during a blip. */
+    static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
+
+    private static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(15);
+    private static final long HEARTBEAT_LINGER_NANOS = MILLISECONDS.toNanos(1000);
+
+    /** Nodes of cluster version 1 send frames of format 1 on the same channel, which are ignored. */
+    private static final int FORMAT_VERSION = 2;
+
+    /** A seqno that a node had applied at a time of this node's clock. */
+    private record Progress(long timeNanos, long seqno) {}
+
+    private final Group group;
+    private final Map<Integer, Progress> heartbeats = new HashMap<>();
+    private final Queue<Progress> localProgress = new ArrayDeque<>();
+    private final Queue<Progress> peerProgress = new ArrayDeque<>();
+    private long overdueSeqno;
+    private long lateSeqno;
+    private long lastUseNanos;
+    private long lastHeartbeatNanos;
+    private long lastIsolationNanos;
+
+    HolderMonitor(Group group, long nowNanos) {
+        this.group = group;
+        lastUseNanos = nowNanos - HEARTBEAT_LINGER_NANOS;
+        lastHeartbeatNanos = lastUseNanos;
+        lastIsolationNanos = nowNanos;
+    }
+
+    void handleHeartbeat(int senderId, byte[] payload, long nowNanos) {
+        var reader = new BinaryReader(payload);
+        if (reader.readByte() == FORMAT_VERSION) {
+            var heartbeat = new Progress(nowNanos, reader.readVarint());
+            heartbeats.put(senderId, heartbeat);
+            peerProgress.add(heartbeat);
+            while (nowNanos - peerProgress.element().timeNanos() >= TIMEOUT_NANOS / 2) {
+                lateSeqno = Math.max(lateSeqno, peerProgress.remove().seqno());
+            }
+        }
+    }
+
+    /** Returns whether another node applied {@code seqno} so long ago that it may be revoking a grant made there. */
+    boolean isLate(long seqno) {
+        return seqno <= lateSeqno;
+    }
+
+    void onTick(long nowNanos, long appliedSeqno, boolean hasLocks) {
+        localProgress.add(new Progress(nowNanos, appliedSeqno));
+        while (nowNanos - localProgress.element().timeNanos() >= TIMEOUT_NANOS) {
+            overdueSeqno = localProgress.remove().seqno();
+        }
+        List<Integer> memberIds = group.getStatus().view().memberIds();
+        long heardCount = memberIds.stream()
+                .filter(id -> id == group.getLocalMemberId() || isHeardWithin(id, nowNanos, TIMEOUT_NANOS / 2))
+                .count();
+        if (heardCount * 2 <= memberIds.size()) {
+            // This node may be the one that was paused or cut off, so the silence says nothing about the others.
+            lastIsolationNanos = nowNanos;
+        }
+        lastUseNanos = hasLocks ? nowNanos : lastUseNanos;
+        if (nowNanos - lastUseNanos < HEARTBEAT_LINGER_NANOS
+                && nowNanos - lastHeartbeatNanos >= HEARTBEAT_INTERVAL_NANOS) {
+            lastHeartbeatNanos = nowNanos;
+            byte[] payload = new BinaryWriter(8)
+                    .writeByte(FORMAT_VERSION)
+                    .writeVarint(appliedSeqno)
+                    .toByteArray();
+            memberIds.stream()
+                    .filter(id -> id != group.getLocalMemberId())
+                    .forEach(id -> group.send(id, Channel.LOCKS, payload));
+        }
+    }
+
+    /** Also cancels the waits of a failed holder's node, each of which would otherwise cost another timeout. */
+    List<LockCommand> listRevocations(LockTable table, long nowNanos) {
+        if (nowNanos - lastIsolationNanos < TIMEOUT_NANOS) {
+            return List.of();
+        }
+        List<LockCommand> revocations = new ArrayList<>();
+        Set<Integer> failedMemberIds = new HashSet<>();
+        for (LockHolder holder : table.getHolders()) {
+            if (hasFailed(holder, nowNanos) && table.findBlockingLock(holder) != null) {
+                revocations.add(new LockCommand.Revoke(holder.transactionId, holder.grantSeqno, true));
+                failedMemberIds.add(holder.memberId);
+            }
+        }
+        for (LockHolder holder : table.getHolders()) {
+            boolean isFailed = failedMemberIds.contains(holder.memberId) || isSilent(holder.memberId, nowNanos);
+            if (isFailed && holder.awaitedLock != null) {
+                revocations.addFirst(new LockCommand.Revoke(holder.transactionId, holder.grantSeqno, false));
+            }
+        }
+        return revocations;
+    }
+
+    private boolean hasFailed(LockHolder holder, long nowNanos) {
+        Progress heartbeat = heartbeats.get(holder.memberId);
+        return isSilent(holder.memberId, nowNanos)
+                || (heartbeat != null
+                        && heartbeat.seqno() < holder.firstGrantSeqno
+                        && holder.firstGrantSeqno <= overdueSeqno);
+    }
+
+    private boolean isSilent(int memberId, long nowNanos) {
+        return memberId != group.getLocalMemberId() && !isHeardWithin(memberId, nowNanos, TIMEOUT_NANOS);
+    }
+
+    private boolean isHeardWithin(int memberId, long nowNanos, long durationNanos) {
+        Progress heartbeat = heartbeats.get(memberId);
+        return heartbeat != null && nowNanos - heartbeat.timeNanos() < durationNanos;
+    }
+}

@@ -1,0 +1,49 @@
+package io.blipdb.replication.lock;
+
+import io.blipdb.replication.certification.Access;
+import java.util.List;
+
+/** A change of the {@link LockTable} for one transaction. An {@link Access} stands for the lock that protects it. */
+sealed interface LockCommand {
+    long transactionId();
+
+    /** A command that the table answers, at once or after a wait. */
+    sealed interface Request extends LockCommand {
+        long requestId();
+    }
+
+    /**
+     * Queues for each of {@code locks} in turn, and replaces an earlier wait of the transaction.
+     *
+     * @param isInstant whether to release everything once the last lock is granted, which only waits for the holders
+     */
+    record Acquire(long transactionId, long requestId, OwnerIdentity identity, boolean isInstant, List<Access> locks)
+            implements Request {}
+
+    /**
+     * Takes the first {@code maxCount} of {@code locks} that need no wait, and with which no commit after
+     * {@code sinceSeqno} conflicts. It leaves a wait of the transaction in place.
+     */
+    record TryAcquire(
+            long transactionId,
+            long requestId,
+            OwnerIdentity identity,
+            int maxCount,
+            long sinceSeqno,
+            List<Access> locks)
+            implements Request {}
+
+    /** Moves the locks of an earlier attempt of {@code identity} to this transaction. */
+    record TakeOver(long transactionId, long requestId, OwnerIdentity identity) implements Request {}
+
+    /** Releases all locks of the transaction, and cancels its wait. */
+    record Release(long transactionId, long requestId) implements Request {}
+
+    record CancelWait(long transactionId) implements LockCommand {}
+
+    /**
+     * Cancels the wait of another node's transaction, and with {@code takesLocks} also takes all its locks. It has no
+     * effect unless {@code grantSeqno} is still the seqno of the transaction's latest grant.
+     */
+    record Revoke(long transactionId, long grantSeqno, boolean takesLocks) implements LockCommand {}
+}

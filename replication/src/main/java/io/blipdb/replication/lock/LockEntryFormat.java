@@ -1,0 +1,93 @@
+package io.blipdb.replication.lock;
+
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.Writeset;
+import io.blipdb.replication.codec.BinaryReader;
+import io.blipdb.replication.codec.BinaryWriter;
+import io.blipdb.replication.lock.LockCommand.Acquire;
+import io.blipdb.replication.lock.LockCommand.CancelWait;
+import io.blipdb.replication.lock.LockCommand.Release;
+import io.blipdb.replication.lock.LockCommand.Revoke;
+import io.blipdb.replication.lock.LockCommand.TakeOver;
+import io.blipdb.replication.lock.LockCommand.TryAcquire;
+import java.util.List;
+
+/** The encoding of a log entry that holds lock commands. Such entries exist from cluster version 3. */
+public final class LockEntryFormat {
+    private static final int ACQUIRE = 0;
+    private static final int TRY_ACQUIRE = 1;
+    private static final int TAKE_OVER = 2;
+    private static final int RELEASE = 3;
+    private static final int CANCEL_WAIT = 4;
+    private static final int REVOKE = 5;
+
+    private LockEntryFormat() {}
+
+    public static boolean isLockEntry(byte[] payload) {
+        return payload[0] == Writeset.LOCK_ENTRY_TYPE;
+    }
+
+    static byte[] encodeEntry(List<LockCommand> commands) {
+        BinaryWriter writer = new BinaryWriter(96 * commands.size()).writeByte(Writeset.LOCK_ENTRY_TYPE);
+        writer.writeList(commands, command -> writeCommand(writer.writeLong(command.transactionId()), command));
+        return writer.toByteArray();
+    }
+
+    static List<LockCommand> decodeEntry(byte[] payload) {
+        var reader = new BinaryReader(payload, 1);
+        return reader.readList(() -> readCommand(reader, reader.readLong()));
+    }
+
+    static void writeLocks(BinaryWriter writer, List<Access> locks) {
+        writer.writeList(locks, lock -> lock.writeTo(writer));
+    }
+
+    static List<Access> readLocks(BinaryReader reader) {
+        return reader.readList(() -> Access.readFrom(reader));
+    }
+
+    private static void writeCommand(BinaryWriter writer, LockCommand command) {
+        switch (command) {
+            case Acquire request -> {
+                request.identity().writeTo(writer.writeByte(ACQUIRE).writeVarint(request.requestId()));
+                writeLocks(writer.writeBoolean(request.isInstant()), request.locks());
+            }
+            case TryAcquire request -> {
+                request.identity().writeTo(writer.writeByte(TRY_ACQUIRE).writeVarint(request.requestId()));
+                writeLocks(writer.writeVarint(request.maxCount()).writeVarint(request.sinceSeqno()), request.locks());
+            }
+            case TakeOver request ->
+                request.identity().writeTo(writer.writeByte(TAKE_OVER).writeVarint(request.requestId()));
+            case Release request -> writer.writeByte(RELEASE).writeVarint(request.requestId());
+            case CancelWait _ -> writer.writeByte(CANCEL_WAIT);
+            case Revoke revocation ->
+                writer.writeByte(REVOKE).writeVarint(revocation.grantSeqno()).writeBoolean(revocation.takesLocks());
+        }
+    }
+
+    private static LockCommand readCommand(BinaryReader reader, long transactionId) {
+        int type = reader.readByte();
+        return switch (type) {
+            case ACQUIRE ->
+                new Acquire(
+                        transactionId,
+                        reader.readVarint(),
+                        OwnerIdentity.readFrom(reader),
+                        reader.readBoolean(),
+                        readLocks(reader));
+            case TRY_ACQUIRE ->
+                new TryAcquire(
+                        transactionId,
+                        reader.readVarint(),
+                        OwnerIdentity.readFrom(reader),
+                        reader.readVarintAsInt(),
+                        reader.readVarint(),
+                        readLocks(reader));
+            case TAKE_OVER -> new TakeOver(transactionId, reader.readVarint(), OwnerIdentity.readFrom(reader));
+            case RELEASE -> new Release(transactionId, reader.readVarint());
+            case CANCEL_WAIT -> new CancelWait(transactionId);
+            case REVOKE -> new Revoke(transactionId, reader.readVarint(), reader.readBoolean());
+            default -> throw new IllegalArgumentException("Unknown lock command type " + type);
+        };
+    }
+}

@@ -1,0 +1,69 @@
+package io.blipdb.replication.lock;
+
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.AccessKind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Reduces accesses to the locks that protect them. */
+public final class LockSets {
+    /** Bounds the size of a request, and the memory that it takes on every node. */
+    public static final int MAX_LOCK_COUNT = 10_000;
+
+    private static final long MAX_WEIGHT_BYTES = 4 << 20;
+
+    private static final Comparator<Access> WIDEST_FIRST = Comparator.comparing(Access::key, Arrays::compareUnsigned)
+            .thenComparing(
+                    Access::end,
+                    Comparator.<byte[]>nullsFirst(Arrays::compareUnsigned).reversed())
+            .thenComparing(RowLockMode::of, Comparator.reverseOrder());
+
+    private LockSets() {}
+
+    /**
+     * Returns locks that cover {@code accesses}, in key order, so that two requests cannot deadlock each other. Beyond
+     * the limits of a request there is one range for each keyspace.
+     */
+    public static List<Access> coverAccesses(Collection<Access> accesses) {
+        List<Access> sorted = new ArrayList<>(accesses);
+        sorted.sort(WIDEST_FIRST);
+        List<Access> locks = new ArrayList<>();
+        long weightBytes = 0;
+        for (Access access : sorted) {
+            if (access.kind() != AccessKind.UNCERTIFIED_WRITE
+                    && (locks.isEmpty() || !covers(locks.getLast(), access))) {
+                locks.add(new Access(RowLockMode.of(access).getKind(), access.key(), access.end(), ColumnMask.ALL));
+                weightBytes += access.getWeightBytes();
+            }
+        }
+        return locks.size() > MAX_LOCK_COUNT || weightBytes > MAX_WEIGHT_BYTES ? coverByRanges(locks) : locks;
+    }
+
+    /** {@code access} does not start before {@code lock}. */
+    private static boolean covers(Access lock, Access access) {
+        byte[] end = lock.end();
+        boolean contains = end == null
+                ? access.end() == null && Arrays.equals(lock.key(), access.key())
+                : Arrays.compareUnsigned(access.getExclusiveEnd(), end) <= 0;
+        return contains && RowLockMode.of(lock).includes(RowLockMode.of(access));
+    }
+
+    private static List<Access> coverByRanges(List<Access> locks) {
+        Map<Integer, Access> ranges = new LinkedHashMap<>();
+        for (Access lock : locks) {
+            ranges.merge(
+                    Keys.getKeyspaceId(lock.key()),
+                    lock,
+                    (first, second) -> first.extendTo(
+                            second, first.kind() == second.kind() ? first.kind() : AccessKind.EXCLUSIVE));
+        }
+        return List.copyOf(ranges.values());
+    }
+}

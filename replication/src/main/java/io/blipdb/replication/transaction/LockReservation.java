@@ -1,0 +1,56 @@
+package io.blipdb.replication.transaction;
+
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.RowReservation;
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.lock.ContentionTracker;
+import io.blipdb.replication.lock.LockSets;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Locks the rows of a SKIP LOCKED read with one request. Every node sees the same free rows, so the request lists more
+ * candidates than it needs: enough to get past those that the requests in flight will take.
+ */
+final class LockReservation implements RowReservation {
+    private static final int MIN_SPARE_COUNT = 8;
+    private static final int MAX_REQUEST_BYTES = 256 << 10;
+
+    private final TransactionLocks locks;
+    private final AccessKind kind;
+    private final int spareCount;
+    private final List<Access> candidates = new ArrayList<>();
+    private int missingCount;
+    private int requestBytes;
+
+    LockReservation(TransactionLocks locks, ContentionTracker contention, long rowCount, AccessKind kind) {
+        this.locks = locks;
+        this.kind = kind;
+        this.spareCount = MIN_SPARE_COUNT + contention.getExpectedDeniedCount() * 2;
+        this.missingCount = (int) Math.min(rowCount, Integer.MAX_VALUE / 2);
+    }
+
+    @Override
+    public boolean offerKey(byte[] key) {
+        Access access = Access.ofKey(kind, key, ColumnMask.ALL);
+        switch (locks.getAvailability(access)) {
+            case HELD -> missingCount--;
+            case UNAVAILABLE -> {}
+            case UNKNOWN -> {
+                candidates.add(access);
+                requestBytes += key.length;
+            }
+        }
+        return missingCount > 0
+                && candidates.size() < Math.min(missingCount + spareCount, LockSets.MAX_LOCK_COUNT)
+                && requestBytes < MAX_REQUEST_BYTES;
+    }
+
+    @Override
+    public void complete() {
+        if (missingCount > 0 && !candidates.isEmpty()) {
+            throw locks.requestAvailableKeys(candidates, missingCount);
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package io.blipdb.replication.transaction;
+
+import io.blipdb.replication.StatementKind;
+import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.lock.LockOwner;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The identity of a transaction and how it locks. A retry takes them over, and with them the locks. */
+final class TransactionSettings {
+    private static final Duration DEFAULT_LOCK_WAIT_TIMEOUT = Duration.ofSeconds(50);
+
+    private final TransactionServices services;
+    private final Executor executor;
+    private @Nullable LockOwner lockOwner;
+    private Duration lockWaitTimeout = DEFAULT_LOCK_WAIT_TIMEOUT;
+    private StatementKind statementKind = StatementKind.QUERY;
+
+    TransactionSettings(TransactionServices services, Executor executor) {
+        this.services = services;
+        this.executor = executor;
+    }
+
+    boolean hasLockOwner() {
+        return lockOwner != null;
+    }
+
+    /** Created on demand, since a plain query needs no id. */
+    LockOwner getLockOwner() {
+        if (lockOwner == null) {
+            lockOwner = new LockOwner(services.transactionIds().getAsLong(), executor);
+        }
+        return lockOwner;
+    }
+
+    @Nullable
+    TransactionException findLockLoss() {
+        return lockOwner == null ? null : lockOwner.findLockLoss();
+    }
+
+    long getLockWaitTimeoutNanos() {
+        return TimeUnit.NANOSECONDS.convert(lockWaitTimeout);
+    }
+
+    void setLockWaitTimeout(Duration timeout) {
+        lockWaitTimeout = timeout;
+    }
+
+    StatementKind getStatementKind() {
+        return statementKind;
+    }
+
+    void setStatementKind(StatementKind kind) {
+        statementKind = kind;
+    }
+}
