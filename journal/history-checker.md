@@ -91,3 +91,10 @@ Wrong guesses: spilling a NULL group key, and rolling back across the creation o
   answered no ARP request for a point-to-point address.
 
 [Later changes](independent-check.md) were checked with more workloads.
+
+## External effects
+
+`EXTERNAL_EFFECT` charges an invoice under `FOR UPDATE`. A lock may be taken from a node that is silent, and a loaded test machine silences nodes without any
+injected fault, so "no fault in force" cannot be the condition. A repeated charge is instead excused if an overlapping user of the row failed or took over 100 ms.
+That makes the check weaker on a slow machine, and leaves long holders to the tests of the locks. With the locks of release 0.1.0, one round of
+`blipdb check --nodes 3 --workloads EXTERNAL_EFFECT --faults REPEATED_HANDOVERS` reported 922 repeated charges in 4,061 operations.

@@ -24,6 +24,8 @@ public final class Violations {
         DEPENDENCY_CYCLE,
         /** An answer contradicts an invariant of its workload, or an acknowledged write. */
         WRONG_ANSWER,
+        /** Two transactions acted under the same row lock, although neither node was disturbed. */
+        REPEATED_EFFECT,
         REPLICA_DIVERGENCE,
         /** Data changed after its last client had ended. */
         CHANGED_AT_REST,

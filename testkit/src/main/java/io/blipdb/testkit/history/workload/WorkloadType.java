@@ -23,6 +23,7 @@ public enum WorkloadType {
     AUTO_INCREMENT,
     UNKNOWN_OUTCOME,
     INTERRUPTED_TRANSACTION,
+    EXTERNAL_EFFECT,
     TABLE_LOCK,
     /** Last, because it alters the tables of the others. */
     SCHEMA_CHANGE;
@@ -50,6 +51,7 @@ public enum WorkloadType {
                         case AUTO_INCREMENT -> new AutoIncrementWorkload();
                         case UNKNOWN_OUTCOME -> new UnknownOutcomeWorkload(UnknownOutcomeWorkload.DECISION_TIMEOUT);
                         case INTERRUPTED_TRANSACTION -> new InterruptedTransactionWorkload();
+                        case EXTERNAL_EFFECT -> new ExternalEffectWorkload();
                         case TABLE_LOCK -> new TableLockWorkload();
                         case SCHEMA_CHANGE -> new SchemaChangeWorkload(workloads.values());
                     });
