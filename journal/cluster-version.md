@@ -46,7 +46,7 @@ That gate was removed with version 3: no release ever supported only version 1.
    seqno while a fragmented message is incomplete, and the entry is not delivered again.
 4. A node whose log has the entry advertises 3 to 3, so an earlier release is refused at the handshake, with a message in that release's log.
 
-`VerdictStabilityTest`, `CollationTest.storedSortKeysNeverChange` and the data directory fixture fail if version 1 changes by accident.
+`VerdictStabilityTest`, `CollationTest.storedSortKeysOfVersion1NeverChange` and the data directory fixture fail if version 1 changes by accident.
 
 A rolling upgrade of three real nodes from 0.1.0, with one node taken back and forth first, ran under a sequential writer. The version stayed 1 until
 the last node had restarted. None of 539 acknowledged rows was missing, the replicas were identical, and no node logged a warning.

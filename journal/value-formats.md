@@ -19,7 +19,8 @@ BIGINT changes no stored byte.
 
 **ICU keys, with a table for ASCII.** The table is filled from ICU at start-up, so it cannot disagree with it. ICU does not keep its keys stable
 between versions; `CollationTest` pins a hash of the keys of 131,072 code points, so an upgrade that changes them fails the build. The
-`general_ci` weights use ICU's Unicode data and not the JDK's, which changes with the runtime.
+`general_ci` weights use ICU's Unicode data and not the JDK's, which changes with the runtime. These keys are now collation version 1;
+[tables of MySQL's weights](collations.md) replaced them.
 
 ## Measurements
 
