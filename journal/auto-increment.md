@@ -1,11 +1,63 @@
-# AUTO_INCREMENT from reserved blocks
+# AUTO_INCREMENT in real-time order
 
 ## Problem
 
-Ids must never repeat, must not depend on the view, and must be evenly spaced within a statement, because Connector/J
-computes generated keys from the first one.
+Ids must never repeat, and must be consecutive within a statement, because both JDBC drivers compute generated keys from the first
+and from an `auto_increment_increment` that they read once. With a block for each node (last section), a sequential producer that
+rotated over three nodes got 1, 17, 2, and a consumer of `id > last` saw 112 of 500 rows. A deleted explicit id was generated again.
 
-## Options
+## Two designs
+
+**Exact reservations.** A node reserves just the ids of its waiting statements. They are dense, and ordered because the reservation
+follows the statement's start. The plan was to fetch them with the barrier, but a replay on another node reuses ids, so a reservation
+has to be durable, and a barrier writes nothing. It is a commit. The commit "Reserve ids only for the statements that wait" has this design.
+
+**Shared ranges (chosen).** Nodes take turns within a reserved range, in chunks as wide as their usual statements, and each
+generates above the highest id in its snapshot. Galera's form, a step of N, changes under the drivers and gives a lone client gaps.
+Here the step stays 1, a sole owner has the whole range, and a rare large statement gets an exclusive reservation. Ids up to 32 are
+reserved exactly, for installers whose session moves between nodes.
+
+The highest id is a key that each inserting commit raises without conflicts. The index's last row would forget a deleted one. A guarded
+delta needs an existing row, and enters the certification window. A keyspace in which a write never lowers a value needs neither.
+
+Three local nodes, alternating runs, on a shared machine at load 25 to 97:
+
+| | Blocks | Exact | Shared |
+|---|---|---|---|
+| 1,000 sequential inserts on random nodes: ids below an earlier one | 626 | 0 | 0 |
+| Their log entries | 1,015 | 2,000 | 1,049 to 1,050 |
+| Their highest id | 1,338 | 1,000 | 1,981 |
+| Their median latency, ms | 1.3 to 4.0 | 3.6 to 6.6 | 1.7 to 2.1 |
+| On-sale at 2,000/s: log entries a second | 2,004 to 2,014 | 2,330 to 2,465 | 2,005 to 2,009 |
+
+The on-sale's CPU time varied by 30% between runs, so two clusters then ran at the same time, three times. Shared ranges took 2,565,
+2,295 and 2,392 µs of the nodes' CPU for a transaction with its reads, against 2,466, 2,341 and 2,344 for blocks: +4%, -2% and +2%.
+Capacity itself was not measured. An autocommit insert now has a barrier round, which it could skip before.
+
+## A stable state in which every insert waited
+
+The range kept ready doubles when it is consumed, and shrinks to a quarter when an exclusive reservation skips it. That passed every
+test, but one on-sale run at load 97 had 2,372 entries a second. In a simulation with 10 ms commits (`SequenceLoadTest`), nearly every
+insert waited from 3,000/s on: each node's reservation skipped the small range of the previous one, so it never grew.
+
+| Change | Inserts that waited, of 50,000, with 9 nodes at 3,000/s |
+|---|---|
+| None | 49,954 |
+| Use another node's extension if it suffices, and age owners only without waiters | 49,965; no gain beside the next either, so removed |
+| Keep eight cycles ready for each waiting statement | 0 |
+
+| Nodes | Statements/s | Rows in a statement | Ids for a row | Reservations for 100,000 statements |
+|---|---|---|---|---|
+| 5 | 100 | 1 | 2.3 | 81 |
+| 5 | 30,000 | 1 | 1.2 | 18 |
+| 9 | 30,000 | 1 | 1.6 | 40 |
+| 5, one with 58% of the load | 30,000 | 1 to 4 | 3.5 | 34 |
+| 5, likewise | 3,000 | 1 to 100 | 3.9 | 465 |
+| 5 | 3,000 | 1, and 500 once a second | 2.3 | 254 |
+
+A step of N uses between 1 and N ids for a row; Galera was not run.
+
+## Release 0.1.0: a block for each node
 
 Only the last was built.
 
@@ -15,7 +67,7 @@ Only the last was built.
 | A counter in the inserting transaction | All inserts into a table conflict. |
 | Blocks per node, reserved by separate transactions | Chosen. Ids are not ordered across nodes. |
 
-## Traps
+### Traps
 
 - Another node can insert an explicit id inside this node's block. A generated id then looks like a duplicate, and
   REPLACE would overwrite an unrelated row. Such a conflict discards the block and restarts the statement.
