@@ -52,6 +52,8 @@ final class SessionResumer {
             connection.expectCommand();
             if (!requests.hasNext()) {
                 session.importStatus(decodeStatus().session());
+            } else if (!resumed.resumption().isProbe()) {
+                session.expectRowLocks(decodeStatus().session());
             }
             replayNextRequest();
         });

@@ -20,7 +20,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class StreamTransport implements Transport {
     /** Every node holds the latest outcome of every stream in memory. */
     private static final int MAX_OUTCOME_BYTES = 4096;
-
-    /** How long an abandoned transaction keeps its locks, for its next node to take them over. */
-    private static final long LOCK_RETENTION_MILLIS = 300;
 
     private final ChannelEndpoint endpoint;
     private final int id;
@@ -61,6 +57,7 @@ final class StreamTransport implements Transport {
         output = new StreamOutput(endpoint.getSink(), id);
         connection = new Connection(this, endpoint.getLoop(), connectionId);
         session = connection.getOutput().getSession();
+        session.allowMoves();
         exporter = new SessionExporter(connection, endpoint.getSigner(), address);
     }
 
@@ -92,7 +89,7 @@ final class StreamTransport implements Transport {
                 continueOutput();
             }
             case ABANDON -> onAbandoned();
-            case CLOSE -> endStream(0);
+            case CLOSE -> endStream();
             default -> throw new IllegalArgumentException("a router sent " + type);
         }
     }
@@ -107,7 +104,7 @@ final class StreamTransport implements Transport {
     /** The session continues elsewhere, or its router is gone. */
     void onAbandoned() {
         isMoving = true;
-        endStream(mayHoldLocks() ? LOCK_RETENTION_MILLIS : 0);
+        endStream();
     }
 
     /** Rolls back an idle transaction that may block others. If the router returns, it replays the transaction. */
@@ -221,7 +218,7 @@ final class StreamTransport implements Transport {
     public void closeAfter(PacketWriter packets) {
         output.addLastBytes(takeBytes(packets), rest -> {
             output.sendFrame(FrameType.CLOSE, body -> body.writeBytes(rest));
-            endStream(0);
+            endStream();
         });
     }
 
@@ -266,7 +263,7 @@ final class StreamTransport implements Transport {
             abandon();
         } else if (resumed.resumption().isProbe()) {
             output.sendFrame(FrameType.PROBED, body -> body.writeBoolean(result == SessionResumer.Result.RESUMED));
-            endStream(0);
+            endStream();
         } else if (result == SessionResumer.Result.REFUSED) {
             close();
         } else if (!isEnded) {
@@ -296,6 +293,7 @@ final class StreamTransport implements Transport {
         return outcome == null || outcome.length > MAX_OUTCOME_BYTES ? null : outcome;
     }
 
+    /** The locks of writes count too, although the client was not promised them. */
     private boolean mayHoldLocks() {
         return session.getState().getTransaction().hasSnapshot() && !session.hasOnlyRead();
     }
@@ -313,11 +311,11 @@ final class StreamTransport implements Transport {
         connection.getOutput().runOnEventLoop(() -> {
             isMoving |= notice == FrameType.LOST;
             output.sendFrame(notice, _ -> {});
-            endStream(0);
+            endStream();
         });
     }
 
-    private void endStream(long delayMillis) {
+    private void endStream() {
         if (isEnded) {
             return;
         }
@@ -327,11 +325,7 @@ final class StreamTransport implements Transport {
         if (pin != null) {
             pin.completeExceptionally(new SqlException(ErrorCode.QUERY_INTERRUPTED));
         }
-        if (delayMillis == 0 || getEventLoop().isShuttingDown()) {
-            getEventLoop().execute(this::closeConnection);
-        } else {
-            getEventLoop().schedule(this::closeConnection, delayMillis, TimeUnit.MILLISECONDS);
-        }
+        getEventLoop().execute(this::closeConnection);
     }
 
     private void closeConnection() {

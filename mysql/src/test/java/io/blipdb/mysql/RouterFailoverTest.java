@@ -172,6 +172,22 @@ class RouterFailoverTest {
         assertThat(queryText(client, "SELECT COUNT(*) + @kept FROM sale")).isEqualTo("5");
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void rowLockMovesWithItsSessionAheadOfAWaiter(Fault fault) throws Exception {
+        client.execute("BEGIN; SHOW TABLES; SELECT sold FROM event WHERE id = 1 FOR UPDATE");
+        FutureTask<String> waiter = new FutureTask<>(
+                (Callable<String>) () -> queryText(direct, "SELECT sold FROM event WHERE id = 1 FOR UPDATE"));
+        Thread.startVirtualThread(waiter);
+        waitUntil(() -> replica.getTransactionManager().getStatus().counters().getOrDefault("row_lock_waits", 0L) > 0);
+        startFault(fault);
+        client.execute("UPDATE event SET sold = 5 WHERE id = 1");
+        endFaults(fault);
+        client.execute("COMMIT");
+
+        assertThat(waiter.get()).isEqualTo("5");
+    }
+
     @Test
     void readOnlyTransactionMovesIfItWouldSeeTheSame() throws Exception {
         client.execute("BEGIN; SELECT sold FROM event WHERE id = 1");

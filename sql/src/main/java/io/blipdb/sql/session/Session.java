@@ -44,6 +44,9 @@ public final class Session implements AutoCloseable {
     /** A larger copy of the settings is not cached, because an outdated one would retain values without accounting. */
     private static final int MAX_CACHED_SETTINGS_BYTES = 4096;
 
+    /** How long a session that has moved keeps its row locks, for its next node to take them over. */
+    private static final long ROW_LOCK_RETENTION_MILLIS = 300;
+
     private static final AccountIdentity UNAUTHENTICATED =
             new AccountIdentity(new AccountName("unauthenticated user", ""), Account.NO_ID);
 
@@ -71,6 +74,9 @@ public final class Session implements AutoCloseable {
     private @Nullable SessionSettings cachedSettings;
     private @Nullable RequestReplay requestReplay;
     private volatile int moveCount;
+    private boolean isRouted;
+    private boolean isMoving;
+    private boolean expectsRowLocks;
     private long changeCount;
     private long accountCatalogVersion;
     private long checkedPrimaryLossCount;
@@ -203,6 +209,19 @@ public final class Session implements AutoCloseable {
                 errorHandler);
     }
 
+    /** Lets the session's transactions pass their row locks to another node. It must precede the login or import. */
+    public void allowMoves() {
+        isRouted = true;
+    }
+
+    /**
+     * Precedes the first {@link #expectReplay}. If the transaction held row locks at {@code latestStatus}, the replay takes
+     * them over, and differs if they are lost.
+     */
+    public void expectRowLocks(byte[] latestStatus) {
+        expectsRowLocks = SessionStatus.decode(latestStatus).holdsRowLocks();
+    }
+
     /** Encodes the current {@link SessionStatus}. */
     public byte[] exportStatus() {
         return state.copyStatus().encode();
@@ -229,6 +248,10 @@ public final class Session implements AutoCloseable {
         EncodedAdditions decoded = EncodedAdditions.decode(additions);
         if (decoded.startStatus() != null) {
             state.restoreStatus(decoded.startStatus());
+        }
+        if (expectsRowLocks) {
+            expectsRowLocks = false;
+            state.getTransaction().requireLockTakeover();
         }
         requestReplay = new RequestReplay(this, decoded.traces());
     }
@@ -272,8 +295,9 @@ public final class Session implements AutoCloseable {
         }
     }
 
-    /** Closes a session that may continue on another node, which has 10 s to take over its named locks. */
+    /** Closes a session that may continue on another node, which has 10 s to take over its named locks and 300 ms for its row locks. */
     public void closeForMove() {
+        isMoving = true;
         userLocks.prepareMove();
         engine.getSessions().reserveId(id);
         close();
@@ -596,11 +620,19 @@ public final class Session implements AutoCloseable {
         releaseResources();
         changeCount += state.getChangeCount() + 1;
         state = new SessionState(engine.getGlobalVariables(), engine.getTransactionManager(), client.getEventLoop());
+        if (isRouted) {
+            state.getTransaction().setMoveCount(moveCount);
+        }
         getVariables().setNames(loginCollation);
         state.setDatabase(database);
     }
 
     private void releaseResources() {
+        if (isMoving) {
+            state.getTransaction()
+                    .rollbackForMove(CompletableFuture.delayedExecutor(
+                            ROW_LOCK_RETENTION_MILLIS, TimeUnit.MILLISECONDS, client.getEventLoop()));
+        }
         state.getTransaction().rollback();
         recorder.clear();
         state.getUserVariables().clear();

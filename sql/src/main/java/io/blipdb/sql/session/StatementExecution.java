@@ -274,8 +274,12 @@ final class StatementExecution {
         } else if (request.getPlan().syntax() instanceof SessionStatement.Rollback) {
             awaitedFuture = transaction.getLockRelease();
         }
-        if (takesFirstSnapshot && !ownsTransaction && request.getPlan().readsOnlyMetadata()) {
-            // As in MySQL, the snapshot of a transaction dates from its first statement that reads rows.
+        if (takesFirstSnapshot
+                && !ownsTransaction
+                && request.getPlan().readsOnlyMetadata()
+                && request.findReplay() == null) {
+            // As in MySQL, the snapshot of a transaction dates from its first statement that reads rows. A replay
+            // would lose the row locks that it has kept.
             transaction.discardSnapshot();
         }
         return transaction.isOpen() && transaction.isAutocommitted() ? Phase.AUTOCOMMIT : Phase.REPLY;
@@ -385,7 +389,9 @@ final class StatementExecution {
         }
         session.getState().getUserVariables().commitAssignments();
         boolean replaysTransaction = failure != null && canReplayAfter(failure);
-        if (!replaysTransaction) {
+        // After an unknown outcome the session closes, and a routed one passes its locks on.
+        if (!replaysTransaction
+                && (failure == null || !Failures.hasReason(failure, TransactionException.Reason.OUTCOME_UNKNOWN))) {
             transaction.releaseFailedCommit();
         }
         if (!session.endStatement(request, !replaysTransaction)) {

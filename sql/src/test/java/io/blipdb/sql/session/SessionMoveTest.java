@@ -27,6 +27,7 @@ class SessionMoveTest {
     private final List<Request> requests = new ArrayList<>();
     private TestConnection connection;
     private byte[] startSettings;
+    private byte[] latestStatus = {};
     private int moveCount;
 
     SessionMoveTest() {
@@ -120,6 +121,19 @@ class SessionMoveTest {
         assertThat(moveSession()).isEqualTo(ReplayOutcome.MATCHED);
 
         assertThat(execute("COMMIT; SELECT *, @count FROM note")).isEqualTo(rows);
+    }
+
+    @Test
+    void transactionThatLostItsRowLockDiffersAlthoughItsResultsAreTheSame() {
+        root.execute("INSERT INTO note () VALUES ()");
+        execute("BEGIN; SELECT * FROM note WHERE id = 1 FOR UPDATE");
+        connection.runSession(session -> {
+            latestStatus = session.exportStatus();
+            session.close();
+        });
+        root.execute("SELECT * FROM note WHERE id = 1 FOR UPDATE");
+
+        assertThat(resumeSession(startSettings)).isEqualTo(ReplayOutcome.DIFFERED);
     }
 
     @Test
@@ -232,9 +246,15 @@ class SessionMoveTest {
 
     private ReplayOutcome moveSession() {
         byte[] settings = connection.callSession(Session::exportSettings);
-        byte[] status = connection.callSession(Session::exportStatus);
+        latestStatus = connection.callSession(Session::exportStatus);
         connection.close();
+        return resumeSession(settings);
+    }
+
+    private ReplayOutcome resumeSession(byte[] settings) {
+        byte[] status = latestStatus;
         connection = copySession(startSettings);
+        connection.runSession(session -> session.expectRowLocks(status));
         if (requests.isEmpty()) {
             connection.runSession(session -> session.importStatus(status));
         }

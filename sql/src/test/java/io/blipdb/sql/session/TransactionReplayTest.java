@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
+import io.blipdb.sql.testing.TestResult;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -218,6 +220,19 @@ class TransactionReplayTest {
         second.execute("UPDATE item SET amount = 11 WHERE id = 1");
 
         assertThat(first.getErrorNumber("COMMIT")).isEqualTo(1213);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"BEGIN", "BEGIN; SHOW TABLES"})
+    void replayKeepsItsRowLocks(String start) {
+        first.execute(start + "; " + FIND_MEMBER + "; SELECT id FROM item WHERE id = 1 FOR UPDATE");
+        first.execute("UPDATE item SET amount = 11 WHERE id = 1");
+        CompletableFuture<TestResult> waiter =
+                database.connect().submit("SELECT amount FROM item WHERE id = 1 FOR UPDATE");
+        database.awaitSessionState("waiting for row lock");
+        commitAfterConflict();
+
+        assertThat(waiter.join().rows()).containsExactly(List.of("11"));
     }
 
     @Test

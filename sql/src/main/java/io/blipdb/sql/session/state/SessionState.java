@@ -114,9 +114,11 @@ public final class SessionState {
         return new SessionStatus(
                 variables.isEnabled(SystemVariable.AUTOCOMMIT),
                 transaction.isAborted(),
+                transaction.holdsRowLocks(),
                 transaction.findBegunCharacteristics(),
                 transaction.findNextCharacteristics(),
                 transaction.findEndedCharacteristics(),
+                transaction.getLockOwnerId(),
                 rowCount,
                 foundRowCount,
                 variables.getInteger(SystemVariable.LAST_INSERT_ID),

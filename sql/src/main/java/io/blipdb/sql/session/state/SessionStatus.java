@@ -14,20 +14,25 @@ import org.jspecify.annotations.Nullable;
  * @param nextCharacteristics those that SET TRANSACTION has chosen, or null
  * @param endedCharacteristics those that AND CHAIN would continue, or null
  * @param aborted see {@link SessionTransaction#abort}
+ * @param holdsRowLocks whether the open transaction has row locks that its next node has to take over
+ * @param lockOwnerId names the open transaction, or else the next one, on whichever node it runs
  */
 public record SessionStatus(
         boolean autocommit,
         boolean aborted,
+        boolean holdsRowLocks,
         @Nullable Characteristics begunCharacteristics,
         @Nullable Characteristics nextCharacteristics,
         @Nullable Characteristics endedCharacteristics,
+        long lockOwnerId,
         long rowCount,
         long foundRowCount,
         long lastInsertId,
         Diagnostics.@Nullable Contents diagnostics) {
-    private static final int FIXED_SIZE_BYTES = 4 + 3 * Long.BYTES;
+    private static final int FIXED_SIZE_BYTES = 4 + 4 * Long.BYTES;
     private static final int AUTOCOMMIT_FLAG = 1;
     private static final int ABORTED_FLAG = 2;
+    private static final int ROW_LOCKS_FLAG = 4;
     private static final int DIAGNOSTIC_OVERHEAD_BYTES = 80;
     private static final byte[] NO_DIAGNOSTICS = {};
 
@@ -43,10 +48,13 @@ public record SessionStatus(
     public byte[] encode() {
         byte[] encodedDiagnostics = diagnostics == null ? NO_DIAGNOSTICS : CatalogCodec.encodeRecord(diagnostics);
         return ByteBuffer.allocate(FIXED_SIZE_BYTES + encodedDiagnostics.length)
-                .put((byte) ((autocommit ? AUTOCOMMIT_FLAG : 0) | (aborted ? ABORTED_FLAG : 0)))
+                .put((byte) ((autocommit ? AUTOCOMMIT_FLAG : 0)
+                        | (aborted ? ABORTED_FLAG : 0)
+                        | (holdsRowLocks ? ROW_LOCKS_FLAG : 0)))
                 .put(encodeCharacteristics(begunCharacteristics))
                 .put(encodeCharacteristics(nextCharacteristics))
                 .put(encodeCharacteristics(endedCharacteristics))
+                .putLong(lockOwnerId)
                 .putLong(rowCount)
                 .putLong(foundRowCount)
                 .putLong(lastInsertId)
@@ -60,9 +68,11 @@ public record SessionStatus(
         return new SessionStatus(
                 (flags & AUTOCOMMIT_FLAG) != 0,
                 (flags & ABORTED_FLAG) != 0,
+                (flags & ROW_LOCKS_FLAG) != 0,
                 decodeCharacteristics(input.get()),
                 decodeCharacteristics(input.get()),
                 decodeCharacteristics(input.get()),
+                input.getLong(),
                 input.getLong(),
                 input.getLong(),
                 input.getLong(),

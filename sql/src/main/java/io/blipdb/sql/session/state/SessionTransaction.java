@@ -21,6 +21,7 @@ import java.util.Locale;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * the first statement that touches data, so BEGIN costs no read barrier.
  */
 public final class SessionTransaction {
+    private static final int NEVER_MOVES = -1;
     private static final int MAX_SAVEPOINT_COUNT = 100_000;
     private static final int SAVEPOINT_OVERHEAD_BYTES = 160;
     private static final SequencedMap<String, Savepoint> NO_SAVEPOINTS = Collections.emptySortedMap();
@@ -58,6 +60,12 @@ public final class SessionTransaction {
     private boolean isExplicit;
     private boolean isAborted;
     private int number;
+
+    /** It increases with each transaction. Its random start keeps the ids of all sessions apart. */
+    private long lockOwnerId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2);
+
+    private int moveCount = NEVER_MOVES;
+    private boolean isTakeoverPending;
     private @Nullable Characteristics characteristics;
     private @Nullable Characteristics nextCharacteristics;
 
@@ -109,6 +117,25 @@ public final class SessionTransaction {
         isAborted = true;
     }
 
+    /** Names each later transaction, so that one with a higher {@code moveCount} can take over its row locks. */
+    public void setMoveCount(int moveCount) {
+        this.moveCount = moveCount;
+    }
+
+    /** Makes the next statement that touches data take over the locks of an earlier attempt, or fail with LOCK_LOST. */
+    public void requireLockTakeover() {
+        isTakeoverPending = true;
+    }
+
+    /** Returns whether the client has been granted row locks, which must last until the transaction ends. */
+    public boolean holdsRowLocks() {
+        return transaction != null && transaction.holdsLocks();
+    }
+
+    long getLockOwnerId() {
+        return lockOwnerId;
+    }
+
     @Nullable
     Characteristics findBegunCharacteristics() {
         return isExplicit ? characteristics : null;
@@ -129,6 +156,7 @@ public final class SessionTransaction {
         characteristics = status.begunCharacteristics();
         isExplicit = characteristics != null;
         isAborted = status.aborted();
+        lockOwnerId = status.lockOwnerId();
         nextCharacteristics = status.nextCharacteristics();
         endedCharacteristics = status.endedCharacteristics();
     }
@@ -187,12 +215,19 @@ public final class SessionTransaction {
 
     /** Starts a statement that touches data. Once the future completes, the caller calls {@link #confirmSnapshot}. */
     public CompletableFuture<?> beginStatement(boolean isQuery) {
-        return prepareTransaction(isQuery).beginStatement();
+        Transaction prepared = prepareTransaction(isQuery);
+        if (!isTakeoverPending) {
+            return prepared.beginStatement();
+        }
+        isTakeoverPending = false;
+        return prepared.takeOverLocks().thenCompose(_ -> prepared.beginStatement());
     }
 
     /** See {@link Transaction#tryBeginLockingStatement}. */
     public boolean tryBeginLockingStatement() {
-        return !isAutocommitted() && prepareTransaction(false).tryBeginLockingStatement();
+        return !isAutocommitted()
+                && !isTakeoverPending
+                && prepareTransaction(false).tryBeginLockingStatement();
     }
 
     /** See {@link Transaction#tryBeginSpeculativeStatement}. */
@@ -205,6 +240,9 @@ public final class SessionTransaction {
         if (transaction == null) {
             characteristics = getCharacteristics();
             transaction = retry == null ? transactionManager.begin(characteristics.isolationLevel(), eventLoop) : retry;
+            if (retry == null && moveCount != NEVER_MOVES && !isAutocommitted()) {
+                transaction.setLockOwner(lockOwnerId, moveCount);
+            }
             retry = null;
             if (isQuery && isAutocommitted()) {
                 transaction.declareSingleQuery();
@@ -300,6 +338,19 @@ public final class SessionTransaction {
         }
     }
 
+    /** Rolls back, but releases the row locks only on {@code releaseExecutor}, so that another node can take them over. */
+    public void rollbackForMove(Executor releaseExecutor) {
+        Transaction holder = transaction != null ? transaction : retry != null ? retry : committed;
+        if (holder != null && holder.holdsLocks()) {
+            holder.cancelStatement();
+            transaction = null;
+            retry = null;
+            committed = null;
+            releaseExecutor.execute(holder::close);
+        }
+        rollback();
+    }
+
     public void rollback() {
         releaseKeptLocks();
         discardSnapshot();
@@ -383,6 +434,8 @@ public final class SessionTransaction {
     private void clearState() {
         savepointMemory.releaseAll();
         number++;
+        lockOwnerId++;
+        isTakeoverPending = false;
         isAborted = false;
         transaction = null;
         hasSnapshot = false;
