@@ -47,7 +47,8 @@ public final class MappedWitness implements Witness {
                 memory.getLong() != 0,
                 memory.getLong(),
                 new LogPosition(memory.getLong(), memory.getLong()),
-                new LogPosition(memory.getLong(), memory.getLong()));
+                new LogPosition(memory.getLong(), memory.getLong()),
+                memory.getLong());
     }
 
     @Override
@@ -60,7 +61,8 @@ public final class MappedWitness implements Witness {
                 .putLong(state.acknowledged().epoch())
                 .putLong(state.acknowledged().seqno())
                 .putLong(state.committed().epoch())
-                .putLong(state.committed().seqno());
+                .putLong(state.committed().seqno())
+                .putLong(state.nextIncarnation());
         VarHandle.releaseFence();
         memory.put(0, slotIndex);
         VarHandle.storeStoreFence();

@@ -1,5 +1,7 @@
 package io.blipdb.group.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Metadata;
 import io.blipdb.group.log.Log;
@@ -31,6 +33,9 @@ public final class Durability {
 
     /** The incarnation that is known to have forgotten nothing that it reported, or 0. */
     private long confirmedIncarnation;
+
+    /** A new incarnation until it is durable, otherwise 0. */
+    private long nextIncarnation;
 
     Durability(Log log, Witness witness, ProtocolClock clock) {
         this.witness = witness;
@@ -72,6 +77,14 @@ public final class Durability {
         writeWitness();
     }
 
+    /** Without this, a crash between the sync of {@code newIncarnation} and its callback would look like a reboot. */
+    void announceIncarnation(long newIncarnation) {
+        confirmedIncarnation = newIncarnation;
+        nextIncarnation = newIncarnation;
+        witness.writeState(
+                requireNonNullElse(witness.readState(), Witness.State.EMPTY).withNextIncarnation(newIncarnation));
+    }
+
     /** The log does not store the commit position, and after a restart only this keeps a commit from truncation. */
     void recordCommitted(LogPosition position) {
         if (position.seqno() > committed.seqno()) {
@@ -97,6 +110,9 @@ public final class Durability {
     private void onSynced() {
         PendingSync sync = pendingSyncs.removeFirst();
         incarnation = sync.metadata().incarnation();
+        if (incarnation == nextIncarnation) {
+            nextIncarnation = 0;
+        }
         promisedEpoch = sync.metadata().promisedEpoch();
         highestDurable = LogPosition.max(highestDurable, sync.last());
         // An entry copied after a higher promise must not count: that epoch's sequencer may never have seen it.
@@ -109,8 +125,8 @@ public final class Durability {
     private void writeWitness() {
         // Until the first sync, the state of the previous process is the valid one.
         if (incarnation != 0) {
-            witness.writeState(
-                    new Witness.State(incarnation, isConfirmed(incarnation), promisedEpoch, acknowledged, committed));
+            witness.writeState(new Witness.State(
+                    incarnation, isConfirmed(incarnation), promisedEpoch, acknowledged, committed, nextIncarnation));
         }
     }
 }

@@ -133,7 +133,7 @@ public final class Replica {
     /** Gives up the vote of the current incarnation. The new one has reported nothing, so it is confirmed. */
     public void assignIncarnation(long incarnation) {
         writeMetadata(metadata.clusterId(), incarnation, metadata.promisedEpoch());
-        confirmDisk();
+        durability.announceIncarnation(incarnation);
         abandonClaim();
     }
 

@@ -6,6 +6,7 @@ import io.blipdb.group.GroupConfig;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.StartMode;
 import io.blipdb.group.format.Epochs;
+import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.MembershipCodec;
 import io.blipdb.group.format.Metadata;
@@ -47,8 +48,7 @@ final class ReplicaLoader {
                 scanMembershipEntries(point.position().seqno() + 1);
         checkSameCluster(metadata, point);
         Replica replica = new Replica(log, metadata, new Durability(log, witness, clock));
-        Witness.State state = witness.readState();
-        Witness.State witnessed = state != null && state.incarnation() == metadata.incarnation() ? state : null;
+        Witness.State witnessed = findWitnessedState(metadata.incarnation());
         // A new incarnation is the first mutation, because any durable metadata clears the log's verdict.
         verifyDisk(replica, witnessed);
         replica.promiseEpoch(replica.getLast().epoch());
@@ -62,6 +62,17 @@ final class ReplicaLoader {
         }
         checkNotForeignSingleMember(replica.getMembership(), replica.getIncarnation());
         return replica;
+    }
+
+    private Witness.@Nullable State findWitnessedState(long incarnation) {
+        Witness.State state = witness.readState();
+        if (state == null || incarnation == 0) {
+            return null;
+        }
+        if (state.nextIncarnation() == incarnation) {
+            return new Witness.State(incarnation, true, 0, LogPosition.ZERO, LogPosition.ZERO, 0);
+        }
+        return state.incarnation() == incarnation ? state : null;
     }
 
     /** Takes a new incarnation unless the disk may hold all that it reported, and confirms it if it provably does. */

@@ -248,7 +248,7 @@ class BrokenVariantTest {
             witnessesByNode.put(node, witness);
             if (previous != null) {
                 witness.writeState(
-                        new Witness.State(previous.incarnation(), true, 0, LogPosition.ZERO, LogPosition.ZERO));
+                        new Witness.State(previous.incarnation(), true, 0, LogPosition.ZERO, LogPosition.ZERO, 0));
             }
             return witness;
         }

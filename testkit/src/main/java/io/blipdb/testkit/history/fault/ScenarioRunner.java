@@ -99,17 +99,20 @@ public final class ScenarioRunner {
                 killNodes(subset);
             }
             case KILL_DURING_DISK_STALL -> killDuringDiskStall(minority, nodes.subList(minority.size(), nodeCount));
-            case POWER_LOSS -> cutPower(nodes, quorumSize);
+            case POWER_LOSS -> {
+                disks.cutPower(nodes);
+                resumeWith(nodes.reversed().subList(0, quorumSize));
+            }
             case WIPED_DISK -> replaceDisks(minority, nodeIndex -> () -> disks.wipeDisk(nodeIndex));
             case RESTORED_DISK -> replaceDisks(minority, disks::saveFiles);
             case ROLLED_BACK_DISK -> replaceDisks(minority, disks::saveVolume);
             case WIPED_QUORUM_MEMBER -> replaceQuorumMember(nodes, nodeIndex -> () -> disks.wipeDisk(nodeIndex));
             case REBOOT_ALL -> {
-                cluster.killNodes(nodes);
+                disks.cutPower(nodes);
                 for (int nodeIndex : nodes) {
                     disks.deleteWitness(nodeIndex);
                 }
-                cutPower(nodes, Math.min(quorumSize + 1, nodeCount));
+                resumeWith(nodes.reversed().subList(0, Math.min(quorumSize + 1, nodeCount)));
             }
             case ROLLED_BACK_QUORUM_MEMBER ->
                 replaceQuorumMember(nodes, nodeIndex -> {
@@ -201,9 +204,7 @@ public final class ScenarioRunner {
         }
     }
 
-    private void cutPower(List<Integer> nodes, int firstStartCount) throws IOException, InterruptedException {
-        disks.cutPower(nodes);
-        List<Integer> quorum = nodes.reversed().subList(0, firstStartCount);
+    private void resumeWith(List<Integer> quorum) throws IOException, InterruptedException {
         log.accept("  start " + formatNodes(quorum));
         cluster.startNodes(quorum);
         cluster.waitForRecovery(quorum);
