@@ -41,5 +41,6 @@ holder's intermediate states. None of the following was timed.
 `READ LOCAL` stays a snapshot, although InnoDB treats it as `READ`. It is what `mysqldump` sends by default, and the first release promised that
 a dump stops no writes. With real locks, a nightly dump would have stopped the whole cluster's writes for hours after an upgrade.
 
-`LOCK TABLES` still does not wait for open writers; it fails their commits. Waiting would need every transaction to announce its tables to all
-nodes, which is a cost for applications that never lock a table.
+`LOCK TABLES` first takes a row lock on the whole table, and drops it once the catalog edit has committed. So it waits for the holders of row
+locks, who may have called a payment gateway and must not get 1213. Other open writers have their commits failed: waiting for them would need
+every transaction to announce its tables to all nodes, which is a cost for applications that never lock a table.

@@ -127,6 +127,9 @@ public interface Transaction extends AutoCloseable {
     /** Locks and certifies a row in SHARED or EXCLUSIVE {@code mode}. Returns false if SKIP_LOCKED skips it. */
     boolean lockRow(byte[] key, LockMode mode, LockWaitPolicy waitPolicy);
 
+    /** Locks a whole keyspace in SHARED or EXCLUSIVE {@code mode}, without reading or certifying it. */
+    void lockKeyspace(int keyspaceId, LockMode mode);
+
     /**
      * Optionally precedes a SKIP_LOCKED read. It locks the first {@code rowCount} available rows with one request,
      * where {@link #lockRow} alone needs a request and a restart for each row that it examines.

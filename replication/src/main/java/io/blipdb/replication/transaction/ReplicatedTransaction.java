@@ -309,6 +309,16 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     }
 
     @Override
+    public void lockKeyspace(int keyspaceId, LockMode mode) {
+        var range = new Access(
+                getLockingKind(mode),
+                Keys.getKeyspaceStart(keyspaceId),
+                Keys.getKeyspaceEnd(keyspaceId),
+                ColumnMask.ALL);
+        getData().getLocks().claimRead(range, LockWaitPolicy.WAIT);
+    }
+
+    @Override
     public boolean lockRow(byte[] key, LockMode mode, LockWaitPolicy waitPolicy) {
         return getData().lockAndRecord(getLockingKind(mode), key, waitPolicy);
     }

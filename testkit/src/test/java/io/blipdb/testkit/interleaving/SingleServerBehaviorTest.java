@@ -158,6 +158,20 @@ class SingleServerBehaviorTest {
         assertThat(cluster.awaitResult(insert).errorNumber()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"READ", "WRITE"})
+    void tableLockWaitsForTheHolderOfARowLock(String mode) {
+        SimulatedConnection worker = cluster.openConnection(0);
+        execute(worker, "INSERT INTO d.t VALUES (1)", "BEGIN", "SELECT * FROM d.t WHERE id = 1 FOR UPDATE");
+        CompletableFuture<Response> lock = administrator.submitStatement("LOCK TABLES d.t " + mode);
+        execute(worker, "DO SLEEP(0.2)", "UPDATE d.t SET id = 2 WHERE id = 1");
+
+        assertThat(lock).isNotDone();
+        execute(worker, "COMMIT");
+        assertThat(cluster.awaitResult(lock).errorNumber()).isZero();
+        assertThat(query(administrator, "SELECT * FROM d.t")).containsExactly("2");
+    }
+
     @Test
     void readOnlyStopsACommitOnANodeThatHasNotAppliedIt() {
         SimulatedConnection clerk = cluster.openConnection(0, "clerk");

@@ -1,5 +1,8 @@
 package io.blipdb.sql.session.lock;
 
+import io.blipdb.replication.BlockingTransactions;
+import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.LockMode;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * while no table is locked a statement checks one flag of the catalog that it has anyway.
  */
 public final class TableLocks {
+    /** The caller checks for KILL and its own timeout between attempts. */
+    private static final Duration ROW_LOCK_TIMEOUT = Duration.ofSeconds(1);
+
     private final NamedLockService service;
     private final CatalogTransactions catalogs;
     private final SessionLocks rows;
@@ -36,7 +42,7 @@ public final class TableLocks {
         List<String> rowNames = uses.stream().map(this::getRowName).distinct().toList();
         return rows.acquireLocks(
                 rowNames,
-                () -> service.tryAcquireLocks(rowNames, rows, rowWriter -> commitLocks(uses, rowWriter)),
+                () -> service.tryAcquireLocks(rowNames, rows, rowWriter -> commitLocksAfterRowLocks(uses, rowWriter)),
                 () -> areAvailable(uses, catalogs.cache().getLocalCatalog()),
                 timeout,
                 sleeper);
@@ -93,6 +99,31 @@ public final class TableLocks {
         throw new TransactionException(
                 TransactionException.Reason.CONFLICT,
                 "The snapshot cannot move past the lock of table " + lock.lockName());
+    }
+
+    /** A transaction that has locked a row may have acted on it outside the database, so it has to finish first. */
+    private boolean commitLocksAfterRowLocks(List<TableUse> uses, Consumer<Transaction> rowWriter) {
+        Catalog catalog = catalogs.cache().getLocalCatalog();
+        if (!areAvailable(uses, catalog)) {
+            return false;
+        }
+        try (Transaction guard = catalogs.manager().begin(IsolationLevel.READ_COMMITTED, Runnable::run)) {
+            guard.setLockWaitTimeout(ROW_LOCK_TIMEOUT);
+            BlockingTransactions.executeStatement(guard, _ -> {
+                for (TableUse use : uses) {
+                    guard.lockKeyspace(
+                            catalog.getTable(use.table()).getPrimaryIndex().keyspaceId(),
+                            use.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED);
+                }
+                return true;
+            });
+            return commitLocks(uses, rowWriter);
+        } catch (TransactionException failure) {
+            return switch (failure.getReason()) {
+                case LOCK_WAIT_TIMEOUT, DEADLOCK, LOCK_LOST, CONFLICT -> false;
+                default -> throw failure;
+            };
+        }
     }
 
     private boolean commitLocks(List<TableUse> uses, Consumer<Transaction> rowWriter) {

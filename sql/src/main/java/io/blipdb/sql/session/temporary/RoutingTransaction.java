@@ -114,6 +114,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public void lockKeyspace(int keyspaceId, LockMode mode) {
+        replicated.lockKeyspace(keyspaceId, mode);
+    }
+
+    @Override
     public boolean lockRow(byte[] key, LockMode mode, LockWaitPolicy waitPolicy) {
         return isTemporary(key) || replicated.lockRow(key, mode, waitPolicy);
     }
