@@ -52,6 +52,26 @@ Evicting the files needs a native call that the kernel may ignore. Writing the w
 the seqno that was synced before it, so recovery writes only the last batch again, and nothing if a sync marker follows it. It does the same for the manifests.
 With three nodes on ext4 over a thin pool that fills up, 0.1.0 kept rows 1 and 2 of four; now all four survive.
 
+## What the simulator finds
+
+Each fix was reverted alone in `19500cd0`, and the random simulation run from seed 1. A seed replays only on that commit.
+
+| Reverted | Invariant | First seeds | Failed |
+|---|---|---|--:|
+| Any unanimous election is valid | `FreshReads`, `SequencerCompleteness` | 85, 1080 | 2 of 1,100 |
+| Every intact log is confirmed | `SequencerCompleteness` | 804, 1246 | 2 of 1,500 |
+| The unsynced tail is only synced | `DurableSyncs` | 9, 34 | 15 of 400 |
+| A change is sent at once, and done when committed | `ReportedMembers` | 2, 11 | 20 of 125 |
+
+Stale files and a budget over the current configuration alone found the first in none of 3,500 seeds. It took a member that stays down through
+the changes, a disk loss right after a change, and a start order that puts the holders of the last commits last.
+
+With all fixes, 2 of 16,000 seeds failed `Progress`, and none a safety invariant.
+
+- Seed 15397 was a defect. A process died between the sync of its first incarnation and the write of its witness, and was unconfirmed without a reboot.
+  The witness now learns a new incarnation before the disk does. Seeds 1 to 10,000 passed again with that change.
+- Seed 13713 is an overload and still fails. 1,161 queued transactions drain steadily in about 50 s, and the limit is 40 s.
+
 ## What remains
 
 - A holder that has rebooted knows only the commits in its store, and one that is beyond every peer's log takes a full copy. Either can discard a
