@@ -30,7 +30,7 @@ final class ChannelEndpoint implements FrameListener {
     private static final long TICK_MILLIS = 50;
     private static final int TICKS_PER_MEMBER_CHECK = 20;
 
-    /** A router pings a hundred times a second. After this much silence, its sessions must not block others. */
+    /** A router pings at least every 50 ms. After this much silence, its sessions must not block others. */
     private static final long LOCK_RELEASE_SILENCE_MILLIS = 200;
 
     private static final long MAX_SILENCE_MILLIS = 120_000;

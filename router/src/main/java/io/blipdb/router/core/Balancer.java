@@ -15,15 +15,18 @@ final class Balancer {
     /** Differences well below this are noise, and should not move load. */
     private static final double LATENCY_OFFSET_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
-    /** A channel with twice the latency gets a quarter of the load. */
-    private static final int LATENCY_EXPONENT = 2;
+    /** A channel with twice the latency gets a sixteenth of the load, so a slow node hardly shows in the p99. */
+    private static final int LATENCY_EXPONENT = 4;
 
     private static final double OWN_ZONE_FACTOR = 2;
 
-    /** A channel reaches its full weight this long after it last failed, since its node may have a backlog. */
+    /** A channel reaches its full weight this long after a failure, since its node may have a backlog. */
     private static final double RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** The same for a new process, which runs interpreted code on cold caches. */
+    /** A failure of this length takes all of the weight, and a short hesitation takes little. */
+    private static final double FAILURE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** The recovery time of a new process, which runs interpreted code on cold caches. */
     private static final double WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     private static final double MIN_RAMP_FACTOR = 0.001;
@@ -32,7 +35,7 @@ final class Balancer {
     private static final double TOLERANCE_FACTOR = 1.15;
 
     private static final class Share {
-        private long healthySinceNanos;
+        private double recoveryFactor;
         private double weight;
         private int activeCount;
         private double shedProbability;
@@ -42,6 +45,7 @@ final class Balancer {
     private final RandomGenerator random;
     private final Map<NodeChannel, Share> shareByChannel = new LinkedHashMap<>();
     private long intervalStartNanos;
+    private long lastUpdateNanos;
 
     Balancer(String zone, RandomGenerator random) {
         this.zone = zone;
@@ -49,14 +53,15 @@ final class Balancer {
     }
 
     void updateWeights(List<NodeChannel> channels, long nowNanos) {
-        shareByChannel.keySet().removeIf(channel -> !channel.isHealthy());
+        long elapsedNanos = nowNanos - lastUpdateNanos;
+        lastUpdateNanos = nowNanos;
+        shareByChannel.keySet().removeIf(channel -> !channel.isOpen());
         for (NodeChannel channel : channels) {
-            if (channel.isHealthy()) {
+            if (channel.isOpen()) {
                 Share share = shareByChannel.computeIfAbsent(channel, _ -> new Share());
-                if (share.weight == 0) {
-                    share.healthySinceNanos = nowNanos;
-                }
-                share.weight = computeWeight(channel, nowNanos - share.healthySinceNanos);
+                double change = channel.isHealthy() ? elapsedNanos / RECOVERY_NANOS : -elapsedNanos / FAILURE_NANOS;
+                share.recoveryFactor = Math.clamp(share.recoveryFactor + change, 0, 1);
+                share.weight = channel.isHealthy() ? computeWeight(channel, share.recoveryFactor) : 0;
             }
         }
         if (nowNanos - intervalStartNanos >= RoutedSession.BALANCING_INTERVAL_NANOS) {
@@ -91,10 +96,10 @@ final class Balancer {
         return random.nextDouble() < share.shedProbability;
     }
 
-    private double computeWeight(NodeChannel channel, long healthyNanos) {
+    private double computeWeight(NodeChannel channel, double recoveryFactor) {
         ChannelHealth health = channel.getHealth();
-        double rampFactor = Math.clamp(
-                Math.min(healthyNanos / RECOVERY_NANOS, health.getUptimeNanos() / WARM_UP_NANOS), MIN_RAMP_FACTOR, 1);
+        double rampFactor =
+                Math.clamp(Math.min(recoveryFactor, health.getUptimeNanos() / WARM_UP_NANOS), MIN_RAMP_FACTOR, 1);
         double speed = LATENCY_OFFSET_NANOS / (LATENCY_OFFSET_NANOS + health.getLatencyNanos());
         return rampFactor
                 * Math.pow(speed, LATENCY_EXPONENT)
@@ -110,7 +115,8 @@ final class Balancer {
         }
         for (Share share : shareByChannel.values()) {
             // One session more than the share is no imbalance, so a single client stays where it is.
-            double allowedCount = TOLERANCE_FACTOR * totalCount * share.weight / totalWeight + 1;
+            double allowedCount =
+                    TOLERANCE_FACTOR * totalCount * (totalWeight == 0 ? 1 : share.weight / totalWeight) + 1;
             // Half of the excess, because the latency follows the load with a delay.
             share.shedProbability = Math.max(0, 1 - allowedCount / Math.max(1, share.activeCount)) / 2;
             share.activeCount = 0;

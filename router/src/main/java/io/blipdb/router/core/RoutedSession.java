@@ -65,6 +65,7 @@ public final class RoutedSession {
         if (phase == Phase.CLOSED) {
             bytes.release();
         } else {
+            router.recordInput();
             input.appendBytes(bytes);
             forwardInput();
         }

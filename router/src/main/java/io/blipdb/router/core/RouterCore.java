@@ -20,6 +20,11 @@ public final class RouterCore {
 
     private static final int TICKS_PER_PING = 2;
 
+    /** Each ping costs its node a barrier, which only an idle router's pings do not share with requests. */
+    private static final int IDLE_TICKS_PER_PING = 10;
+
+    private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+
     /** The most that one pause of this process advances its clock, so that it times nothing out. */
     private static final long MAX_CLOCK_STEP_NANOS = Duration.ofMillis(30).toNanos();
 
@@ -41,6 +46,7 @@ public final class RouterCore {
     private final long[] counters = new long[RouterCounter.values().length];
     private long lastReadingNanos;
     private long nowNanos;
+    private long lastInputNanos;
     private long tickCount;
 
     public RouterCore(Options options, Dialer dialer, Ticker ticker, RandomGenerator random) {
@@ -76,7 +82,8 @@ public final class RouterCore {
         }
         channels.forEach(this::sendFenceIfDue);
         List.copyOf(waitingSessions).forEach(RoutedSession::continueWaiting);
-        if (++tickCount % TICKS_PER_PING == 0) {
+        if (++tickCount % (nowNanos - lastInputNanos < IDLE_TIMEOUT_NANOS ? TICKS_PER_PING : IDLE_TICKS_PER_PING)
+                == 0) {
             channels.forEach(NodeChannel::sendPing);
         }
     }
@@ -109,6 +116,10 @@ public final class RouterCore {
         nowNanos += Math.min(readingNanos - lastReadingNanos, MAX_CLOCK_STEP_NANOS);
         lastReadingNanos = readingNanos;
         return nowNanos;
+    }
+
+    void recordInput() {
+        lastInputNanos = nowNanos;
     }
 
     Balancer getBalancer() {
