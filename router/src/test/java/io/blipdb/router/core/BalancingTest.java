@@ -37,7 +37,12 @@ class BalancingTest {
     private long nowNanos;
     private long lastChannelId;
     private final RouterCore core = new RouterCore(
-            new RouterCore.Options("own", List.of(createAddress(0, "own"), createAddress(1, "b"), createAddress(2, "c")), 1, SESSION_COUNT, 1 << 20),
+            new RouterCore.Options(
+                    "own",
+                    List.of(createAddress(0, "own"), createAddress(1, "b"), createAddress(2, "c")),
+                    1,
+                    SESSION_COUNT,
+                    1 << 20),
             (address, listener) -> nodes.get(address.port()).acceptChannel(listener),
             new Ticker() {
                 @Override
@@ -120,7 +125,9 @@ class BalancingTest {
         for (long tick = 0; tick < duration.dividedBy(RouterCore.TICK_INTERVAL); tick++) {
             nowNanos += RouterCore.TICK_INTERVAL.toNanos();
             core.onTick();
-            for (int index = (int) (nowNanos / RouterCore.TICK_INTERVAL.toNanos() % 20); index < sessions.size(); index += 20) {
+            for (int index = (int) (nowNanos / RouterCore.TICK_INTERVAL.toNanos() % 20);
+                    index < sessions.size();
+                    index += 20) {
                 sessions.get(index).onInput(Unpooled.buffer(5).writeIntLE(1).writeByte(0));
             }
             nodes.forEach(FakeNode::deliverReplies);
@@ -152,10 +159,19 @@ class BalancingTest {
                 public void sendFrame(FrameType type, int streamId, Consumer<ByteBuf> bodyWriter) {
                     switch (type) {
                         case OPEN, INPUT -> addReply(listener, FrameType.RESPONSE, streamId, CHECKPOINT::writeTo);
-                        case PING -> addReply(listener, FrameType.PONG, 0, new Heartbeat(true, false, barrierNanos, 0, uptimeNanos)::writeTo);
+                        case PING ->
+                            addReply(
+                                    listener,
+                                    FrameType.PONG,
+                                    0,
+                                    new Heartbeat(true, false, barrierNanos, 0, uptimeNanos)::writeTo);
                         case FENCE -> {
                             FenceRequest fence = FenceRequest.readFrom(encodeBody(bodyWriter));
-                            addReply(listener, FrameType.FENCED, 0, new FenceReply(fence.channelId(), fence.number(), true, Map.of())::writeTo);
+                            addReply(
+                                    listener,
+                                    FrameType.FENCED,
+                                    0,
+                                    new FenceReply(fence.channelId(), fence.number(), true, Map.of())::writeTo);
                         }
                         default -> {}
                     }

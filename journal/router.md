@@ -1,0 +1,60 @@
+# The router
+
+## Problem
+
+A blip cost the other nodes almost nothing, but the affected node's clients waited it out: on five machines at 12,000 transactions a
+second, an 8 s pause gave them 9.5 s and a backlog of 70 s. A crash left commits with an unknown outcome. With remote clients, a node also
+spent about half of its machine on one packet and one system call per statement. Both come from tying a client's socket to one node.
+
+## Design choices
+
+Each was decided by reasoning, and only the chosen option was built.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What a channel carries | Decoded commands; the client's bytes | Bytes. The node runs its ordinary `Connection` on another `Transport`, so login, prepared statements and `LOAD DATA` exist once. The existing protocol tests passed through the router on the first run, except two about closing. |
+| Pipelined requests | Forward all; one at a time | One at a time. Otherwise a commit's outcome would have to carry the responses of earlier requests that the router may have missed. A pipelining client pays a round trip for each request. |
+| Where an outcome travels | A message to the router before the commit; the writeset | The writeset. A node that is cut off from the router can still commit, and the message would be lost. A `COMMIT` adds about 70 bytes. |
+| What a fence names | A list of fenced streams; a whole channel; a watermark with exceptions | A numbered watermark with the streams that stay open. The latest fence replaces the state, so it is idempotent, needs no merging, and stays small. A channel survives a wrong suspicion. The same message discards old outcomes and renews the channel. |
+| DDL in flight | The router guesses from the SQL; the node tells it | The node asks for a pin and waits. A mere notice could be lost after the DDL has started. One mechanism also covers half-sent results and large outcomes. |
+| The port | A new one; the peer port; the SQL port | The SQL port, which application servers already reach. The group's membership lacks it, so nodes publish it through the log once a router exists. |
+| Prepared statements in a replay | Replay `PREPARE` and `CLOSE`; attach the definition to each execution | Attach it. A replayed `PREPARE` that failed would shift the ids of all later statements. |
+| Failure detection | Silence alone; an absolute barrier time; both against the best channel | Against the best. Every node's barrier stalls during a handover, and all are slow in an overload. |
+| A read-only transaction | Always move; never move; probe first | Probe first. A direct connection never fails it with 1213, so it moves only if its replay matches. |
+
+`Client.disconnect` first meant "the router may resume this session", with a second method for `KILL`. `COMMIT RELEASE` then left its
+client connected. The default is now final, and only an unknown outcome or a lost lock asks for a move.
+
+## Measurements
+
+Five 8-core VMs for the nodes and five for the routers and clients, as they came, 3 to 5 ms apart, all buying from one database. Each
+figure is one run.
+
+| Build | Load | Result |
+|---|---|---|
+| First router, first shared ranges of ids | Closed loop, 7,500 connections | 12,300/s with 3 cores idle on each node |
+| Ranges sized by the waiting statements | The same | 23,700/s; 31,000/s with 15,000 connections |
+| The same | 20,000/s; pauses of 3 s (member), 3 s and 8 s (sequencer) | Blip p99 over all clients 186, 193 and 173 ms, against 184 ms for the whole run; first second 139, 241 and 226 ms; slowest 510 ms |
+| Row locks in the log, first version | 20,000/s | Not held: 17,400/s, with the apply thread at 0.5 to 0.6 cores instead of 0.3 |
+
+The first guess for 12,300/s was an unbalanced router thread. All threads were even, and the profile showed 34% of the node's event loops
+in the id allocator, under one monitor. With that gone, the limit was the time of a barrier, 37 to 58 ms at saturation.
+
+### Threads
+
+At 2,500 transactions a second for each router, which is 33,000 statements:
+
+| Threads | Router cores | µs per statement | Write p99 by router, ms |
+|---|--:|--:|---|
+| 4 (the nodes were still cold) | 1.40 to 1.59 | 46 | 160 to 731 |
+| 2 | 1.03 to 1.30 | 37 | 76 to 91 |
+| 1, saturated | 0.80 to 1.00 | 28 | 91 to 246 |
+
+Nearly all of it is the kernel: a flight recording of 12 s had 23 samples in Java code. Fewer threads make larger batches, but peak load
+is 78,000 statements a second for each of five routers, so the default stays at up to four. The nodes' CPU hardly changed.
+
+### Weights
+
+With weights that fell with the square of the latency, a node whose apply lagged (95 ms against 33) kept 11% of the sessions, and set the
+p99. The fourth power leaves it about 1%. Every suspicion also reset a channel's weight for 5 s; the loss is now proportional to the
+length of the failure. The two changes were not measured apart.
