@@ -240,6 +240,46 @@ class RowLockTest extends ClusterFixture {
     }
 
     @Test
+    void largeStatementLocksWhatItReadsAndSoCommitsBesideWriters() {
+        for (int firstId = 0; firstId < 1500; firstId += 50) {
+            insertRows(IntStream.range(firstId, firstId + 50).toArray());
+        }
+        Transaction copier = cluster.getNode(0).createTransaction(IsolationLevel.SERIALIZABLE);
+        copier.setStatementKind(StatementKind.AUTOCOMMIT);
+        List<CompletableFuture<Void>> writes = new ArrayList<>();
+
+        cluster.executeStatement(copier, transaction -> {
+            List<Integer> ids = listIds(transaction.scan(createKey(0), createKey(2000), false, ColumnMask.ALL, LockMode.PLAIN));
+            writeRow(transaction, 3000, ids.size());
+            writes.add(startIncrement(1));
+            cluster.getScheduler().runUntilIdle();
+        });
+
+        assertThat(writes).extracting(CompletableFuture::isDone).containsExactly(true, false);
+        assertCommits(copier);
+        assertThat(writes).allMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void scanThatSendsOutputLocksTheRestOfItsRangeFirst() {
+        Transaction holder = cluster.getNode(0).createTransaction(IsolationLevel.SERIALIZABLE);
+        List<CompletableFuture<Void>> writes = new ArrayList<>();
+
+        cluster.executeStatement(holder, transaction -> {
+            try (Cursor cursor = transaction.scan(createKey(0), createKey(9), true, ColumnMask.ALL, LockMode.EXCLUSIVE)) {
+                cursor.next();
+                transaction.disableStatementRestart();
+                writes.add(startIncrement(1));
+                cluster.getScheduler().runUntilIdle();
+            }
+        });
+
+        assertThat(writes).singleElement().matches(write -> !write.isDone());
+        assertCommits(holder);
+        assertThat(writes.getFirst()).isCompleted();
+    }
+
+    @Test
     void firstLockReplacesTheBarrierAndSeesEveryCommit() {
         cluster.getNode(1).getGroup().setConnected(false);
         cluster.commitOn(0, incrementRow(1));

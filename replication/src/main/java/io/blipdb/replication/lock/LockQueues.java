@@ -23,6 +23,12 @@ final class LockQueues {
     /** Each queue applies from its key to the next key. Adjacent queues differ, and the last one is empty. */
     private final Map<Integer, NavigableMap<byte[], List<Lock>>> queuesByKeyspace = new HashMap<>();
 
+    private int lockCount;
+
+    int getLockCount() {
+        return lockCount;
+    }
+
     /** Returns the queues of all intervals that {@code access} overlaps, in key order; at least one. */
     List<List<Lock>> listQueues(Access access) {
         NavigableMap<byte[], List<Lock>> queues = queuesByKeyspace.get(Keys.getKeyspaceId(access.key()));
@@ -63,6 +69,7 @@ final class LockQueues {
     }
 
     void addLock(Lock lock) {
+        lockCount++;
         byte[] from = lock.access.key();
         byte[] to = lock.access.getExclusiveEnd();
         NavigableMap<byte[], List<Lock>> queues =
@@ -76,6 +83,7 @@ final class LockQueues {
 
     /** Removes {@code lock}, and adds the awaited locks that may now be granted to {@code waiters}. */
     void removeLock(Lock lock, Set<Lock> waiters) {
+        lockCount--;
         byte[] from = lock.access.key();
         int keyspaceId = Keys.getKeyspaceId(from);
         NavigableMap<byte[], List<Lock>> queues = requireNonNull(queuesByKeyspace.get(keyspaceId));

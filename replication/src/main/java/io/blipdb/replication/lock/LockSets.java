@@ -46,6 +46,17 @@ public final class LockSets {
         return locks.size() > MAX_LOCK_COUNT || weightBytes > MAX_WEIGHT_BYTES ? coverByRanges(locks) : locks;
     }
 
+    /** Returns a lock on the whole of each keyspace that {@code locks} use. */
+    static List<Access> coverKeyspaces(List<Access> locks) {
+        return coverByRanges(locks).stream()
+                .map(range -> {
+                    int keyspaceId = Keys.getKeyspaceId(range.key());
+                    return new Access(
+                            range.kind(), Keys.getKeyspaceStart(keyspaceId), Keys.getKeyspaceEnd(keyspaceId), ColumnMask.ALL);
+                })
+                .toList();
+    }
+
     /** {@code access} does not start before {@code lock}. */
     private static boolean covers(Access lock, Access access) {
         byte[] end = lock.end();

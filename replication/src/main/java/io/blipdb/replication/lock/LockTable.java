@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
  * so every node reaches the same grants without a message, and a change of the sequencer loses nothing. Not thread-safe.
  */
 final class LockTable {
+    /** About 40 MiB on every node. Beyond it, a transaction with many locks takes whole keyspaces instead. */
+    private static final int MAX_LOCK_COUNT = 100_000;
+
+    /** A transaction can always have this many. */
+    private static final int GUARANTEED_LOCK_COUNT = 100;
+
     /** Receives the events of every node's transactions. It must not change the table. */
     interface Listener {
         void onQueued(LockHolder holder, Access lock);
@@ -183,8 +189,13 @@ final class LockTable {
         cancelWait(holder);
         holder.requestId = request.requestId();
         holder.isInstant = request.isInstant() && holder.grantedLocks.isEmpty();
-        holder.remainingLocks = request.locks();
+        holder.remainingLocks = hasCapacity(holder, request.locks().size()) ? request.locks() : LockSets.coverKeyspaces(request.locks());
         acquireRemainingLocks(holder);
+    }
+
+    private boolean hasCapacity(LockHolder holder, int addedCount) {
+        return queues.getLockCount() + addedCount <= MAX_LOCK_COUNT
+                || holder.grantedLocks.size() + addedCount <= GUARANTEED_LOCK_COUNT;
     }
 
     private void acquireRemainingLocks(LockHolder holder) {
@@ -270,7 +281,7 @@ final class LockTable {
 
     private boolean tryAcquireUnchanged(
             LockHolder holder, Access access, long sinceSeqno, BiPredicate<Access, Long> changedSince) {
-        return !hasConflict(holder.transactionId, access, false)
+        return hasCapacity(holder, 1) && !hasConflict(holder.transactionId, access, false)
                 && !changedSince.test(access, sinceSeqno)
                 && tryAcquireLock(holder, access);
     }

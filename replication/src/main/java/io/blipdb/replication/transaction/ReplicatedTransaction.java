@@ -233,7 +233,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public void disableStatementRestart() {
-        getData().getLocks().disableRestart();
+        getData().disableRestart();
     }
 
     @Override

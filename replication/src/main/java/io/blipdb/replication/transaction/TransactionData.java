@@ -23,11 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The reads and writes of one transaction over its snapshot, and what each of them records for certification. */
 final class TransactionData implements TransactionLocks.Statement {
+    /** {@code lock} is present if the cursor locks what it traverses and waits for it, and spans its whole range. */
+    private record OpenCursor(Cursor cursor, @Nullable Access lock) {}
+
     private final TransactionServices services;
     private final TransactionSnapshot snapshot;
     private final TransactionLocks locks;
     private final UpdateLocks updateLocks;
-    private final List<Cursor> openCursors = new ArrayList<>(0);
+    private final List<OpenCursor> openCursors = new ArrayList<>(0);
     private final List<Access> discardedDeltaReads = new ArrayList<>(0);
     private final Executor executor;
     private AccessLog accessLog = new AccessLog();
@@ -78,8 +81,11 @@ final class TransactionData implements TransactionLocks.Statement {
             LockWaitPolicy policy) {
         locks.getClaims().skipsLockedRows |= policy == LockWaitPolicy.SKIP_LOCKED;
         reserveReadMemory();
+        Access lock = null;
         if (kind != null && Arrays.compareUnsigned(range.from(), range.to()) < 0) {
-            updateLocks.lockIfPredicted(new Access(kind, range.from(), range.to(), columnMask | ColumnMask.EXISTENCE));
+            var access = new Access(kind, range.from(), range.to(), columnMask | ColumnMask.EXISTENCE);
+            updateLocks.lockIfPredicted(access);
+            lock = kind.isColumnRead() || policy != LockWaitPolicy.WAIT ? null : access;
         }
         Cursor opened = new MergingCursor(range, snapshot, visibleWrites, new MergingCursor.Listener() {
             @Override
@@ -89,7 +95,7 @@ final class TransactionData implements TransactionLocks.Statement {
 
             @Override
             public void onClosed(Cursor cursor, byte[] from, byte[] to, long entryCount) {
-                openCursors.remove(cursor);
+                openCursors.removeIf(open -> open.cursor().equals(cursor));
                 locks.getClaims().rowCount += kind == null ? 0 : entryCount;
                 if (kind != null && Arrays.compareUnsigned(from, to) < 0) {
                     var access = new Access(kind, from, to, columnMask | ColumnMask.EXISTENCE);
@@ -101,8 +107,18 @@ final class TransactionData implements TransactionLocks.Statement {
                 }
             }
         });
-        openCursors.add(opened);
+        openCursors.add(new OpenCursor(opened, lock));
         return opened;
+    }
+
+    /** The rest of each open scan is locked now, because a row that changed later could not be read again. */
+    void disableRestart() {
+        for (OpenCursor open : openCursors) {
+            if (open.lock() != null) {
+                locks.claimRead(open.lock(), LockWaitPolicy.WAIT);
+            }
+        }
+        locks.disableRestart();
     }
 
     /** Claims the lock of a single-key read and records it, and returns false if SKIP_LOCKED skips it. */
@@ -206,7 +222,7 @@ final class TransactionData implements TransactionLocks.Statement {
 
     void closeCursors() {
         while (!openCursors.isEmpty()) {
-            openCursors.getLast().close();
+            openCursors.getLast().cursor().close();
         }
     }
 

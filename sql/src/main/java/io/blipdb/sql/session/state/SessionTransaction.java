@@ -280,10 +280,11 @@ public final class SessionTransaction {
      *     of the writeset, or null for none.
      */
     public CompletableFuture<?> commit(Supplier<@Nullable CompletableFuture<@Nullable CommitTag>> tagSupplier) {
-        Transaction committing = transaction == null ? null : getTransaction();
+        Transaction replicated = transaction;
+        Transaction committing = replicated == null ? null : getTransaction();
         clearState();
         releaseKeptLocks();
-        if (committing == null) {
+        if (replicated == null || committing == null) {
             return COMPLETED;
         }
         committing.setKeepsLocksAfterFailedCommit(true);
@@ -293,18 +294,19 @@ public final class SessionTransaction {
         } catch (RuntimeException failure) {
             tag = CompletableFuture.failedFuture(failure);
         }
-        return submitCommit(committing, tag);
+        return submitCommit(committing, replicated, tag);
     }
 
+    /** {@code committing} is {@code replicated} with the temporary tables, which a later close must leave alone. */
     private CompletableFuture<?> submitCommit(
-            Transaction committing, @Nullable CompletableFuture<@Nullable CommitTag> tag) {
+            Transaction committing, Transaction replicated, @Nullable CompletableFuture<@Nullable CommitTag> tag) {
         if (tag != null && !tag.isDone()) {
-            return tag.handleAsync((_, _) -> submitCommit(committing, tag), eventLoop)
+            return tag.handleAsync((_, _) -> submitCommit(committing, replicated, tag), eventLoop)
                     .thenCompose(commit -> commit);
         }
         try {
             CompletableFuture<?> outcome = committing.commit(tag == null ? null : tag.join());
-            committed = committing;
+            committed = replicated;
             return outcome;
         } catch (RuntimeException failure) {
             committing.close();

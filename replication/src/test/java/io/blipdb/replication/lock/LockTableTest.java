@@ -1,0 +1,102 @@
+package io.blipdb.replication.lock;
+
+import static io.blipdb.replication.testing.Rows.createKey;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.codec.BinaryReader;
+import io.blipdb.replication.codec.BinaryWriter;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class LockTableTest {
+    private static final LockTable.Listener NO_LISTENER =
+            Reflection.newProxy(LockTable.Listener.class, (_, _, _) -> null);
+    private static final List<AccessKind> KINDS = List.of(AccessKind.SHARED, AccessKind.DELTA, AccessKind.EXCLUSIVE);
+
+    @Test
+    void randomCommandsNeverGrantConflictingLocksOrLeaveACycleAndSurviveARestart() {
+        var random = new Random(1);
+        for (int round = 0; round < 3000; round++) {
+            var table = new LockTable(NO_LISTENER);
+            var restarted = new LockTable(NO_LISTENER);
+            for (int seqno = 1; seqno <= 30; seqno++) {
+                LockCommand command = createRandomCommand(random, seqno);
+                restarted = LockTable.readFrom(new BinaryReader(encodeTable(restarted)), NO_LISTENER);
+                applyCommand(table, command);
+                applyCommand(restarted, command);
+                assertThat(hasConflictingGrants(table)).as("round %s", round).isFalse();
+            }
+            assertThat(encodeTable(restarted)).isEqualTo(encodeTable(table));
+
+            releaseRunningHolders(table);
+            assertThat(table.getHolders()).as("stuck in round %s", round).isEmpty();
+        }
+    }
+
+    @Test
+    void fullTableGivesALargeTransactionTheWholeKeyspace() {
+        var table = new LockTable(NO_LISTENER);
+        for (int firstId = 0; firstId < 120_000; firstId += 10_000) {
+            List<Access> locks = IntStream.range(firstId, firstId + 10_000)
+                    .mapToObj(id -> Access.ofKey(AccessKind.EXCLUSIVE, createKey(id), ColumnMask.ALL))
+                    .toList();
+            applyCommand(table, new LockCommand.Acquire(1, firstId, OwnerIdentity.NONE, false, locks));
+            assertThat(locks).allMatch(lock -> table.isHeld(1, lock));
+        }
+
+        assertThat(table.findHolder(1).grantedLocks).hasSize(100_001);
+    }
+
+    private static LockCommand createRandomCommand(Random random, long requestId) {
+        long id = random.nextInt(8);
+        List<Access> locks = Stream.generate(() -> {
+                    int from = random.nextInt(6);
+                    byte[] end = random.nextInt(3) == 0 ? createKey(from + 1 + random.nextInt(3)) : null;
+                    return new Access(KINDS.get(random.nextInt(3)), createKey(from), end, ColumnMask.ALL);
+                })
+                .limit(1 + random.nextInt(2))
+                .toList();
+        return switch (random.nextInt(10)) {
+            case 0, 1 -> new LockCommand.Release(id, requestId);
+            case 2 -> new LockCommand.CancelWait(id);
+            case 3 -> new LockCommand.TryAcquire(id, requestId, OwnerIdentity.NONE, 1, 0, locks);
+            default -> new LockCommand.Acquire(id, requestId, OwnerIdentity.NONE, random.nextInt(8) == 0, locks);
+        };
+    }
+
+    private static void applyCommand(LockTable table, LockCommand command) {
+        table.applyCommand(command, (int) command.transactionId() % 3, 1, (_, _) -> false);
+    }
+
+    private static boolean hasConflictingGrants(LockTable table) {
+        List<Lock> granted = table.getHolders().stream()
+                .flatMap(holder -> holder.grantedLocks.stream())
+                .toList();
+        return granted.stream().anyMatch(first -> granted.stream()
+                .anyMatch(second -> !first.holder.equals(second.holder)
+                        && first.access.conflictsAfter(second.access)));
+    }
+
+    private static void releaseRunningHolders(LockTable table) {
+        table.getHolders().stream()
+                .filter(holder -> holder.awaitedLock == null)
+                .findFirst()
+                .ifPresent(holder -> {
+                    applyCommand(table, new LockCommand.Release(holder.transactionId, 0));
+                    releaseRunningHolders(table);
+                });
+    }
+
+    private static byte[] encodeTable(LockTable table) {
+        var writer = new BinaryWriter(256);
+        table.writeTo(writer);
+        return writer.toByteArray();
+    }
+}
