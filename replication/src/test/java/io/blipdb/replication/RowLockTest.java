@@ -249,7 +249,8 @@ class RowLockTest extends ClusterFixture {
         List<CompletableFuture<Void>> writes = new ArrayList<>();
 
         cluster.executeStatement(copier, transaction -> {
-            List<Integer> ids = listIds(transaction.scan(createKey(0), createKey(2000), false, ColumnMask.ALL, LockMode.PLAIN));
+            List<Integer> ids =
+                    listIds(transaction.scan(createKey(0), createKey(2000), false, ColumnMask.ALL, LockMode.PLAIN));
             writeRow(transaction, 3000, ids.size());
             writes.add(startIncrement(1));
             cluster.getScheduler().runUntilIdle();
@@ -266,7 +267,8 @@ class RowLockTest extends ClusterFixture {
         List<CompletableFuture<Void>> writes = new ArrayList<>();
 
         cluster.executeStatement(holder, transaction -> {
-            try (Cursor cursor = transaction.scan(createKey(0), createKey(9), true, ColumnMask.ALL, LockMode.EXCLUSIVE)) {
+            try (Cursor cursor =
+                    transaction.scan(createKey(0), createKey(9), true, ColumnMask.ALL, LockMode.EXCLUSIVE)) {
                 cursor.next();
                 transaction.disableStatementRestart();
                 writes.add(startIncrement(1));

@@ -96,7 +96,8 @@ final class HolderMonitor {
 
     /** Also cancels the waits of a failed holder's node, each of which would otherwise cost another timeout. */
     List<LockCommand> listRevocations(LockTable table, long nowNanos) {
-        if (nowNanos - lastIsolationNanos < TIMEOUT_NANOS) {
+        if (nowNanos - lastIsolationNanos < TIMEOUT_NANOS
+                || group.getStatus().view().memberIds().stream().noneMatch(id -> mayHaveFailed(id, nowNanos))) {
             return List.of();
         }
         List<LockCommand> revocations = new ArrayList<>();
@@ -114,6 +115,11 @@ final class HolderMonitor {
             }
         }
         return revocations;
+    }
+
+    private boolean mayHaveFailed(int memberId, long nowNanos) {
+        Progress heartbeat = heartbeats.get(memberId);
+        return isSilent(memberId, nowNanos) || (heartbeat != null && heartbeat.seqno() < overdueSeqno);
     }
 
     private boolean hasFailed(LockHolder holder, long nowNanos) {

@@ -4,6 +4,7 @@ import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /** One granted or awaited lock of the {@link LockTable}, on a key or a range. */
 final class Lock {
@@ -27,12 +28,25 @@ final class Lock {
     /** Set where waiting behind the other waiters would be a deadlock, as for the upgrade of a shared lock. */
     boolean passesWaiters;
 
+    // Where it is in the queues. A lock on a single key has no end.
+    @Nullable
+    LockBounds bounds;
+
+    LockBounds.@Nullable Bound start;
+    LockBounds.@Nullable Bound end;
+
     Lock(LockHolder holder, Access access, long rank, long arrivalNumber) {
         this.holder = holder;
         this.access = access;
         this.mode = RowLockMode.of(access);
         this.rank = rank;
         this.arrivalNumber = arrivalNumber;
+    }
+
+    void setBounds(LockBounds keyspaceBounds, LockBounds.Bound startBound, LockBounds.@Nullable Bound endBound) {
+        bounds = keyspaceBounds;
+        start = startBound;
+        end = endBound;
     }
 
     /** {@code other} overlaps this lock. */

@@ -72,6 +72,7 @@ public final class LockManager {
 
     private long lastRequestId;
     private long lastTickNanos;
+    private long nextOrphanSearchNanos;
 
     /** The commands in flight that belong to none of {@code owners}. Ticks send none meanwhile, or they would repeat. */
     private int pendingMaintenanceCount;
@@ -81,8 +82,9 @@ public final class LockManager {
         this.contention = contention;
         this.counters = counters;
         this.ticker = ticker;
-        this.outbox = new LockOutbox(group);
+        this.outbox = new LockOutbox(group, ticker);
         this.lastTickNanos = ticker.read();
+        this.nextOrphanSearchNanos = lastTickNanos;
         this.monitor = new HolderMonitor(group, lastTickNanos);
     }
 
@@ -315,6 +317,7 @@ public final class LockManager {
             }
         }
         answeredOwners.clear();
+        outbox.flushCommands();
     }
 
     /** Returns the state that belongs to the applier's position; empty before cluster version 3. */
@@ -435,9 +438,12 @@ public final class LockManager {
         }
         List<LockCommand> commands =
                 new ArrayList<>(hasQueuedOwner ? monitor.listRevocations(table, nowNanos) : List.of());
-        for (LockHolder holder : table.getHolders()) {
-            if (holder.memberId == group.getLocalMemberId() && !owners.containsKey(holder.transactionId)) {
-                commands.add(new LockCommand.Release(holder.transactionId, 0));
+        if (nowNanos - nextOrphanSearchNanos >= 0) {
+            nextOrphanSearchNanos = nowNanos + HolderMonitor.TIMEOUT_NANOS;
+            for (LockHolder holder : table.getHolders()) {
+                if (holder.memberId == group.getLocalMemberId() && !owners.containsKey(holder.transactionId)) {
+                    commands.add(new LockCommand.Release(holder.transactionId, 0));
+                }
             }
         }
         pendingMaintenanceCount = commands.size();

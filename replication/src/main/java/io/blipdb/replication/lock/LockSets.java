@@ -52,17 +52,23 @@ public final class LockSets {
                 .map(range -> {
                     int keyspaceId = Keys.getKeyspaceId(range.key());
                     return new Access(
-                            range.kind(), Keys.getKeyspaceStart(keyspaceId), Keys.getKeyspaceEnd(keyspaceId), ColumnMask.ALL);
+                            range.kind(),
+                            Keys.getKeyspaceStart(keyspaceId),
+                            Keys.getKeyspaceEnd(keyspaceId),
+                            ColumnMask.ALL);
                 })
                 .toList();
     }
 
     /** {@code access} does not start before {@code lock}. */
-    private static boolean covers(Access lock, Access access) {
+    static boolean covers(Access lock, Access access) {
         byte[] end = lock.end();
+        byte[] accessEnd = access.end();
         boolean contains = end == null
-                ? access.end() == null && Arrays.equals(lock.key(), access.key())
-                : Arrays.compareUnsigned(access.getExclusiveEnd(), end) <= 0;
+                ? accessEnd == null && Arrays.equals(lock.key(), access.key())
+                : accessEnd == null
+                        ? Arrays.compareUnsigned(access.key(), end) < 0
+                        : Arrays.compareUnsigned(accessEnd, end) <= 0;
         return contains && RowLockMode.of(lock).includes(RowLockMode.of(access));
     }
 

@@ -77,6 +77,9 @@ final class LockTable {
 
     /** Returns whether another transaction holds a conflicting lock, or with {@code countsWaiters} awaits one. */
     boolean hasConflict(long transactionId, Access access, boolean countsWaiters) {
+        if (!queues.mayHaveLock(access)) {
+            return false;
+        }
         RowLockMode mode = RowLockMode.of(access);
         return queues.hasLock(
                 access,
@@ -102,9 +105,14 @@ final class LockTable {
     @Nullable
     Access findLockedAccess(Writeset writeset) {
         LockHolder committer = holders.get(writeset.transactionId());
+        if (committer != null && committer.isRevoked) {
+            return writeset.accesses().getFirst();
+        }
         for (Access access : writeset.accesses()) {
-            if ((committer != null && committer.isRevoked)
-                    || (access.kind().needsLock() && hasConflict(writeset.transactionId(), access, false))) {
+            if (access.kind().needsLock()
+                    && queues.mayHaveLock(access)
+                    && (committer == null || !committer.isCoveredByFirstLock(access))
+                    && hasConflict(writeset.transactionId(), access, false)) {
                 return access;
             }
         }
@@ -189,7 +197,9 @@ final class LockTable {
         cancelWait(holder);
         holder.requestId = request.requestId();
         holder.isInstant = request.isInstant() && holder.grantedLocks.isEmpty();
-        holder.remainingLocks = hasCapacity(holder, request.locks().size()) ? request.locks() : LockSets.coverKeyspaces(request.locks());
+        holder.remainingLocks = hasCapacity(holder, request.locks().size())
+                ? request.locks()
+                : LockSets.coverKeyspaces(request.locks());
         acquireRemainingLocks(holder);
     }
 
@@ -253,7 +263,7 @@ final class LockTable {
      */
     private long chooseRank(int memberId, Access access) {
         long rank = Lock.FIRST_RANK + 1;
-        for (List<Lock> queue : queues.listQueues(access)) {
+        for (Lock[] queue : queues.listQueues(access)) {
             boolean isFirstWaiter = true;
             for (Lock lock : queue) {
                 if (lock.holder.memberId == memberId) {
@@ -281,7 +291,8 @@ final class LockTable {
 
     private boolean tryAcquireUnchanged(
             LockHolder holder, Access access, long sinceSeqno, BiPredicate<Access, Long> changedSince) {
-        return hasCapacity(holder, 1) && !hasConflict(holder.transactionId, access, false)
+        return hasCapacity(holder, 1)
+                && !hasConflict(holder.transactionId, access, false)
                 && !changedSince.test(access, sinceSeqno)
                 && tryAcquireLock(holder, access);
     }
@@ -373,7 +384,7 @@ final class LockTable {
         Deque<LockHolder> pending = new ArrayDeque<>(List.of(start));
         while (!pending.isEmpty() && !visited.contains(start)) {
             for (Lock lock : pending.remove().getLocks()) {
-                for (List<Lock> queue : queues.listQueues(lock.access)) {
+                for (Lock[] queue : queues.listQueues(lock.access)) {
                     for (Lock waiter : queue) {
                         if (!waiter.isGranted && waiter.waitsFor(lock) && visited.add(waiter.holder)) {
                             pending.add(waiter.holder);

@@ -3,12 +3,15 @@ package io.blipdb.replication.lock;
 import static io.blipdb.replication.testing.Rows.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import com.google.common.reflect.Reflection;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -37,6 +40,33 @@ class LockTableTest {
 
             releaseRunningHolders(table);
             assertThat(table.getHolders()).as("stuck in round %s", round).isEmpty();
+        }
+    }
+
+    @Test
+    void searchAmongManyLocksAgreesWithAComparisonOfEach() {
+        var random = new Random(1);
+        var table = new LockTable(NO_LISTENER);
+        for (int step = 0; step < 20_000; step++) {
+            // Half of the keys are equal in their first 16 bytes.
+            byte[] prefix = Arrays.copyOf(createKey(0), random.nextBoolean() ? 4 : 24);
+            int from = random.nextInt(3000);
+            byte[] end =
+                    random.nextInt(3) > 0 ? null : Bytes.concat(prefix, Ints.toByteArray(from + 1 + random.nextInt(9)));
+            var access =
+                    new Access(AccessKind.EXCLUSIVE, Bytes.concat(prefix, Ints.toByteArray(from)), end, ColumnMask.ALL);
+            boolean expected = table.getHolders().stream()
+                    .flatMap(holder -> holder.grantedLocks.stream())
+                    .anyMatch(lock -> access.conflictsAfter(lock.access));
+            assertThat(table.hasConflict(-1, access, false)).isEqualTo(expected);
+
+            long id = random.nextInt(300);
+            boolean isGrowing = step / 2500 % 2 == 0;
+            applyCommand(
+                    table,
+                    random.nextInt(10) < (isGrowing ? 7 : 1)
+                            ? new LockCommand.TryAcquire(id, step, OwnerIdentity.NONE, 1, 0, List.of(access))
+                            : new LockCommand.Release(id, step));
         }
     }
 
@@ -79,9 +109,10 @@ class LockTableTest {
         List<Lock> granted = table.getHolders().stream()
                 .flatMap(holder -> holder.grantedLocks.stream())
                 .toList();
-        return granted.stream().anyMatch(first -> granted.stream()
-                .anyMatch(second -> !first.holder.equals(second.holder)
-                        && first.access.conflictsAfter(second.access)));
+        return granted.stream()
+                .anyMatch(first -> granted.stream()
+                        .anyMatch(second ->
+                                !first.holder.equals(second.holder) && first.access.conflictsAfter(second.access)));
     }
 
     private static void releaseRunningHolders(LockTable table) {

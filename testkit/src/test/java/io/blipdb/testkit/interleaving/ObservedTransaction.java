@@ -82,11 +82,6 @@ final class ObservedTransaction {
         return history.stream().anyMatch(other -> !other.equals(this) && !endsBefore(other) && !other.endsBefore(this));
     }
 
-    /** The locks of a transaction that has just ended count too, because their release travels after its response. */
-    boolean canMeetLock(List<ObservedTransaction> history) {
-        return history.stream().anyMatch(other -> other.clientIndex != clientIndex && !endsBefore(other));
-    }
-
     @Override
     public String toString() {
         return exchanges.stream()

@@ -65,7 +65,7 @@ final class SerialOracle {
         return switch (errorNumber) {
             case 0 -> true;
             case Response.NOT_PRIMARY -> hasFault;
-            case Response.LOCK_NOT_AVAILABLE -> transaction.canMeetLock(history);
+            case Response.LOCK_NOT_AVAILABLE -> transaction.overlapsAny(history);
             case Response.CONFLICT ->
                 (hasFault || transaction.overlapsAny(history))
                         && transaction.isExplicit()
@@ -137,7 +137,7 @@ final class SerialOracle {
             Response response = exchange.response();
             if (response.endsTransaction()) {
                 exchanges.add(new Exchange("ROLLBACK", exchanges.getFirst().response()));
-            } else if (exchange.sql().endsWith("SKIP LOCKED") && transaction.canMeetLock(history)) {
+            } else if (exchange.sql().endsWith("SKIP LOCKED") && transaction.overlapsAny(history)) {
                 // Any row may have been skipped, but those that were returned must qualify.
                 String condition =
                         " AND FIND_IN_SET(id, '%s') ORDER BY".formatted(String.join(",", response.listKeys()));

@@ -1,0 +1,213 @@
+package io.blipdb.replication.lock;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.replication.Keys;
+import io.blipdb.storage.index.SearchKey;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sorted keys at which the locks of one keyspace start or end: a B-tree of two levels, whose nodes hold 16 bytes of
+ * each key inline. The apply thread searches it for every writeset, with cold caches, where a {@code TreeMap} doubled
+ * the cost of certification (journal/locks-in-the-log.md).
+ */
+final class LockBounds {
+    static final Lock[] NO_LOCKS = {};
+
+    private static final int LEAF_CAPACITY = 32;
+
+    /** A key with the queue of the locks that cover it, and of those that cover what lies before the next bound. */
+    static final class Bound {
+        final byte[] key;
+        Lock[] keyQueue;
+        Lock[] gapQueue;
+
+        @Nullable
+        Bound next;
+
+        private int useCount;
+        private Leaf leaf;
+
+        private Bound(byte[] key, Lock[] queue, Leaf leaf) {
+            this.key = key;
+            this.keyQueue = queue;
+            this.gapQueue = queue;
+            this.leaf = leaf;
+        }
+    }
+
+    /** Sorted entries with the prefixes of their keys, two longs each. */
+    private abstract static class Node {
+        long[] prefixes = new long[2 * LEAF_CAPACITY];
+        int size;
+
+        abstract byte[] getKey(int index);
+
+        /** Returns the index of {@code key}, or the complement of the index at which it belongs. */
+        final int findIndex(byte[] key, long high, long low) {
+            int from = 0;
+            int to = size;
+            while (from < to) {
+                int middle = (from + to) >>> 1;
+                int order = high != prefixes[2 * middle]
+                        ? Long.compareUnsigned(high, prefixes[2 * middle])
+                        : Long.compareUnsigned(low, prefixes[2 * middle + 1]);
+                order = order != 0 ? order : Arrays.compareUnsigned(key, getKey(middle));
+                if (order == 0) {
+                    return middle;
+                }
+                from = order > 0 ? middle + 1 : from;
+                to = order < 0 ? middle : to;
+            }
+            return ~from;
+        }
+
+        final <T> void insertEntry(T[] entries, int index, T entry, long high, long low) {
+            System.arraycopy(entries, index, entries, index + 1, size - index);
+            System.arraycopy(prefixes, 2 * index, prefixes, 2 * index + 2, 2 * (size - index));
+            entries[index] = entry;
+            prefixes[2 * index] = high;
+            prefixes[2 * index + 1] = low;
+            size++;
+        }
+
+        final void removeEntry(Object[] entries, int index) {
+            size--;
+            System.arraycopy(entries, index + 1, entries, index, size - index);
+            System.arraycopy(prefixes, 2 * index + 2, prefixes, 2 * index, 2 * (size - index));
+            Arrays.fill(entries, size, size + 1, null);
+        }
+    }
+
+    /** It is never empty, and its keys are at or after {@code lowerKey}. */
+    private static final class Leaf extends Node {
+        final byte[] lowerKey;
+        final Bound[] bounds = new Bound[LEAF_CAPACITY];
+
+        Leaf(byte[] lowerKey) {
+            this.lowerKey = lowerKey;
+        }
+
+        @Override
+        byte[] getKey(int index) {
+            return bounds[index].key;
+        }
+    }
+
+    private static final class Root extends Node {
+        Leaf[] leaves = new Leaf[LEAF_CAPACITY];
+
+        @Override
+        byte[] getKey(int index) {
+            return leaves[index].lowerKey;
+        }
+    }
+
+    private final int keyspaceId;
+    private final Root root = new Root();
+
+    /** Precedes every key, so that each has a floor. */
+    private final Bound head;
+
+    // The result of the latest search.
+    private int leafIndex;
+    private int boundIndex;
+    private long high;
+    private long low;
+
+    LockBounds(int keyspaceId) {
+        this.keyspaceId = keyspaceId;
+        var first = new Leaf(new byte[0]);
+        head = new Bound(first.lowerKey, NO_LOCKS, first);
+        first.insertEntry(first.bounds, 0, head, 0, 0);
+        root.insertEntry(root.leaves, 0, first, 0, 0);
+    }
+
+    int getKeyspaceId() {
+        return keyspaceId;
+    }
+
+    boolean isEmpty() {
+        return head.next == null;
+    }
+
+    /** Returns the last bound at or before {@code key}. {@link #isExactMatch} then tells which. */
+    Bound findFloor(byte[] key) {
+        // The end of the keyspace is the start of the next one.
+        boolean isEnd = Keys.getKeyspaceId(key) != keyspaceId;
+        high = isEnd ? -1 : SearchKey.readPaddedLong(key, Keys.KEYSPACE_ID_BYTES);
+        low = isEnd ? -1 : SearchKey.readPaddedLong(key, Keys.KEYSPACE_ID_BYTES + Long.BYTES);
+        leafIndex = root.findIndex(key, high, low);
+        leafIndex = leafIndex >= 0 ? leafIndex : ~leafIndex - 1;
+        boundIndex = root.leaves[leafIndex].findIndex(key, high, low);
+        return boundIndex >= 0 ? root.leaves[leafIndex].bounds[boundIndex] : getPredecessor(leafIndex, ~boundIndex);
+    }
+
+    boolean isExactMatch() {
+        return boundIndex >= 0;
+    }
+
+    /** Returns the bound at {@code key}, which exists until each call is followed by {@link #releaseBound}. */
+    Bound retainBound(byte[] key) {
+        Bound bound = findFloor(key);
+        if (!isExactMatch()) {
+            Bound floor = bound;
+            Leaf leaf = root.leaves[leafIndex];
+            bound = new Bound(key, floor.gapQueue, leaf);
+            bound.next = floor.next;
+            floor.next = bound;
+            leaf.insertEntry(leaf.bounds, ~boundIndex, bound, high, low);
+            if (leaf.size == LEAF_CAPACITY) {
+                splitLeaf(leaf);
+            }
+        }
+        bound.useCount++;
+        return bound;
+    }
+
+    void releaseBound(Bound bound) {
+        if (--bound.useCount > 0) {
+            return;
+        }
+        Leaf leaf = bound.leaf;
+        int index = 0;
+        while (!leaf.bounds[index].equals(bound)) {
+            index++;
+        }
+        if (index > 0) {
+            leaf.bounds[index - 1].next = bound.next;
+        } else {
+            findFloor(bound.key);
+            getPredecessor(leafIndex, 0).next = bound.next;
+        }
+        leaf.removeEntry(leaf.bounds, index);
+        if (leaf.size == 0) {
+            root.removeEntry(root.leaves, leafIndex);
+        }
+    }
+
+    private Bound getPredecessor(int indexOfLeaf, int indexInLeaf) {
+        Leaf leaf = root.leaves[indexInLeaf > 0 ? indexOfLeaf : indexOfLeaf - 1];
+        return requireNonNull(leaf.bounds[(indexInLeaf > 0 ? indexInLeaf : leaf.size) - 1]);
+    }
+
+    /** {@code leaf} is that of the latest search. */
+    private void splitLeaf(Leaf leaf) {
+        int half = LEAF_CAPACITY / 2;
+        var upper = new Leaf(leaf.getKey(half));
+        System.arraycopy(leaf.bounds, half, upper.bounds, 0, half);
+        System.arraycopy(leaf.prefixes, 2 * half, upper.prefixes, 0, 2 * half);
+        Arrays.fill(leaf.bounds, half, LEAF_CAPACITY, null);
+        leaf.size = half;
+        upper.size = half;
+        for (int index = 0; index < half; index++) {
+            upper.bounds[index].leaf = upper;
+        }
+        if (root.size == root.leaves.length) {
+            root.leaves = Arrays.copyOf(root.leaves, 2 * root.size);
+            root.prefixes = Arrays.copyOf(root.prefixes, 4 * root.size);
+        }
+        root.insertEntry(root.leaves, leafIndex + 1, upper, upper.prefixes[0], upper.prefixes[1]);
+    }
+}
