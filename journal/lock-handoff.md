@@ -1,5 +1,7 @@
 # The time of one lock handoff
 
+Polling and runs were removed with the lock server; see [locks in the log](locks-in-the-log.md).
+
 ## Problem
 
 Lock the event, count, insert made 451 sales/s against Galera's 624 ([comparison.md](comparison.md)). Sales are serial, and the next

@@ -1,5 +1,7 @@
 # Row locks
 
+The lock server described here was replaced by [locks in the log](locks-in-the-log.md).
+
 ## Problem
 
 Certification admits one winner per hot row and commit round. With 160 buyers on one row, 98.7% of attempts aborted.
