@@ -8,6 +8,7 @@ import io.blipdb.replication.codec.BinaryWriter;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,6 +48,10 @@ final class LockTable {
 
     private final Listener listener;
     private final Map<Long, LockHolder> holders = new LinkedHashMap<>();
+
+    /** The latest attempt of each transaction that can move between nodes. */
+    private final Map<Long, LockHolder> holdersByOwnerId = new HashMap<>();
+
     private final LockQueues queues = new LockQueues();
 
     /** The awaited locks behind those that the current change has removed. */
@@ -124,9 +129,13 @@ final class LockTable {
         seqno = commandSeqno;
         LockHolder holder = holders.get(command.transactionId());
         switch (command) {
-            case LockCommand.Acquire request -> acquireLocks(addHolder(request, memberId, request.identity()), request);
+            case LockCommand.Acquire request ->
+                acquireLocks(holder != null ? holder : addHolder(request, memberId, request.identity()), request);
             case LockCommand.TryAcquire request ->
-                takeAvailableLocks(addHolder(request, memberId, request.identity()), request, changedSince);
+                takeAvailableLocks(
+                        holder != null ? holder : addHolder(request, memberId, request.identity()),
+                        request,
+                        changedSince);
             case LockCommand.TakeOver request -> {
                 boolean isTaken = tryTakeOverLocks(request.transactionId(), memberId, request.identity());
                 listener.onAnswered(request.transactionId(), request.requestId(), isTaken);
@@ -173,13 +182,20 @@ final class LockTable {
     }
 
     void writeTo(BinaryWriter writer) {
-        writer.writeVarint(arrivalCount).writeList(holders.values(), holder -> holder.writeTo(writer));
+        writer.writeVarint(arrivalCount).writeList(holders.values(), holder -> {
+            holder.writeTo(writer);
+            writer.writeBoolean(holder.equals(holdersByOwnerId.get(holder.identity.ownerId())));
+        });
     }
 
     static LockTable readFrom(BinaryReader reader, Listener listener) {
         var table = new LockTable(listener);
         table.arrivalCount = reader.readVarint();
-        for (LockHolder holder : reader.readList(() -> LockHolder.readFrom(reader))) {
+        for (int remainingCount = reader.readVarintAsInt(); remainingCount > 0; remainingCount--) {
+            LockHolder holder = LockHolder.readFrom(reader);
+            if (reader.readBoolean()) {
+                table.holdersByOwnerId.put(holder.identity.ownerId(), holder);
+            }
             table.holders.put(holder.transactionId, holder);
             holder.getLocks().forEach(table.queues::addLock);
         }
@@ -187,10 +203,16 @@ final class LockTable {
     }
 
     private LockHolder addHolder(LockCommand request, int memberId, OwnerIdentity identity) {
-        if (identity.attempt() > 0) {
-            tryTakeOverLocks(request.transactionId(), memberId, identity);
+        var holder = new LockHolder(request.transactionId(), memberId, identity);
+        LockHolder latest = identity.ownerId() == 0 ? null : holdersByOwnerId.putIfAbsent(identity.ownerId(), holder);
+        if (latest != null && tryTakeOverLocks(request.transactionId(), memberId, identity)) {
+            return latest;
         }
-        return holders.computeIfAbsent(request.transactionId(), id -> new LockHolder(id, memberId, identity));
+        if (latest != null && !identity.precedes(latest.identity)) {
+            holdersByOwnerId.put(identity.ownerId(), holder);
+        }
+        holders.put(holder.transactionId, holder);
+        return holder;
     }
 
     private void acquireLocks(LockHolder holder, LockCommand.Acquire request) {
@@ -299,11 +321,11 @@ final class LockTable {
 
     @CanIgnoreReturnValue
     private boolean tryTakeOverLocks(long transactionId, int memberId, OwnerIdentity identity) {
-        LockHolder holder = holders.values().stream()
-                .filter(other -> other.identity.precedes(identity) && !other.isRevoked)
-                .findFirst()
-                .orElse(null);
-        if (holder == null || holders.containsKey(transactionId)) {
+        LockHolder holder = holdersByOwnerId.get(identity.ownerId());
+        if (holder == null
+                || holder.isRevoked
+                || !holder.identity.precedes(identity)
+                || holders.containsKey(transactionId)) {
             return false;
         }
         var predecessor = new LockHolder(holder.transactionId, holder.memberId, holder.identity);
@@ -332,6 +354,7 @@ final class LockTable {
 
     private void removeHolder(LockHolder holder) {
         holders.remove(holder.transactionId);
+        holdersByOwnerId.remove(holder.identity.ownerId(), holder);
         removeLocks(holder);
     }
 
