@@ -32,6 +32,10 @@ public record Target(
         endpoints = List.copyOf(endpoints);
     }
 
+    public Target withEndpoints(List<HostAndPort> otherEndpoints) {
+        return new Target(otherEndpoints, user, password, database, tlsCertificateAuthority);
+    }
+
     /** Opens a JDBC connection, for work that is not timed, with {@link #database} selected. */
     public Connection openConnection(int nodeIndex) throws SQLException {
         return connect(nodeIndex, database);

@@ -72,8 +72,13 @@ public final class OnSale implements AutoCloseable {
 
     /** Verifies every node against the stopped load. All nodes must be serving. */
     public OnSaleResult verifyNodes(LoadResult load) throws SQLException, InterruptedException {
-        int[] checksums = new int[target.endpoints().size()];
-        ParallelTasks.runAll(checksums.length, nodeIndex -> checksums[nodeIndex] = verifyNode(nodeIndex));
+        return verifyNodes(load, target);
+    }
+
+    /** Like {@link #verifyNodes(LoadResult)}, for a load whose endpoints were routers in front of {@code nodes}. */
+    public OnSaleResult verifyNodes(LoadResult load, Target nodes) throws SQLException, InterruptedException {
+        int[] checksums = new int[nodes.endpoints().size()];
+        ParallelTasks.runAll(checksums.length, nodeIndex -> checksums[nodeIndex] = verifyNode(nodes, nodeIndex));
         if (Arrays.stream(checksums).distinct().count() > 1) {
             run.findings()
                     .add(
@@ -97,11 +102,11 @@ public final class OnSale implements AutoCloseable {
         generator.close();
     }
 
-    private int verifyNode(int nodeIndex) throws SQLException {
-        try (Connection connection = target.openConnection(nodeIndex);
+    private int verifyNode(Target nodes, int nodeIndex) throws SQLException {
+        try (Connection connection = nodes.openConnection(nodeIndex);
                 Statement statement = connection.createStatement()) {
             NodeVerifier verifier =
-                    new NodeVerifier(run, target.endpoints().get(nodeIndex).toString(), statement);
+                    new NodeVerifier(run, nodes.endpoints().get(nodeIndex).toString(), statement);
             for (OnSaleWorkload workload : workloads) {
                 verifier.verifyBookings(workload.getBookings());
             }

@@ -1,5 +1,7 @@
 package io.blipdb.testkit.demo;
 
+import io.blipdb.testkit.fault.LocalRouters;
+
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import io.blipdb.bench.load.LoadOptions;
@@ -17,12 +19,15 @@ import picocli.CommandLine.Option;
 /** The {@code demo} command. Its faults are signals, so it needs no privilege. */
 @Command(
         name = "demo",
-        description = "Starts five nodes, runs an on-sale through blips, verifies every seat, and stops.")
+        description = "Starts five nodes and a router, runs an on-sale through blips, verifies every seat, and stops.")
 public final class DemoCommand implements Callable<Integer> {
     private static final int CLUSTER_SIZE = 5;
 
     @Option(names = "--rate", description = "Write transactions per second (default: 50 per core, at most 2,000).")
     private int writeRate = Math.min(2000, 50 * Runtime.getRuntime().availableProcessors());
+
+    @Option(names = "--direct", description = "Connect the clients to the nodes instead of a router.")
+    private boolean isDirect;
 
     private final Closer teardown = Closer.create();
 
@@ -37,7 +42,9 @@ public final class DemoCommand implements Callable<Integer> {
             LocalCluster cluster = teardown.register(LocalCluster.create(directory, CLUSTER_SIZE));
             System.out.println("Starting " + CLUSTER_SIZE + " nodes in 3 zones under " + directory);
             cluster.start();
-            return new DemoScenario(cluster, System.out).runOnSale(load) ? 0 : 1;
+            LocalRouters routers = teardown.register(new LocalRouters(cluster, isDirect ? 0 : 1));
+            routers.start();
+            return new DemoScenario(cluster, routers, System.out).runOnSale(load) ? 0 : 1;
         } finally {
             removeCluster();
         }

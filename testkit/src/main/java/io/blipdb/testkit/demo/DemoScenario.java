@@ -1,5 +1,9 @@
 package io.blipdb.testkit.demo;
 
+import io.blipdb.testkit.fault.ClusterUnderTest;
+
+import io.blipdb.testkit.fault.LocalRouters;
+
 import io.blipdb.bench.client.Target;
 import io.blipdb.bench.load.LiveReporter;
 import io.blipdb.bench.load.LoadGenerator;
@@ -37,37 +41,35 @@ final class DemoScenario {
             new Blip(FaultType.PAUSE, Blip.TargetRole.MEMBER, 8000));
 
     private final LocalCluster cluster;
-    private final Target target;
+    private final ClusterUnderTest endpoints;
     private final PrintStream output;
 
-    DemoScenario(LocalCluster cluster, PrintStream output) throws IOException {
+    DemoScenario(LocalCluster cluster, LocalRouters routers, PrintStream output) throws IOException {
         this.cluster = cluster;
-        this.target = BlipDbLauncher.describeCluster(cluster).target();
+        endpoints = BlipDbLauncher.describeCluster(cluster).withRouters(routers);
         this.output = output;
     }
 
     /** Returns whether every request succeeded and every node passed verification. */
     boolean runOnSale(LoadOptions load) throws IOException, SQLException, InterruptedException {
-        try (OnSale onSale = OnSale.loadData(target, load, Duration.ofMinutes(1), 5_000_000, output)) {
+        try (OnSale onSale = OnSale.loadData(endpoints.clientTarget(), load, Duration.ofMinutes(1), 5_000_000, output)) {
             LoadGenerator generator = onSale.startLoad(Duration.ofSeconds(WARMUP_SECONDS));
-            output.println("On sale. Each line covers the clients of all nodes; those of a paused node wait for it.");
+            output.println(endpoints.isRouted() ? "On sale. All clients connect to a router, which moves their sessions off a paused node." : "On sale. Each line covers the clients of all nodes; those of a paused node wait for it.");
             LiveReporter.reportSeconds(generator, WARMUP_SECONDS, "warm-up", output);
             List<InjectedBlip> injected = new ArrayList<>();
             for (Blip blip : BLIPS) {
                 injected.add(pauseNode(generator, blip));
             }
-            OnSaleResult result = onSale.verifyNodes(generator.stop());
+            OnSaleResult result = onSale.verifyNodes(generator.stop(), endpoints.target());
             output.println();
             for (InjectedBlip blip : injected) {
                 BlipMeasurement cost = BlipMeasurement.compute(
                         blip, OBSERVATION.toMillis(), result.load().streamWrites());
                 output.printf(
                         Locale.ROOT,
-                        "Blip (%s): p99 %.0f ms and commit gap %d ms on the other nodes, p99 %.0f ms over all clients, %d view changes.%n",
+                        "Blip (%s): p99 %.0f ms over all clients, %.0f ms in the first second, slowest write %.0f ms, commit gap %d ms, %d view changes.%n",
                         blip.blip().formatLabel(),
-                        cost.blipP99Millis(),
-                        cost.commitGapMillis(),
-                        cost.allClientsP99Millis(),
+                        cost.allClientsP99Millis(), cost.firstSecondP99Millis(), cost.slowestMillis(), cost.commitGapMillis(),
                         blip.viewChangeCount());
             }
             result.printSummary(output);
@@ -89,7 +91,7 @@ final class DemoScenario {
         try (ExecutorService reporter = Executors.newSingleThreadExecutor()) {
             reporter.submit(() -> LiveReporter.reportSeconds(
                     generator, OBSERVATION.plusMillis(blip.durationMillis()).toSeconds(), "", output));
-            return new BlipInjector(target, signals, generator, new SplittableRandom())
+            return new BlipInjector(endpoints, signals, generator, new SplittableRandom())
                     .injectBlip(blip, OBSERVATION.toMillis());
         }
     }

@@ -1,5 +1,11 @@
 package io.blipdb.testkit.fault;
 
+import io.blipdb.server.local.CpuAffinity;
+
+import io.blipdb.server.local.LocalProcess;
+
+import io.blipdb.server.local.LocalRouter;
+
 import com.google.common.net.HostAndPort;
 import com.sun.management.OperatingSystemMXBean;
 import io.blipdb.bench.client.Target;
@@ -21,15 +27,35 @@ import java.util.stream.IntStream;
 /**
  * Starts BlipDB with default settings, apart from each node's share of this machine.
  *
- * @param logDirectory receives the nodes' output when the hosts are closed
+ * @param logDirectory receives the output of the nodes and routers when the hosts are closed
+ * @param routerCount 0 for direct connections
  */
-public record BlipDbLauncher(Path logDirectory) implements ClusterUnderTest.Launcher {
+public record BlipDbLauncher(Path logDirectory, int routerCount) implements ClusterUnderTest.Launcher {
     /** The default is a tenth of a volume, which all nodes share here. This covers a minute at peak load. */
     private static final String LOG_RETENTION = "2GiB";
 
+    public BlipDbLauncher(Path logDirectory) {
+        this(logDirectory, 0);
+    }
+
     @Override
     public ClusterUnderTest startCluster(TestHosts hosts, boolean separateVolumes) throws IOException {
-        return describeCluster(startNodes(hosts, separateVolumes, LOG_RETENTION));
+        LocalCluster cluster = startNodes(hosts, separateVolumes, LOG_RETENTION);
+        return describeCluster(cluster).withRouters(startRouters(hosts, cluster));
+    }
+
+    /** Starts the routers on the cores of the clients. */
+    public LocalRouters startRouters(TestHosts hosts, LocalCluster cluster) throws IOException {
+        LocalRouters routers = new LocalRouters(cluster, routerCount);
+        for (LocalRouter router : routers.getRouters()) {
+            router.setCommandPrefix(CpuAffinity.getCommandPrefix(hosts.getCores().getClientCores()));
+        }
+        hosts.registerTeardown(() -> {
+            routers.close();
+            saveLogs(routers.getRouters());
+        });
+        routers.start();
+        return routers;
     }
 
     /** Like {@link #startCluster}, but returns nodes that can be killed and started again. */
@@ -55,12 +81,7 @@ public record BlipDbLauncher(Path logDirectory) implements ClusterUnderTest.Laun
         }
         hosts.registerTeardown(() -> {
             cluster.kill();
-            for (LocalNode node : cluster.getNodes()) {
-                Files.copy(
-                        node.getLogFile(),
-                        Files.createDirectories(logDirectory).resolve(node.getName() + ".log"),
-                        StandardCopyOption.REPLACE_EXISTING);
-            }
+            saveLogs(cluster.getNodes());
         });
         cluster.start();
         return cluster;
@@ -77,6 +98,15 @@ public record BlipDbLauncher(Path logDirectory) implements ClusterUnderTest.Laun
                 .toList();
         return new ClusterUnderTest(
                 new Target(endpoints, "root", cluster.readRootPassword(), "onsale", null), processIds);
+    }
+
+    private void saveLogs(List<? extends LocalProcess> processes) throws IOException {
+        for (LocalProcess process : processes) {
+            Files.copy(
+                    process.getLogFile(),
+                    Files.createDirectories(logDirectory).resolve(process.getName() + ".log"),
+                    StandardCopyOption.REPLACE_EXISTING);
+        }
     }
 
     private static int computeMemoryGibibytes(int nodeCount) {

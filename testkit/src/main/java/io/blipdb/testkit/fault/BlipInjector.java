@@ -24,12 +24,14 @@ public final class BlipInjector {
     }
 
     private final Target target;
+    private final boolean isRouted;
     private final FaultSource faults;
     private final LoadGenerator load;
     private final RandomGenerator random;
 
-    public BlipInjector(Target target, FaultSource faults, LoadGenerator load, RandomGenerator random) {
-        this.target = target;
+    public BlipInjector(ClusterUnderTest cluster, FaultSource faults, LoadGenerator load, RandomGenerator random) {
+        target = cluster.target();
+ isRouted = cluster.isRouted();
         this.faults = faults;
         this.load = load;
         this.random = random;
@@ -54,8 +56,7 @@ public final class BlipInjector {
         return new InjectedBlip(
                 blip,
                 targetIndex,
-                nodeCount,
-                startMillis,
+nodeCount, isRouted, startMillis,
                 endMillis,
                 recoveryMillis,
                 after.viewId() - before.viewId(),

@@ -10,10 +10,12 @@ import org.HdrHistogram.Histogram;
 
 /**
  * The cost of one blip, over the write transactions that arrived between its start and the end of the observation.
- * When a blip affects every node, the figures for unaffected nodes are 0.
+ * When a blip affects every node, the figures for unaffected nodes are 0. Through routers, all clients count as unaffected otherwise.
  *
  * @param blipP99Millis p99 latency at unaffected nodes
  * @param allClientsP99Millis p99 latency at all nodes
+ * @param firstSecondP99Millis p99 latency of all arrivals in the first second of the blip
+ * @param slowestMillis the highest latency at any node
  * @param commitGapMillis the longest interval with no commit on one unaffected node
  * @param resumeMillis from the end of the blip to the first commit on any node
  * @param throughputPercent commits at unaffected nodes during the blip, relative to their arrivals
@@ -21,7 +23,7 @@ import org.HdrHistogram.Histogram;
 public record BlipMeasurement(
         InjectedBlip injected,
         double blipP99Millis,
-        double allClientsP99Millis,
+        double allClientsP99Millis, double firstSecondP99Millis, double slowestMillis,
         long commitGapMillis,
         long resumeMillis,
         double throughputPercent) {
@@ -33,10 +35,10 @@ public record BlipMeasurement(
                         sample -> sample.getCommitMillis() >= start && sample.arrivalMillis() < windowEnd)
                 .toList();
         List<WriteSample> unaffected = samples.stream()
-                .filter(sample -> !injected.isNodeAffected(sample.nodeIndex()))
+                .filter(sample -> !injected.isEndpointAffected(sample.nodeIndex()))
                 .toList();
         long commitGap = IntStream.range(0, injected.nodeCount())
-                .filter(nodeIndex -> !injected.isNodeAffected(nodeIndex))
+                .filter(nodeIndex -> !injected.isEndpointAffected(nodeIndex))
                 .mapToLong(nodeIndex -> computeCommitGap(samples, nodeIndex, start, windowEnd))
                 .max()
                 .orElse(0);
@@ -54,19 +56,21 @@ public record BlipMeasurement(
                 .count();
         return new BlipMeasurement(
                 injected,
-                computeP99Millis(unaffected, start),
-                computeP99Millis(samples, start),
+                computePercentileMillis(unaffected, start, windowEnd, 99),
+computePercentileMillis(samples, start, windowEnd, 99),
+computePercentileMillis(samples, start, start + 1000, 99),
+computePercentileMillis(samples, start, windowEnd, 100),
                 commitGap,
                 resume,
                 100.0 * commitCount / Math.max(1, arrivalCount));
     }
 
-    private static double computeP99Millis(List<WriteSample> samples, long startMillis) {
+    private static double computePercentileMillis(List<WriteSample> samples, long startMillis, long endMillis, double percentile) {
         Histogram histogram = Latencies.createHistogram();
         samples.stream()
-                .filter(sample -> sample.arrivalMillis() >= startMillis)
+                .filter(sample -> sample.arrivalMillis() >= startMillis && sample.arrivalMillis() < endMillis)
                 .forEach(sample -> histogram.recordValue(sample.latencyMicros()));
-        return histogram.getValueAtPercentile(99) / 1e3;
+        return histogram.getValueAtPercentile(percentile) / 1e3;
     }
 
     private static long computeCommitGap(List<WriteSample> samples, int nodeIndex, long startMillis, long endMillis) {

@@ -1,5 +1,7 @@
 package io.blipdb.testkit.fault;
 
+import com.google.common.io.Closer;
+
 import com.google.common.collect.Comparators;
 import io.blipdb.bench.load.LoadGenerator;
 import io.blipdb.bench.load.LoadOptions;
@@ -50,12 +52,12 @@ public record FaultRun(
             ClusterUnderTest cluster =
                     launcher.startCluster(hosts, blips.stream().anyMatch(blip -> blip.fault() == FaultType.DISK_STALL));
             hosts.pinLoadGenerator();
-            OnSale onSale = OnSale.loadData(cluster.target(), load, duration, historyBytes, output);
+            OnSale onSale = OnSale.loadData(cluster.clientTarget(), load, duration, historyBytes, output);
             hosts.registerTeardown(onSale::close);
             LoadGenerator generator = onSale.startLoad(warmup.multipliedBy(3).dividedBy(4));
             Thread.sleep(warmup);
             BlipInjector injector = new BlipInjector(
-                    cluster.target(),
+ cluster,
                     (fault, targetIndex) -> startFault(hosts, cluster, fault, targetIndex),
                     generator,
                     new SplittableRandom(load.seed()));
@@ -72,7 +74,7 @@ public record FaultRun(
                 injected.add(injector.injectBlip(blip, observation.toMillis()));
             }
             long endMillis = generator.getElapsedMillis();
-            OnSaleResult result = onSale.verifyNodes(generator.stop());
+            OnSaleResult result = onSale.verifyNodes(generator.stop(), cluster.target());
             result.printSummary(output);
             List<BlipMeasurement> measurements = injected.stream()
                     .map(blip -> BlipMeasurement.compute(
@@ -96,6 +98,12 @@ public record FaultRun(
             case CPU_STARVATION ->
                 hosts.starveProcess(targetIndex, cluster.processIds().get(targetIndex));
             case DISK_STALL -> hosts.stallDisk(targetIndex);
+            case HOST_ISOLATION -> {
+                Closer repairs = Closer.create();
+                repairs.register(startFault(hosts, cluster, FaultType.NODE_ISOLATION, targetIndex));
+                repairs.register(hosts.getNetwork().cutClientLink(targetIndex));
+                yield repairs;
+            }
             default -> {
                 hosts.getNetwork()
                         .dropPackets(fault.selectLinks(hosts.getNodeCount(), targetIndex), fault.getLossPercent());

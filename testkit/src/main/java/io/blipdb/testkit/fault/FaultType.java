@@ -31,12 +31,14 @@ public enum FaultType {
     FLAPPING_LINKS,
     /** All links of the target node go down and up at random intervals. */
     FLAPPING_NODE,
-    ALL_LINKS_CUT;
+    ALL_LINKS_CUT,
+    /** Like {@link #NODE_ISOLATION}, but clients and routers cannot reach the target node either. */
+    HOST_ISOLATION;
 
     /** Returns whether a node stops running, or loses its disk or every route to a quorum. */
     public boolean isNodeAffected(int nodeIndex, int targetIndex, int nodeCount) {
         return switch (this) {
-            case PAUSE, CPU_STARVATION, DISK_STALL, NODE_ISOLATION, OUTBOUND_CUT, INBOUND_CUT, FLAPPING_NODE ->
+            case PAUSE, CPU_STARVATION, DISK_STALL, NODE_ISOLATION, HOST_ISOLATION, OUTBOUND_CUT, INBOUND_CUT, FLAPPING_NODE ->
                 nodeIndex == targetIndex;
             case ZONE_ISOLATION ->
                 LocalCluster.getZoneIndex(nodeIndex, nodeCount) == LocalCluster.getZoneIndex(targetIndex, nodeCount);
@@ -53,7 +55,7 @@ public enum FaultType {
             int destination = Math.floorMod(link.destination() - targetIndex, nodeCount);
             return switch (this) {
                 case PAUSE, CPU_STARVATION, DISK_STALL -> false;
-                case NODE_ISOLATION, ZONE_ISOLATION, FLAPPING_NODE ->
+                case NODE_ISOLATION, HOST_ISOLATION, ZONE_ISOLATION, FLAPPING_NODE ->
                     isNodeAffected(link.source(), targetIndex, nodeCount)
                             != isNodeAffected(link.destination(), targetIndex, nodeCount);
                 case OUTBOUND_CUT, LOSSY_NODE -> source == 0;

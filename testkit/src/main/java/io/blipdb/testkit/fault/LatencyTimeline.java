@@ -26,7 +26,7 @@ public record LatencyTimeline(long startMillis, double[] unaffectedP99Millis, do
                     int bucket = (int) ((sample.arrivalMillis() - startMillis) / BUCKET_MILLIS);
                     all[bucket].recordValue(sample.latencyMicros());
                     Map.Entry<Long, InjectedBlip> latest = blipsByStart.floorEntry(sample.getCommitMillis());
-                    if (latest == null || !latest.getValue().isNodeAffected(sample.nodeIndex())) {
+                    if (latest == null || !latest.getValue().isEndpointAffected(sample.nodeIndex())) {
                         unaffected[bucket].recordValue(sample.latencyMicros());
                     }
                 });

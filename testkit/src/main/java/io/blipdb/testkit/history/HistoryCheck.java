@@ -1,5 +1,7 @@
 package io.blipdb.testkit.history;
 
+import io.blipdb.testkit.history.checker.ErrorPolicy;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Multiset;
@@ -54,7 +56,7 @@ final class HistoryCheck {
     private int roundNumber;
 
     HistoryCheck(
-            TestHosts hosts,
+TestHosts hosts, int routerCount,
             List<WorkloadType> workloads,
             int busyClientCount,
             SplittableRandom random,
@@ -64,7 +66,7 @@ final class HistoryCheck {
         this.busyClientCount = busyClientCount;
         this.random = random;
         this.outputDirectory = outputDirectory;
-        cluster = new CheckedCluster(hosts, outputDirectory);
+        cluster = new CheckedCluster(hosts, routerCount, outputDirectory);
         faults = new ScenarioRunner(cluster, random.split(), HistoryCheck::printLine);
     }
 
@@ -75,10 +77,14 @@ final class HistoryCheck {
         boolean onlyBlips = scenarios.stream().allMatch(Scenario::isBlip);
         long viewId = cluster.queryStatus().viewId();
         cluster.executeSql(0, "CREATE DATABASE " + getDatabase(roundNumber));
-        try (Round round = new Round(workloads, cluster.getConnections(getDatabase(roundNumber)))) {
+        try (Round round = new Round(workloads, cluster.getClientConnections(getDatabase(roundNumber)))) {
             round.startClients(cluster.getNodeCount(), busyClientCount, random);
             List<FaultInterval> intervals = runScenarios(scenarios);
-            List<Operation> history = round.checkHistory(onlyBlips, violations);
+            List<Operation> history = round.checkHistory(cluster.isRouted() ? new ErrorPolicy(onlyBlips, true, faults.getOutageNanos()) : ErrorPolicy.forDirectConnections(onlyBlips), violations);
+            if (cluster.isRouted()) {
+                intervals.replaceAll(interval -> interval.forRoutedClients(cluster.getNodeCount()));
+                printLine("Router counters: " + cluster.sumRouterCounters());
+            }
             intervals.forEach(interval -> interval.checkAvailability(history, violations));
             if (onlyBlips && cluster.queryStatus().viewId() != viewId) {
                 violations.add(Kind.VIEW_CHANGE_IN_BLIP, "view " + viewId + " ended during " + scenarios);

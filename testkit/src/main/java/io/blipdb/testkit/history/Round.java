@@ -1,5 +1,7 @@
 package io.blipdb.testkit.history;
 
+import io.blipdb.testkit.history.checker.ErrorPolicy;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -85,7 +87,7 @@ final class Round implements AutoCloseable {
     }
 
     /** Stops the clients, checks each workload, and returns all operations in the order of their start. */
-    List<Operation> checkHistory(boolean onlyBlips, Violations violations) throws SQLException {
+    List<Operation> checkHistory(ErrorPolicy policy, Violations violations) throws SQLException {
         close();
         clients.forEach(CompletableFuture::join);
         try (SqlConnection connection = connections.openConnection(0)) {
@@ -94,7 +96,7 @@ final class Round implements AutoCloseable {
                 Session session = new Session(lastOperationId.incrementAndGet(), connection);
                 Client.checkInvariants(entry.getValue(), session);
                 history.add(session.finishOperation(0, null));
-                ReplyChecker.checkReplies(history, onlyBlips, violations);
+                ReplyChecker.checkReplies(history, entry.getKey().isMovable() ? policy : policy.forImmovableSessions(), violations);
                 entry.getValue().checkHistory(history, connection, violations);
             }
         }

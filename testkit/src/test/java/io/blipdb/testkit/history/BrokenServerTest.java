@@ -1,5 +1,7 @@
 package io.blipdb.testkit.history;
 
+import io.blipdb.testkit.history.checker.ErrorPolicy;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
@@ -73,7 +75,7 @@ class BrokenServerTest {
                         && stopwatch.elapsed().toMinutes() < 1) {
                     Thread.sleep(10);
                 }
-                round.checkHistory(false, violations);
+                round.checkHistory(ErrorPolicy.forDirectConnections(false), violations);
             }
         }
 

@@ -22,7 +22,7 @@ class HistoryCheckTest {
         assumeTrue(SystemCommands.isRoot(), "network namespaces and volumes need root");
         try (TestHosts hosts = new TestHosts(3, directory)) {
             HistoryCheck check = new HistoryCheck(
-                    hosts,
+hosts, 0,
                     List.of(WorkloadType.values()),
                     1,
                     new SplittableRandom(1),
@@ -37,6 +37,24 @@ class HistoryCheckTest {
                     .containsOnlyKeys(WorkloadType.values())
                     .allSatisfy((workload, count) ->
                             assertThat(count).as("%s", workload).isGreaterThan(5));
+        }
+    }
+
+    @Test
+    void routedHistoryHasNoErrorOrUnknownOutcomeWhileAQuorumRemains(@TempDir Path directory) throws Exception {
+        assumeTrue(SystemCommands.isRoot(), "network namespaces and volumes need root");
+        try (TestHosts hosts = new TestHosts(3, directory)) {
+            HistoryCheck check = new HistoryCheck(
+                    hosts,
+                    1,
+                    List.of(WorkloadType.values()),
+                    1,
+                    new SplittableRandom(1),
+                    Files.createDirectories(Path.of("target", "routed-history")));
+
+            assertThat(check.runRound(List.of(Scenario.REPEATED_HANDOVERS, Scenario.WIPED_DISK)))
+                    .isEmpty();
+            assertThat(check.getOutcomeCounts().column(Outcome.COMMITTED)).containsOnlyKeys(WorkloadType.values());
         }
     }
 }

@@ -1,5 +1,9 @@
 package io.blipdb.testkit.onsale;
 
+import io.blipdb.testkit.fault.ClusterUnderTest;
+
+import io.blipdb.testkit.fault.LocalRouters;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.bench.client.Target;
@@ -46,6 +50,37 @@ class NodeCrashTest {
                         .isZero();
                 assertThat(result.load().unfinishedCount()).isZero();
                 assertThat(ClusterStatus.query(target).snapshotTransferCount()).isZero();
+            }
+        }
+    }
+
+    @Test
+    void clientsOfARouterSeeNoFailureFromAKillOrARollingRestart(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = LocalCluster.create(directory, 3);
+                LocalRouters routers = new LocalRouters(cluster, 1)) {
+            cluster.start();
+            routers.start();
+            ClusterUnderTest endpoints = BlipDbLauncher.describeCluster(cluster).withRouters(routers);
+            LoadOptions load =
+                    LoadOptions.forRate(Math.min(600, 40 * Runtime.getRuntime().availableProcessors()), 1);
+            try (OnSale onSale = OnSale.loadData(endpoints.clientTarget(), load, Duration.ofMinutes(2), 0, System.out)) {
+                LoadGenerator generator = onSale.startLoad(Duration.ZERO);
+                waitForCommits(generator);
+                cluster.getNodes().get(ClusterStatus.query(endpoints.target()).sequencerIndex()).kill();
+                waitForCommits(generator);
+                cluster.start();
+                for (LocalNode node : cluster.getNodes()) {
+                    node.stop();
+                    cluster.start();
+                }
+                waitForCommits(generator);
+
+                OnSaleResult result = onSale.verifyNodes(generator.stop(), endpoints.target());
+
+                assertThat(result.getViolationCount()).as("%s", result.findingExamples()).isZero();
+                assertThat(result.getFailedRequestCount()).isZero();
+                assertThat(routers.sumCounters()).containsEntry("lost_sessions", 0L);
+                assertThat(routers.sumCounters().get("failover_moves")).isPositive();
             }
         }
     }

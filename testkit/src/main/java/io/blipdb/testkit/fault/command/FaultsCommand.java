@@ -43,6 +43,12 @@ public final class FaultsCommand implements Callable<Integer> {
     private int nodeCount = 5;
 
     @Option(
+            names = "--routers",
+            paramLabel = "COUNT",
+            description = "Routers for the clients, or 0 for direct connections (default: ${DEFAULT-VALUE}).")
+    private int routerCount;
+
+    @Option(
             names = "--rate",
             description = "Write transactions per second, with 20 reads per 3 (default: ${DEFAULT-VALUE}).")
     private int writeRate = 3000;
@@ -94,6 +100,7 @@ public final class FaultsCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
         checkArgument(nodeCount >= 3 && nodeCount <= 9, "--nodes must be from 3 to 9, but is %s", nodeCount);
+        checkArgument(routerCount >= 0 && routerCount <= nodeCount, "--routers must be from 0 to %s, but is %s", nodeCount, routerCount);
         checkArgument(Arrays.stream(durationsSeconds).allMatch(seconds -> seconds > 0), "--durations must be positive");
         List<FaultRunResult> results = new ArrayList<>();
         for (long seed : seeds) {
@@ -120,7 +127,7 @@ public final class FaultsCommand implements Callable<Integer> {
                 index += results.getLast().measurements().size()) {
             String title = "cluster" + (results.size() + 1) + "-seed" + seed;
             FaultRun run = new FaultRun(
-                    new BlipDbLauncher(outputDirectory.resolve("logs").resolve(title)),
+                    new BlipDbLauncher(outputDirectory.resolve("logs").resolve(title), routerCount),
                     nodeCount,
                     LoadOptions.forRate(writeRate, seed).withThreadsPerNode(nodeCount),
                     (long) (historyGigabytes * 1e9),

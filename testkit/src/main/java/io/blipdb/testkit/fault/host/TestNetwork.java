@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 /**
  * One network namespace per node, joined by a router namespace whose nftables rules drop peer traffic. A rule change
  * is atomic for all links, and senders get no error, as in a real outage. Clients reach each node over a separate
- * link that faults never touch. No namespace has a default route. Needs root.
+ * link that only {@link #cutClientLink} affects. No namespace has a default route. Needs root.
  */
 public final class TestNetwork implements Closeable {
     private static final int SUBNET_COUNT = 250;
@@ -59,6 +59,17 @@ public final class TestNetwork implements Closeable {
                 "nft",
                 "flush ruleset; table ip faults { chain forward { type filter hook forward priority 0; ip saddr . ip daddr { "
                         + pairs + " }" + condition + " drop; }; }");
+    }
+
+    /** Drops all packets between a node and its clients until the result is closed. */
+    public Closeable cutClientLink(int nodeIndex) throws IOException {
+        String namespace = getNodeNamespace(nodeIndex);
+        runInNamespace(
+                namespace,
+                "nft",
+                "table ip faults { chain input { type filter hook input priority 0; iifname clients drop; };"
+                        + " chain output { type filter hook output priority 0; oifname clients drop; }; }");
+        return () -> runInNamespace(namespace, "nft", "flush ruleset");
     }
 
     public void healLinks() throws IOException {
@@ -109,7 +120,11 @@ public final class TestNetwork implements Closeable {
     }
 
     private void runInRouter(String program, String argument) throws IOException {
-        SystemCommands.runCommand("nsenter", "--net=/run/netns/" + getRouterNamespace(subnetIndex), program, argument);
+        runInNamespace(getRouterNamespace(subnetIndex), program, argument);
+    }
+
+    private static void runInNamespace(String namespace, String program, String argument) throws IOException {
+        SystemCommands.runCommand("nsenter", "--net=/run/netns/" + namespace, program, argument);
     }
 
     private String formatAddress(int hostNumber) {

@@ -18,13 +18,13 @@ import java.util.stream.Collectors;
 /** Formats the measurements as Markdown tables, by cell of the matrix or by fault type. */
 public final class MatrixTable {
     private static final String HEADER = """
-            | Blip | Runs | Blip p99 ms | Worst run ms | All clients p99 ms | Commit gap ms | Recovery ms | Resume ms | Rate % | Views | Handovers | Full copies |
-            |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+            | Blip | Runs | Blip p99 ms | Worst run ms | All clients p99 ms | First second p99 ms | Slowest ms | Commit gap ms | Recovery ms | Resume ms | Rate % | Views | Handovers | Full copies |
+            |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
             """;
 
     private static final String SUMMARY_HEADER = """
-            | Fault | Blips | Blip p99 | Worst run | All clients | Gap | Recovery | Resume | Rate % | Views | Handovers | Full copies |
-            |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+            | Fault | Blips | Blip p99 | Worst run | All clients | First second | Slowest | Gap | Recovery | Resume | Rate % | Views | Handovers | Full copies |
+            |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
             """;
 
     private MatrixTable() {}
@@ -70,7 +70,7 @@ public final class MatrixTable {
         List<BlipMeasurement> all = cells.stream().flatMap(List::stream).toList();
         return String.format(
                 Locale.ROOT,
-                "| %s | %d | %.0f | %d | %d | %d | %d | %d | %.0f | %d | %d | %d |%n",
+                "| %s | %d | %.0f | %d | %d | %d | %d | %d | %d | %d | %.0f | %d | %d | %d |%n",
                 fault.name().toLowerCase(Locale.ROOT),
                 all.size(),
                 cells.stream()
@@ -79,6 +79,8 @@ public final class MatrixTable {
                         .orElseThrow(),
                 computeMaximum(all, run -> Math.round(run.blipP99Millis())),
                 computeMaximum(all, run -> Math.round(run.allClientsP99Millis())),
+computeMaximum(all, run -> Math.round(run.firstSecondP99Millis())),
+computeMaximum(all, run -> Math.round(run.slowestMillis())),
                 computeMaximum(all, BlipMeasurement::commitGapMillis),
                 computeMaximum(all, run -> run.injected().recoveryMillis()),
                 computeMaximum(all, BlipMeasurement::resumeMillis),
@@ -94,12 +96,14 @@ public final class MatrixTable {
     private static String formatRow(Blip blip, List<BlipMeasurement> cell) {
         return String.format(
                 Locale.ROOT,
-                "| %-32s | %d | %5.0f | %5.0f | %5.0f | %5.0f | %5.0f | %4.0f | %3.0f | %d | %d | %d |%n",
+                "| %-32s | %d | %5.0f | %5.0f | %5.0f | %5.0f | %5.0f | %5.0f | %5.0f | %4.0f | %3.0f | %d | %d | %d |%n",
                 blip.formatLabel(),
                 cell.size(),
                 computeMedian(cell, BlipMeasurement::blipP99Millis),
                 cell.stream().mapToDouble(BlipMeasurement::blipP99Millis).max().orElseThrow(),
                 computeMedian(cell, BlipMeasurement::allClientsP99Millis),
+computeMedian(cell, BlipMeasurement::firstSecondP99Millis),
+computeMedian(cell, BlipMeasurement::slowestMillis),
                 computeMedian(cell, BlipMeasurement::commitGapMillis),
                 computeMedian(cell, measurement -> measurement.injected().recoveryMillis()),
                 computeMedian(cell, BlipMeasurement::resumeMillis),

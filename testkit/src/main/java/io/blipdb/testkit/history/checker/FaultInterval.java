@@ -18,6 +18,13 @@ public record FaultInterval(
     /** A bound on liveness that holds on a loaded machine. {@code blipdb faults} measures the real commit gap. */
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(5);
 
+    /** Returns the interval as clients of routers see it: they are isolated only if all {@code nodeCount} nodes are. */
+    public FaultInterval forRoutedClients(int nodeCount) {
+        return isolatedNodes.size() == nodeCount
+                ? this
+                : new FaultInterval(description, startNanos, endNanos, Set.of(), hasQuorum);
+    }
+
     /** Checks that isolated nodes answered nothing, and that a quorum kept committing. */
     public void checkAvailability(List<Operation> history, Violations violations) {
         List<Operation> successes = history.stream()

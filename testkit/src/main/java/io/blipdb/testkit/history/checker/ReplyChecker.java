@@ -16,8 +16,7 @@ public final class ReplyChecker {
 
     private ReplyChecker() {}
 
-    /** With {@code onlyBlips}, no fault during {@code history} justified error 1047 or a closed connection. */
-    public static void checkReplies(List<Operation> history, boolean onlyBlips, Violations violations) {
+    public static void checkReplies(List<Operation> history, ErrorPolicy policy, Violations violations) {
         for (Operation operation : history) {
             int errorCode = operation.errorCode();
             boolean outageError = errorCode == Operation.NOT_PRIMARY || errorCode == Operation.CONNECTION_LOST;
@@ -28,9 +27,9 @@ public final class ReplyChecker {
                                 answer -> violations.add(Kind.WRONG_ANSWER, answer.description() + " in " + operation));
             } else if (operation.endNanos() - operation.startNanos() >= JdbcConnection.SOCKET_TIMEOUT.toNanos()) {
                 violations.add(Kind.UNAVAILABLE, "no reply to " + operation);
-            } else if (errorCode == Operation.CONFLICT && !isWriteTransaction(operation)) {
+            } else if (errorCode == Operation.CONFLICT && !isWriteTransaction(operation) && !policy.allowsReadOnlyConflict(operation)) {
                 violations.add(Kind.UNEXPECTED_ERROR, "conflict in the read-only or autocommit " + operation);
-            } else if (outageError ? onlyBlips : operation.hasNodeError()) {
+            } else if (outageError ? !policy.allowsOutageError(operation) : operation.hasNodeError()) {
                 violations.add(Kind.UNEXPECTED_ERROR, operation.toString());
             }
         }

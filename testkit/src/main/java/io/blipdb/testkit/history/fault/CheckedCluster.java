@@ -1,5 +1,7 @@
 package io.blipdb.testkit.history.fault;
 
+import io.blipdb.testkit.fault.LocalRouters;
+
 import com.google.common.base.Stopwatch;
 import io.blipdb.bench.client.Target;
 import io.blipdb.server.local.LocalCluster;
@@ -33,18 +35,21 @@ public final class CheckedCluster {
 
     private final TestHosts hosts;
     private final LocalCluster cluster;
+    private final LocalRouters routers;
     private final Target target;
     private final Set<Integer> stoppedNodes = new LinkedHashSet<>();
 
     /** Starts the nodes, with a log small enough for {@link #overflowLog}. */
-    public CheckedCluster(TestHosts hosts, Path logDirectory) throws IOException, SQLException {
+    public CheckedCluster(TestHosts hosts, int routerCount, Path logDirectory) throws IOException, SQLException {
         this.hosts = hosts;
-        cluster = new BlipDbLauncher(logDirectory).startNodes(hosts, true, LOG_RETENTION_MEBIBYTES + "MiB");
+        BlipDbLauncher launcher = new BlipDbLauncher(logDirectory, routerCount);
+ cluster = launcher.startNodes(hosts, true, LOG_RETENTION_MEBIBYTES + "MiB");
         if (hosts.getCores().getAllCores().size() < 2 * hosts.getNodeCount()) {
             // With so few cores, the optimizing compilers of restarted nodes would take most of the run's time.
             cluster.getNodes()
                     .forEach(node -> node.setEnvironment(Map.of("JDK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1")));
         }
+        routers = launcher.startRouters(hosts, cluster);
         Target root = BlipDbLauncher.describeCluster(cluster).target();
         target = new Target(root.endpoints(), root.user(), root.password(), "probe", null);
         target.createDatabase();
@@ -58,6 +63,20 @@ public final class CheckedCluster {
 
     public SqlConnection.Factory getConnections(String database) {
         return nodeIndex -> new JdbcConnection(target, nodeIndex, database);
+    }
+
+    /** Like {@link #getConnections}, but through the routers if there are any. */
+    public SqlConnection.Factory getClientConnections(String database) {
+        Target clientTarget = target.withEndpoints(routers.listClientEndpoints());
+        return endpointIndex -> new JdbcConnection(clientTarget, endpointIndex, database);
+    }
+
+    public boolean isRouted() {
+        return !routers.getRouters().isEmpty();
+    }
+
+    public Map<String, Long> sumRouterCounters() throws IOException {
+        return routers.sumCounters();
     }
 
     public void executeSql(int nodeIndex, String sql) throws SQLException {

@@ -1,5 +1,13 @@
 package io.blipdb.testkit.history.fault;
 
+import com.google.common.collect.ImmutableRangeSet;
+
+import com.google.common.collect.TreeRangeSet;
+
+import com.google.common.collect.RangeSet;
+
+import com.google.common.collect.Range;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
@@ -30,7 +38,7 @@ public final class ScenarioRunner {
             FaultType.ZONE_ISOLATION,
             FaultType.OUTBOUND_CUT,
             FaultType.INBOUND_CUT,
-            FaultType.ALL_LINKS_CUT);
+            FaultType.ALL_LINKS_CUT, FaultType.HOST_ISOLATION);
     private static final ImmutableList<FaultType> HANDOVER_FAULTS = ImmutableList.of(
             FaultType.PAUSE,
             FaultType.DISK_STALL,
@@ -54,6 +62,10 @@ public final class ScenarioRunner {
     private final int nodeCount;
     private final int quorumSize;
     private final List<FaultInterval> intervals = new ArrayList<>();
+    private final RangeSet<Long> outageNanos = TreeRangeSet.create();
+
+    /** Whether the current scenario has left no quorum at some time. */
+    private boolean hasLostQuorum;
 
     public ScenarioRunner(CheckedCluster cluster, RandomGenerator random, Consumer<String> log) {
         this.cluster = cluster;
@@ -68,6 +80,8 @@ public final class ScenarioRunner {
     /** Injects and heals the fault, and waits until all nodes commit again. Returns the intervals to check. */
     public List<FaultInterval> runScenario(Scenario scenario) throws IOException, SQLException, InterruptedException {
         intervals.clear();
+ hasLostQuorum = false;
+ long startNanos = System.nanoTime();
         List<Integer> nodes = shuffleNodes();
         List<Integer> minority = nodes.subList(0, 1 + random.nextInt(nodeCount - quorumSize));
         List<Integer> subset = nodes.subList(0, random.nextInt(1, nodeCount));
@@ -127,7 +141,15 @@ public final class ScenarioRunner {
         cluster.startStoppedNodes();
         cluster.waitForRecovery(nodes);
         log.accept("  recovered: " + cluster.queryStatus());
+        if (hasLostQuorum) {
+            outageNanos.add(Range.closed(startNanos, System.nanoTime()));
+        }
         return List.copyOf(intervals);
+    }
+
+    /** Returns the periods of all scenarios so far that left no quorum, each until its recovery. */
+    public RangeSet<Long> getOutageNanos() {
+        return ImmutableRangeSet.copyOf(outageNanos);
     }
 
     private List<Integer> shuffleNodes() throws SQLException {
@@ -171,6 +193,7 @@ public final class ScenarioRunner {
         network.healLinks();
         if (random.nextInt(3) == 0) {
             Thread.sleep(random.nextInt(1500));
+            hasLostQuorum = nodeCount - joiners.size() == quorumSize;
             killNodes(List.of(random.nextInt(nodeCount)));
         }
     }
@@ -205,6 +228,7 @@ public final class ScenarioRunner {
     }
 
     private void resumeWith(List<Integer> quorum) throws IOException, InterruptedException {
+        hasLostQuorum = true;
         log.accept("  start " + formatNodes(quorum));
         cluster.startNodes(quorum);
         cluster.waitForRecovery(quorum);
@@ -238,12 +262,14 @@ public final class ScenarioRunner {
         log.accept("  " + description + " for " + durationMillis + " ms");
         long startNanos = System.nanoTime();
         Thread.sleep(durationMillis);
+        boolean hasQuorum = nodeCount - affectedNodes.size() >= quorumSize;
+ hasLostQuorum |= !hasQuorum;
         intervals.add(new FaultInterval(
                 description,
                 startNanos,
                 System.nanoTime(),
                 isolated ? Set.copyOf(affectedNodes) : Set.of(),
-                nodeCount - affectedNodes.size() >= quorumSize));
+hasQuorum));
     }
 
     private String formatNodes(List<Integer> nodes) {

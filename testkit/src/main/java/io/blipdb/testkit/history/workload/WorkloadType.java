@@ -28,6 +28,11 @@ public enum WorkloadType {
     /** Last, because it alters the tables of the others. */
     SCHEMA_CHANGE;
 
+    /** Returns whether a router can move the workload's sessions at any time. */
+    public boolean isMovable() {
+        return this != TABLE_LOCK && this != SCHEMA_CHANGE;
+    }
+
     public static Map<WorkloadType, Workload> createWorkloads(Collection<WorkloadType> types) {
         Map<WorkloadType, Workload> workloads = new EnumMap<>(WorkloadType.class);
         for (WorkloadType type : EnumSet.copyOf(types)) {
