@@ -22,16 +22,17 @@ final class BarrierProbe {
 
     /** Starts a barrier unless one is pending. Under load it shares its round with the sessions. */
     Heartbeat createHeartbeat(boolean isDraining) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = eventLoop.ticker().nanoTime();
         if (!isPending) {
             isPending = true;
             startNanos = nowNanos;
             channels.awaitBarrier(eventLoop).whenComplete((_, failure) -> {
                 isPending = false;
                 isPrimary = failure == null;
-                lastDurationNanos = System.nanoTime() - startNanos;
+                lastDurationNanos = eventLoop.ticker().nanoTime() - startNanos;
             });
         }
-        return new Heartbeat(isPrimary, isDraining, lastDurationNanos, nowNanos - startNanos, nowNanos - START_NANOS);
+        return new Heartbeat(
+                isPrimary, isDraining, lastDurationNanos, nowNanos - startNanos, System.nanoTime() - START_NANOS);
     }
 }

@@ -1,11 +1,10 @@
 package io.blipdb.testkit.demo;
 
-import io.blipdb.testkit.fault.LocalRouters;
-
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import io.blipdb.bench.load.LoadOptions;
 import io.blipdb.server.local.LocalCluster;
+import io.blipdb.testkit.fault.LocalRouters;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

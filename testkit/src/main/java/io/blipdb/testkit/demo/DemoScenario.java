@@ -1,10 +1,5 @@
 package io.blipdb.testkit.demo;
 
-import io.blipdb.testkit.fault.ClusterUnderTest;
-
-import io.blipdb.testkit.fault.LocalRouters;
-
-import io.blipdb.bench.client.Target;
 import io.blipdb.bench.load.LiveReporter;
 import io.blipdb.bench.load.LoadGenerator;
 import io.blipdb.bench.load.LoadOptions;
@@ -16,9 +11,11 @@ import io.blipdb.testkit.fault.Blip;
 import io.blipdb.testkit.fault.BlipDbLauncher;
 import io.blipdb.testkit.fault.BlipInjector;
 import io.blipdb.testkit.fault.BlipMeasurement;
+import io.blipdb.testkit.fault.ClusterUnderTest;
 import io.blipdb.testkit.fault.FaultRun;
 import io.blipdb.testkit.fault.FaultType;
 import io.blipdb.testkit.fault.InjectedBlip;
+import io.blipdb.testkit.fault.LocalRouters;
 import io.blipdb.testkit.fault.host.TestHosts;
 import java.io.Closeable;
 import java.io.IOException;
@@ -52,9 +49,13 @@ final class DemoScenario {
 
     /** Returns whether every request succeeded and every node passed verification. */
     boolean runOnSale(LoadOptions load) throws IOException, SQLException, InterruptedException {
-        try (OnSale onSale = OnSale.loadData(endpoints.clientTarget(), load, Duration.ofMinutes(1), 5_000_000, output)) {
+        try (OnSale onSale =
+                OnSale.loadData(endpoints.clientTarget(), load, Duration.ofMinutes(1), 5_000_000, output)) {
             LoadGenerator generator = onSale.startLoad(Duration.ofSeconds(WARMUP_SECONDS));
-            output.println(endpoints.isRouted() ? "On sale. All clients connect to a router, which moves their sessions off a paused node." : "On sale. Each line covers the clients of all nodes; those of a paused node wait for it.");
+            output.println(
+                    endpoints.isRouted()
+                            ? "On sale. All clients connect to a router, which moves their sessions off a paused node."
+                            : "On sale. Each line covers the clients of all nodes; those of a paused node wait for it.");
             LiveReporter.reportSeconds(generator, WARMUP_SECONDS, "warm-up", output);
             List<InjectedBlip> injected = new ArrayList<>();
             for (Blip blip : BLIPS) {
@@ -69,7 +70,10 @@ final class DemoScenario {
                         Locale.ROOT,
                         "Blip (%s): p99 %.0f ms over all clients, %.0f ms in the first second, slowest write %.0f ms, commit gap %d ms, %d view changes.%n",
                         blip.blip().formatLabel(),
-                        cost.allClientsP99Millis(), cost.firstSecondP99Millis(), cost.slowestMillis(), cost.commitGapMillis(),
+                        cost.allClientsP99Millis(),
+                        cost.firstSecondP99Millis(),
+                        cost.slowestMillis(),
+                        cost.commitGapMillis(),
                         blip.viewChangeCount());
             }
             result.printSummary(output);

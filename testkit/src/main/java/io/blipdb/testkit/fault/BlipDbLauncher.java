@@ -1,18 +1,15 @@
 package io.blipdb.testkit.fault;
 
-import io.blipdb.server.local.CpuAffinity;
-
-import io.blipdb.server.local.LocalProcess;
-
-import io.blipdb.server.local.LocalRouter;
-
 import com.google.common.net.HostAndPort;
 import com.sun.management.OperatingSystemMXBean;
 import io.blipdb.bench.client.Target;
 import io.blipdb.server.config.MemberConfig;
 import io.blipdb.server.config.SecretFiles;
+import io.blipdb.server.local.CpuAffinity;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
+import io.blipdb.server.local.LocalProcess;
+import io.blipdb.server.local.LocalRouter;
 import io.blipdb.testkit.fault.host.TestHosts;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -48,7 +45,8 @@ public record BlipDbLauncher(Path logDirectory, int routerCount) implements Clus
     public LocalRouters startRouters(TestHosts hosts, LocalCluster cluster) throws IOException {
         LocalRouters routers = new LocalRouters(cluster, routerCount);
         for (LocalRouter router : routers.getRouters()) {
-            router.setCommandPrefix(CpuAffinity.getCommandPrefix(hosts.getCores().getClientCores()));
+            router.setCommandPrefix(
+                    CpuAffinity.getCommandPrefix(hosts.getCores().getClientCores()));
         }
         hosts.registerTeardown(() -> {
             routers.close();

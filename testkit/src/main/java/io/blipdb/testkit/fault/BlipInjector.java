@@ -31,7 +31,7 @@ public final class BlipInjector {
 
     public BlipInjector(ClusterUnderTest cluster, FaultSource faults, LoadGenerator load, RandomGenerator random) {
         target = cluster.target();
- isRouted = cluster.isRouted();
+        isRouted = cluster.isRouted();
         this.faults = faults;
         this.load = load;
         this.random = random;
@@ -56,7 +56,9 @@ public final class BlipInjector {
         return new InjectedBlip(
                 blip,
                 targetIndex,
-nodeCount, isRouted, startMillis,
+                nodeCount,
+                isRouted,
+                startMillis,
                 endMillis,
                 recoveryMillis,
                 after.viewId() - before.viewId(),

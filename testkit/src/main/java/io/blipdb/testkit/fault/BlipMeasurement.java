@@ -23,7 +23,9 @@ import org.HdrHistogram.Histogram;
 public record BlipMeasurement(
         InjectedBlip injected,
         double blipP99Millis,
-        double allClientsP99Millis, double firstSecondP99Millis, double slowestMillis,
+        double allClientsP99Millis,
+        double firstSecondP99Millis,
+        double slowestMillis,
         long commitGapMillis,
         long resumeMillis,
         double throughputPercent) {
@@ -57,15 +59,16 @@ public record BlipMeasurement(
         return new BlipMeasurement(
                 injected,
                 computePercentileMillis(unaffected, start, windowEnd, 99),
-computePercentileMillis(samples, start, windowEnd, 99),
-computePercentileMillis(samples, start, start + 1000, 99),
-computePercentileMillis(samples, start, windowEnd, 100),
+                computePercentileMillis(samples, start, windowEnd, 99),
+                computePercentileMillis(samples, start, start + 1000, 99),
+                computePercentileMillis(samples, start, windowEnd, 100),
                 commitGap,
                 resume,
                 100.0 * commitCount / Math.max(1, arrivalCount));
     }
 
-    private static double computePercentileMillis(List<WriteSample> samples, long startMillis, long endMillis, double percentile) {
+    private static double computePercentileMillis(
+            List<WriteSample> samples, long startMillis, long endMillis, double percentile) {
         Histogram histogram = Latencies.createHistogram();
         samples.stream()
                 .filter(sample -> sample.arrivalMillis() >= startMillis && sample.arrivalMillis() < endMillis)

@@ -1,8 +1,7 @@
 package io.blipdb.testkit.fault;
 
-import com.google.common.io.Closer;
-
 import com.google.common.collect.Comparators;
+import com.google.common.io.Closer;
 import io.blipdb.bench.load.LoadGenerator;
 import io.blipdb.bench.load.LoadOptions;
 import io.blipdb.bench.onsale.OnSale;
@@ -57,7 +56,7 @@ public record FaultRun(
             LoadGenerator generator = onSale.startLoad(warmup.multipliedBy(3).dividedBy(4));
             Thread.sleep(warmup);
             BlipInjector injector = new BlipInjector(
- cluster,
+                    cluster,
                     (fault, targetIndex) -> startFault(hosts, cluster, fault, targetIndex),
                     generator,
                     new SplittableRandom(load.seed()));

@@ -38,8 +38,14 @@ public enum FaultType {
     /** Returns whether a node stops running, or loses its disk or every route to a quorum. */
     public boolean isNodeAffected(int nodeIndex, int targetIndex, int nodeCount) {
         return switch (this) {
-            case PAUSE, CPU_STARVATION, DISK_STALL, NODE_ISOLATION, HOST_ISOLATION, OUTBOUND_CUT, INBOUND_CUT, FLAPPING_NODE ->
-                nodeIndex == targetIndex;
+            case PAUSE,
+                    CPU_STARVATION,
+                    DISK_STALL,
+                    NODE_ISOLATION,
+                    HOST_ISOLATION,
+                    OUTBOUND_CUT,
+                    INBOUND_CUT,
+                    FLAPPING_NODE -> nodeIndex == targetIndex;
             case ZONE_ISOLATION ->
                 LocalCluster.getZoneIndex(nodeIndex, nodeCount) == LocalCluster.getZoneIndex(targetIndex, nodeCount);
             case ONE_WAY_CUT, STAR, CHAIN, BRIDGE, LOSSY_LINKS, LOSSY_NODE, FLAPPING_LINKS -> false;

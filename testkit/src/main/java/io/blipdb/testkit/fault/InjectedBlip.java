@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
 public record InjectedBlip(
         Blip blip,
         int targetIndex,
-        int nodeCount, boolean isRouted,
+        int nodeCount,
+        boolean isRouted,
         long startMillis,
         long endMillis,
         long recoveryMillis,

@@ -1,11 +1,5 @@
 package io.blipdb.testkit.fault;
 
-import java.util.regex.Pattern;
-
-import java.util.TreeMap;
-
-import java.util.Map;
-
 import com.google.common.net.HostAndPort;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalRouter;
@@ -14,6 +8,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** The routers between the clients of a test and a {@link LocalCluster}. */
@@ -26,7 +23,12 @@ public final class LocalRouters implements Closeable {
     /** Generates {@code routerCount} routers, which may be 0. Starts nothing. */
     public LocalRouters(LocalCluster cluster, int routerCount) throws IOException {
         this.cluster = cluster;
-        Path directory = cluster.getNodes().getFirst().getConfig().file().resolveSibling("..").normalize();
+        Path directory = cluster.getNodes()
+                .getFirst()
+                .getConfig()
+                .file()
+                .resolveSibling("..")
+                .normalize();
         for (int index = 0; index < routerCount; index++) {
             routers.add(LocalRouter.create(directory, "router" + (index + 1)));
         }
@@ -59,7 +61,9 @@ public final class LocalRouters implements Closeable {
     public Map<String, Long> sumCounters() throws IOException {
         Map<String, Long> sums = new TreeMap<>();
         for (LocalRouter router : routers) {
-            COUNTER_LINE.matcher(router.getAdminClient().fetchText("/metrics")).results()
+            COUNTER_LINE
+                    .matcher(router.getAdminClient().fetchText("/metrics"))
+                    .results()
                     .forEach(line -> sums.merge(line.group(1), (long) Double.parseDouble(line.group(2)), Long::sum));
         }
         return sums;

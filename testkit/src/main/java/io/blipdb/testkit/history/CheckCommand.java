@@ -78,7 +78,11 @@ public final class CheckCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
         checkArgument(nodeCount >= 3 && nodeCount <= 9, "--nodes must be from 3 to 9, but is %s", nodeCount);
-        checkArgument(routerCount >= 0 && routerCount <= nodeCount, "--routers must be from 0 to %s, but is %s", nodeCount, routerCount);
+        checkArgument(
+                routerCount >= 0 && routerCount <= nodeCount,
+                "--routers must be from 0 to %s, but is %s",
+                nodeCount,
+                routerCount);
         checkArgument(durationSeconds > 0, "--duration must be positive, but is %s", durationSeconds);
         checkArgument(busyClientCount > 0, "--clients must be positive, but is %s", busyClientCount);
         System.out.printf("Checking %d nodes for %d s with seed %d%n", nodeCount, durationSeconds, seed);
@@ -86,8 +90,8 @@ public final class CheckCommand implements Callable<Integer> {
         Multiset<Kind> violations = EnumMultiset.create(Kind.class);
         Multiset<Scenario> injected = EnumMultiset.create(Scenario.class);
         try (TestHosts hosts = new TestHosts(nodeCount, outputDirectory)) {
-            HistoryCheck check =
-                    new HistoryCheck(hosts, routerCount, List.of(workloads), busyClientCount, random.split(), outputDirectory);
+            HistoryCheck check = new HistoryCheck(
+                    hosts, routerCount, List.of(workloads), busyClientCount, random.split(), outputDirectory);
             Stopwatch stopwatch = Stopwatch.createStarted();
             int failedRoundCount = 0;
             while (stopwatch.elapsed().toSeconds() < durationSeconds && failedRoundCount < MAXIMUM_FAILED_ROUND_COUNT) {

@@ -1,7 +1,5 @@
 package io.blipdb.testkit.history;
 
-import io.blipdb.testkit.history.checker.ErrorPolicy;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Multiset;
@@ -9,6 +7,7 @@ import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import io.blipdb.testkit.fault.host.TestHosts;
 import io.blipdb.testkit.history.checker.DatabaseDigest;
+import io.blipdb.testkit.history.checker.ErrorPolicy;
 import io.blipdb.testkit.history.checker.FaultInterval;
 import io.blipdb.testkit.history.checker.Violations;
 import io.blipdb.testkit.history.checker.Violations.Kind;
@@ -56,7 +55,8 @@ final class HistoryCheck {
     private int roundNumber;
 
     HistoryCheck(
-TestHosts hosts, int routerCount,
+            TestHosts hosts,
+            int routerCount,
             List<WorkloadType> workloads,
             int busyClientCount,
             SplittableRandom random,
@@ -80,7 +80,11 @@ TestHosts hosts, int routerCount,
         try (Round round = new Round(workloads, cluster.getClientConnections(getDatabase(roundNumber)))) {
             round.startClients(cluster.getNodeCount(), busyClientCount, random);
             List<FaultInterval> intervals = runScenarios(scenarios);
-            List<Operation> history = round.checkHistory(cluster.isRouted() ? new ErrorPolicy(onlyBlips, true, faults.getOutageNanos()) : ErrorPolicy.forDirectConnections(onlyBlips), violations);
+            List<Operation> history = round.checkHistory(
+                    cluster.isRouted()
+                            ? new ErrorPolicy(onlyBlips, true, faults.getOutageNanos())
+                            : ErrorPolicy.forDirectConnections(onlyBlips),
+                    violations);
             if (cluster.isRouted()) {
                 intervals.replaceAll(interval -> interval.forRoutedClients(cluster.getNodeCount()));
                 printLine("Router counters: " + cluster.sumRouterCounters());

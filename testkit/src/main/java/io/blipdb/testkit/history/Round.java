@@ -1,13 +1,12 @@
 package io.blipdb.testkit.history;
 
-import io.blipdb.testkit.history.checker.ErrorPolicy;
-
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Table;
+import io.blipdb.testkit.history.checker.ErrorPolicy;
 import io.blipdb.testkit.history.checker.ReplyChecker;
 import io.blipdb.testkit.history.checker.Violations;
 import io.blipdb.testkit.history.client.Operation;
@@ -96,7 +95,8 @@ final class Round implements AutoCloseable {
                 Session session = new Session(lastOperationId.incrementAndGet(), connection);
                 Client.checkInvariants(entry.getValue(), session);
                 history.add(session.finishOperation(0, null));
-                ReplyChecker.checkReplies(history, entry.getKey().isMovable() ? policy : policy.forImmovableSessions(), violations);
+                ReplyChecker.checkReplies(
+                        history, entry.getKey().isMovable() ? policy : policy.forImmovableSessions(), violations);
                 entry.getValue().checkHistory(history, connection, violations);
             }
         }

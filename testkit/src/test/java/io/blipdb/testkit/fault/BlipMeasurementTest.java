@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BlipMeasurementTest {
-    private static final InjectedBlip PAUSE_OF_NODE_ZERO =
-            new InjectedBlip(new Blip(FaultType.PAUSE, Blip.TargetRole.MEMBER, 2000), 0, 3, false, 1000, 3000, 0, 0, 0, 0);
+    private static final InjectedBlip PAUSE_OF_NODE_ZERO = new InjectedBlip(
+            new Blip(FaultType.PAUSE, Blip.TargetRole.MEMBER, 2000), 0, 3, false, 1000, 3000, 0, 0, 0, 0);
 
     @Test
     void stallOnTheTargetNodeAloneCountsOnlyTowardAllClients() {

@@ -1,12 +1,11 @@
 package io.blipdb.testkit.history;
 
-import io.blipdb.testkit.history.checker.ErrorPolicy;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
 import io.blipdb.testkit.client.ClientDatabase;
 import io.blipdb.testkit.client.SharedCluster;
+import io.blipdb.testkit.history.checker.ErrorPolicy;
 import io.blipdb.testkit.history.checker.Violations;
 import io.blipdb.testkit.history.checker.Violations.Kind;
 import io.blipdb.testkit.history.client.SqlConnection;

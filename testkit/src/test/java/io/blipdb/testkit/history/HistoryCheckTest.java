@@ -22,7 +22,8 @@ class HistoryCheckTest {
         assumeTrue(SystemCommands.isRoot(), "network namespaces and volumes need root");
         try (TestHosts hosts = new TestHosts(3, directory)) {
             HistoryCheck check = new HistoryCheck(
-hosts, 0,
+                    hosts,
+                    0,
                     List.of(WorkloadType.values()),
                     1,
                     new SplittableRandom(1),

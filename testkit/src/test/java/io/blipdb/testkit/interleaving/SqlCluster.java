@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.blipdb.group.Group;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
 import io.blipdb.sql.session.Client;
@@ -13,11 +12,10 @@ import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
-import io.blipdb.testkit.simulation.cluster.ForwardingGroup;
 import io.blipdb.testkit.simulation.cluster.SimulatedCluster;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.cluster.SimulationContext;
-import io.blipdb.testkit.simulation.cluster.Variant;
+import io.blipdb.testkit.simulation.cluster.ThreadSafeBroadcasts;
 import io.blipdb.testkit.simulation.environment.NetworkProfile;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.Trace;
@@ -58,7 +56,7 @@ final class SqlCluster implements AutoCloseable {
         cluster = new SimulatedCluster(new SimulationContext(
                 scheduler,
                 createProfile(),
-                new ThreadSafeBroadcasts(),
+                new ThreadSafeBroadcasts(scheduler),
                 new Trace(scheduler, null),
                 new RowDeltaEvaluator()));
         cluster.getNodes().forEach(cluster::startNode);
@@ -184,18 +182,5 @@ final class SqlCluster implements AutoCloseable {
                 EVICTION_TIMEOUT,
                 defaults.certificationWindowBytes(),
                 false);
-    }
-
-    /** The simulator observes each broadcast, which it can do only on its own thread. */
-    private final class ThreadSafeBroadcasts implements Variant {
-        @Override
-        public Group decorateGroup(Group group) {
-            return new ForwardingGroup(group) {
-                @Override
-                public void broadcast(byte[] payload, Object context) {
-                    scheduler.runOnOwnerThread(() -> group.broadcast(payload, context));
-                }
-            };
-        }
     }
 }

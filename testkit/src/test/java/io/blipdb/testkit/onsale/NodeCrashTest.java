@@ -1,9 +1,5 @@
 package io.blipdb.testkit.onsale;
 
-import io.blipdb.testkit.fault.ClusterUnderTest;
-
-import io.blipdb.testkit.fault.LocalRouters;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.bench.client.Target;
@@ -15,6 +11,8 @@ import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import io.blipdb.testkit.fault.BlipDbLauncher;
 import io.blipdb.testkit.fault.ClusterStatus;
+import io.blipdb.testkit.fault.ClusterUnderTest;
+import io.blipdb.testkit.fault.LocalRouters;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,10 +61,13 @@ class NodeCrashTest {
             ClusterUnderTest endpoints = BlipDbLauncher.describeCluster(cluster).withRouters(routers);
             LoadOptions load =
                     LoadOptions.forRate(Math.min(600, 40 * Runtime.getRuntime().availableProcessors()), 1);
-            try (OnSale onSale = OnSale.loadData(endpoints.clientTarget(), load, Duration.ofMinutes(2), 0, System.out)) {
+            PrintStream output = System.out;
+            try (OnSale onSale = OnSale.loadData(endpoints.clientTarget(), load, Duration.ofMinutes(2), 0, output)) {
                 LoadGenerator generator = onSale.startLoad(Duration.ZERO);
                 waitForCommits(generator);
-                cluster.getNodes().get(ClusterStatus.query(endpoints.target()).sequencerIndex()).kill();
+                cluster.getNodes()
+                        .get(ClusterStatus.query(endpoints.target()).sequencerIndex())
+                        .kill();
                 waitForCommits(generator);
                 cluster.start();
                 for (LocalNode node : cluster.getNodes()) {
@@ -77,7 +78,9 @@ class NodeCrashTest {
 
                 OnSaleResult result = onSale.verifyNodes(generator.stop(), endpoints.target());
 
-                assertThat(result.getViolationCount()).as("%s", result.findingExamples()).isZero();
+                assertThat(result.getViolationCount())
+                        .as("%s", result.findingExamples())
+                        .isZero();
                 assertThat(result.getFailedRequestCount()).isZero();
                 assertThat(routers.sumCounters()).containsEntry("lost_sessions", 0L);
                 assertThat(routers.sumCounters().get("failover_moves")).isPositive();

@@ -100,7 +100,11 @@ public final class FaultsCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
         checkArgument(nodeCount >= 3 && nodeCount <= 9, "--nodes must be from 3 to 9, but is %s", nodeCount);
-        checkArgument(routerCount >= 0 && routerCount <= nodeCount, "--routers must be from 0 to %s, but is %s", nodeCount, routerCount);
+        checkArgument(
+                routerCount >= 0 && routerCount <= nodeCount,
+                "--routers must be from 0 to %s, but is %s",
+                nodeCount,
+                routerCount);
         checkArgument(Arrays.stream(durationsSeconds).allMatch(seconds -> seconds > 0), "--durations must be positive");
         List<FaultRunResult> results = new ArrayList<>();
         for (long seed : seeds) {

@@ -32,6 +32,7 @@ public record ErrorPolicy(boolean onlyBlips, boolean isRouted, RangeSet<Long> ou
     boolean allowsReadOnlyConflict(Operation operation) {
         return isRouted
                 && !onlyBlips
-                && operation.exchanges().stream().anyMatch(exchange -> exchange.sql().equals("BEGIN"));
+                && operation.exchanges().stream()
+                        .anyMatch(exchange -> exchange.sql().equals("BEGIN"));
     }
 }

@@ -27,7 +27,9 @@ public final class ReplyChecker {
                                 answer -> violations.add(Kind.WRONG_ANSWER, answer.description() + " in " + operation));
             } else if (operation.endNanos() - operation.startNanos() >= JdbcConnection.SOCKET_TIMEOUT.toNanos()) {
                 violations.add(Kind.UNAVAILABLE, "no reply to " + operation);
-            } else if (errorCode == Operation.CONFLICT && !isWriteTransaction(operation) && !policy.allowsReadOnlyConflict(operation)) {
+            } else if (errorCode == Operation.CONFLICT
+                    && !isWriteTransaction(operation)
+                    && !policy.allowsReadOnlyConflict(operation)) {
                 violations.add(Kind.UNEXPECTED_ERROR, "conflict in the read-only or autocommit " + operation);
             } else if (outageError ? !policy.allowsOutageError(operation) : operation.hasNodeError()) {
                 violations.add(Kind.UNEXPECTED_ERROR, operation.toString());

@@ -1,7 +1,5 @@
 package io.blipdb.testkit.history.fault;
 
-import io.blipdb.testkit.fault.LocalRouters;
-
 import com.google.common.base.Stopwatch;
 import io.blipdb.bench.client.Target;
 import io.blipdb.server.local.LocalCluster;
@@ -10,6 +8,7 @@ import io.blipdb.testkit.fault.BlipDbLauncher;
 import io.blipdb.testkit.fault.ClusterStatus;
 import io.blipdb.testkit.fault.FaultRun;
 import io.blipdb.testkit.fault.FaultType;
+import io.blipdb.testkit.fault.LocalRouters;
 import io.blipdb.testkit.fault.host.SystemCommands;
 import io.blipdb.testkit.fault.host.TestHosts;
 import io.blipdb.testkit.history.checker.Violations;
@@ -43,7 +42,7 @@ public final class CheckedCluster {
     public CheckedCluster(TestHosts hosts, int routerCount, Path logDirectory) throws IOException, SQLException {
         this.hosts = hosts;
         BlipDbLauncher launcher = new BlipDbLauncher(logDirectory, routerCount);
- cluster = launcher.startNodes(hosts, true, LOG_RETENTION_MEBIBYTES + "MiB");
+        cluster = launcher.startNodes(hosts, true, LOG_RETENTION_MEBIBYTES + "MiB");
         if (hosts.getCores().getAllCores().size() < 2 * hosts.getNodeCount()) {
             // With so few cores, the optimizing compilers of restarted nodes would take most of the run's time.
             cluster.getNodes()

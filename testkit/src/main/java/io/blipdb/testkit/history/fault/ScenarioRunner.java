@@ -1,16 +1,12 @@
 package io.blipdb.testkit.history.fault;
 
-import com.google.common.collect.ImmutableRangeSet;
-
-import com.google.common.collect.TreeRangeSet;
-
-import com.google.common.collect.RangeSet;
-
-import com.google.common.collect.Range;
-
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.google.common.collect.Sets;
+import com.google.common.collect.TreeRangeSet;
 import com.google.common.io.Closer;
 import io.blipdb.testkit.fault.FaultType;
 import io.blipdb.testkit.fault.host.Link;
@@ -38,7 +34,8 @@ public final class ScenarioRunner {
             FaultType.ZONE_ISOLATION,
             FaultType.OUTBOUND_CUT,
             FaultType.INBOUND_CUT,
-            FaultType.ALL_LINKS_CUT, FaultType.HOST_ISOLATION);
+            FaultType.ALL_LINKS_CUT,
+            FaultType.HOST_ISOLATION);
     private static final ImmutableList<FaultType> HANDOVER_FAULTS = ImmutableList.of(
             FaultType.PAUSE,
             FaultType.DISK_STALL,
@@ -80,8 +77,8 @@ public final class ScenarioRunner {
     /** Injects and heals the fault, and waits until all nodes commit again. Returns the intervals to check. */
     public List<FaultInterval> runScenario(Scenario scenario) throws IOException, SQLException, InterruptedException {
         intervals.clear();
- hasLostQuorum = false;
- long startNanos = System.nanoTime();
+        hasLostQuorum = false;
+        long startNanos = System.nanoTime();
         List<Integer> nodes = shuffleNodes();
         List<Integer> minority = nodes.subList(0, 1 + random.nextInt(nodeCount - quorumSize));
         List<Integer> subset = nodes.subList(0, random.nextInt(1, nodeCount));
@@ -263,13 +260,13 @@ public final class ScenarioRunner {
         long startNanos = System.nanoTime();
         Thread.sleep(durationMillis);
         boolean hasQuorum = nodeCount - affectedNodes.size() >= quorumSize;
- hasLostQuorum |= !hasQuorum;
+        hasLostQuorum |= !hasQuorum;
         intervals.add(new FaultInterval(
                 description,
                 startNanos,
                 System.nanoTime(),
                 isolated ? Set.copyOf(affectedNodes) : Set.of(),
-hasQuorum));
+                hasQuorum));
     }
 
     private String formatNodes(List<Integer> nodes) {

@@ -11,6 +11,7 @@ import io.blipdb.group.log.SegmentedLog;
 import io.blipdb.group.protocol.ProtocolGroup;
 import io.blipdb.group.transport.TransferPath;
 import io.blipdb.replication.TransactionManager;
+import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.replication.node.ReplicaCore;
 import io.blipdb.replication.node.ReplicaEnvironment;
 import io.blipdb.replication.node.ReplicaOptions;
@@ -71,6 +72,10 @@ public final class NodeProcess {
 
     public TransactionManager getTransactionManager() {
         return replica.getTransactionManager();
+    }
+
+    public ChannelService getChannels() {
+        return replica.getChannels();
     }
 
     public Executor getClientThread() {

@@ -143,7 +143,8 @@ class SyntheticHistoryTest {
                 .map(sql -> new Exchange(sql, List.of(), ""))
                 .toList();
         history.add(new Operation(1, 0, 0, 1, Outcome.ABORTED, errorCode, exchanges, List.of()));
-        assertThat(collectViolations(violations -> ReplyChecker.checkReplies(history, ErrorPolicy.forDirectConnections(onlyBlips), violations))
+        assertThat(collectViolations(violations -> ReplyChecker.checkReplies(
+                                history, ErrorPolicy.forDirectConnections(onlyBlips), violations))
                         .isEmpty())
                 .isEqualTo(accepted);
     }

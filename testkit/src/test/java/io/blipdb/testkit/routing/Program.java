@@ -1,0 +1,132 @@
+package io.blipdb.testkit.routing;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Generates the statements of a few transactions, which leave none open. */
+final class Program {
+    static final int ACCOUNT_COUNT = 3;
+
+    /** Each execution adds 1 to the row whose id is {@code @effect}. */
+    static final String PREPARED_INSERT = formatInsert("@effect");
+
+    static final String SCHEMA = """
+            CREATE DATABASE test; USE test;
+            CREATE TABLE effect (id INT PRIMARY KEY, execution_count INT);
+            CREATE TABLE account (id INT PRIMARY KEY, balance INT);
+            INSERT INTO account VALUES (0, 0), (1, 0), (2, 0)""";
+
+    enum Kind {
+        QUERY,
+        /** Returns the session's counter, after adding 1 to it. */
+        COUNTER_QUERY,
+        /** Sent as a request of its own, like {@link #PING}. */
+        PREPARED_EXECUTION,
+        PING
+    }
+
+    /** What one transaction writes: a row of {@code effect} for each id, and 1 to the balances for each deposit. */
+    record Effect(List<Integer> rowIds, int depositCount) {
+        static final Effect NONE = new Effect(List.of(), 0);
+    }
+
+    /** {@code committed} is what the statement commits if it succeeds. */
+    record Step(Kind kind, String sql, Effect committed) {}
+
+    private final RandomGenerator random;
+    private int lastRowId;
+
+    Program(RandomGenerator random) {
+        this.random = random;
+    }
+
+    List<Step> generateSteps() {
+        List<Step> steps = new ArrayList<>();
+        for (int count = random.nextInt(1, 4); count > 0; count--) {
+            switch (random.nextInt(6)) {
+                case 0 -> steps.add(createInsert(steps, true));
+                case 1 -> steps.add(new Step(Kind.QUERY, formatDeposit(chooseAccount()), new Effect(List.of(), 1)));
+                case 2 -> steps.add(createCounterQuery());
+                default -> addTransaction(steps);
+            }
+        }
+        return steps;
+    }
+
+    private void addTransaction(List<Step> steps) {
+        boolean usesBegin = random.nextBoolean();
+        addQuery(steps, usesBegin ? "BEGIN" : "SET autocommit = 0");
+        List<Integer> rowIds = new ArrayList<>();
+        int depositCount = 0;
+        for (int count = random.nextInt(1, 5); count > 0; count--) {
+            switch (random.nextInt(7)) {
+                case 0 -> {
+                    addQuery(steps, formatDeposit(chooseAccount()));
+                    depositCount++;
+                }
+                case 1 -> {
+                    // A lost update shows in the sum of the balances.
+                    int account = chooseAccount();
+                    addQuery(
+                            steps,
+                            "SELECT @balance := balance FROM account WHERE id = " + account
+                                    + (random.nextBoolean() ? " FOR UPDATE" : ""));
+                    addQuery(steps, "UPDATE account SET balance = @balance + 1 WHERE id = " + account);
+                    depositCount++;
+                }
+                case 2 -> steps.add(new Step(Kind.PING, "", Effect.NONE));
+                case 3 -> steps.add(createCounterQuery());
+                case 4 -> addQuery(steps, "SELECT SUM(balance) FROM account");
+                default -> {
+                    steps.add(createInsert(steps, false));
+                    rowIds.add(lastRowId);
+                }
+            }
+        }
+        var effect = new Effect(rowIds, depositCount);
+        switch (random.nextInt(5)) {
+            case 0 -> addQuery(steps, "ROLLBACK");
+            case 1 -> {
+                steps.add(new Step(Kind.QUERY, usesBegin ? "BEGIN" : "SET autocommit = 1", effect));
+                addQuery(steps, "ROLLBACK");
+            }
+            default -> steps.add(new Step(Kind.QUERY, "COMMIT", effect));
+        }
+        if (!usesBegin) {
+            addQuery(steps, "SET autocommit = 1");
+        }
+    }
+
+    /** May first add to {@code steps} the statement that the result depends on. */
+    private Step createInsert(List<Step> steps, boolean isAutocommit) {
+        int rowId = ++lastRowId;
+        Effect committed = isAutocommit ? new Effect(List.of(rowId), 0) : Effect.NONE;
+        if (random.nextInt(3) > 0) {
+            return new Step(Kind.QUERY, formatInsert(Integer.toString(rowId)), committed);
+        }
+        addQuery(steps, "SET @effect = " + rowId);
+        return new Step(Kind.PREPARED_EXECUTION, PREPARED_INSERT, committed);
+    }
+
+    private int chooseAccount() {
+        return random.nextInt(ACCOUNT_COUNT);
+    }
+
+    private static Step createCounterQuery() {
+        return new Step(Kind.COUNTER_QUERY, "SELECT CONCAT('counter ', @counter := @counter + 1)", Effect.NONE);
+    }
+
+    private static void addQuery(List<Step> steps, String sql) {
+        steps.add(new Step(Kind.QUERY, sql, Effect.NONE));
+    }
+
+    private static String formatDeposit(int account) {
+        return "UPDATE account SET balance = balance + 1 WHERE id = " + account;
+    }
+
+    private static String formatInsert(String rowId) {
+        return "INSERT INTO effect VALUES (" + rowId
+                + ", 1) ON DUPLICATE KEY UPDATE execution_count = execution_count + 1";
+    }
+}
