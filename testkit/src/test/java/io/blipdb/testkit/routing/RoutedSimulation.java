@@ -95,9 +95,8 @@ final class RoutedSimulation implements AutoCloseable {
     private void checkNothingLeaks() {
         for (SimulatedRouter router : routers) {
             cluster.waitUntil(
-                    () -> router.getCore().getStatus() instanceof RouterStatus status
-                            && status.sessionCount() == 0
-                            && status.heldBytes() == 0,
+                    () -> router.getCore().getStatus().sessionCount() == 0
+                            && router.getCore().getStatus().heldBytes() == 0,
                     () -> router + " holds no session");
             recordCounters(router);
             List<SimulatedChannel> channels = List.copyOf(router.getChannels());
