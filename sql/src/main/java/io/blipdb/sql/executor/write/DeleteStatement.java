@@ -17,7 +17,12 @@ record DeleteStatement(PlannedRows rows, List<Target> targets, boolean joined, b
         implements ExecutableStatement {
     record Target(SourceTable source, TableWriter writer) {}
 
-    private record Deletion(TableWriter writer, StoredRow row) {}
+    /** Rows beyond this size in all are read a second time, so that a deletion needs no memory for their values. */
+    private static final long MAX_BUFFERED_VALUE_BYTES = 32 << 10;
+
+    private static final long BUFFERED_KEY_BYTES = 80;
+
+    private record Deletion(TableWriter writer, byte[] key, @Nullable StoredRow row) {}
 
     @Override
     public Kind getKind() {
@@ -38,10 +43,7 @@ record DeleteStatement(PlannedRows rows, List<Target> targets, boolean joined, b
         long deletedCount = 0;
         for (Deletion deletion : collectDeletions(statement)) {
             TableWriter writer = deletion.writer();
-            // A cascade of this statement may have changed or deleted the row since it was read.
-            StoredRow row = targets.size() > 1 || writer.cascadesToItself()
-                    ? writer.lockRow(deletion.row().key(), context)
-                    : deletion.row();
+            StoredRow row = readCurrentRow(deletion, context);
             if (row != null && context.tryWrite(() -> writer.deleteRow(row, context))) {
                 deletedCount++;
             }
@@ -49,16 +51,36 @@ record DeleteStatement(PlannedRows rows, List<Target> targets, boolean joined, b
         sink.setUpdateResult(deletedCount, deletedCount, 0, "");
     }
 
+    private @Nullable StoredRow readCurrentRow(Deletion deletion, WriteContext context) {
+        TableWriter writer = deletion.writer();
+        if (targets.size() > 1 || writer.cascadesToItself()) {
+            // A cascade of this statement may have changed or deleted the row since it was read.
+            return writer.lockRow(deletion.key(), context);
+        }
+        if (deletion.row() != null) {
+            return deletion.row();
+        }
+        context.getStatement().countExaminedRow();
+        byte[] value = TargetTables.readLockedValue(deletion.key(), context.getStatement());
+        return new StoredRow(deletion.key(), writer.getTable().getLayout().decodeRow(value));
+    }
+
     private List<Deletion> collectDeletions(StatementContext context) {
         List<Deletion> deletions = new ArrayList<>();
+        long[] valueBytes = {0};
         MatchedRows matchedRows = joined ? new MatchedRows() : null;
         @Nullable Object[] frame = rows.createFrame();
         rows.source().produceRows(frame, context, () -> {
             for (Target target : targets) {
                 byte[] key = target.source().getKey(frame);
                 if (key != null && (matchedRows == null || matchedRows.addRow(target.source(), key))) {
-                    deletions.add(
-                            new Deletion(target.writer(), TargetTables.bufferRow(target.source(), frame, context)));
+                    byte[] value = target.source().getStoredValue(frame);
+                    valueBytes[0] += value == null ? 0 : value.length;
+                    StoredRow row = value == null || valueBytes[0] > MAX_BUFFERED_VALUE_BYTES
+                            ? null
+                            : TargetTables.bufferRow(target.source(), frame, context);
+                    context.getMemoryAccount().reserve(BUFFERED_KEY_BYTES + key.length);
+                    deletions.add(new Deletion(target.writer(), key, row));
                 }
             }
             return true;

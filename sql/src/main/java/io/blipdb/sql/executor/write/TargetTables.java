@@ -53,14 +53,20 @@ final class TargetTables {
                 "writing to a system table, a joined view, or a view that combines rows or has a subquery");
     }
 
+    /** Reads a row that the statement's scan has already locked and certified. */
+    static byte[] readLockedValue(byte[] key, StatementContext context) {
+        byte[] value = requireNonNull(context.getTransaction().getUncertified(key));
+        context.chargeStoredRow(value.length);
+        return value;
+    }
+
     /** Decodes the current row of {@code source}, and charges the statement for keeping it. */
     static StoredRow bufferRow(SourceTable source, @Nullable Object[] frame, StatementContext context) {
         byte[] key = requireNonNull(source.getKey(frame));
         byte[] value = source.getStoredValue(frame);
         if (value == null) {
-            // The scan has read only the start of this large row, and has locked and certified it.
-            value = requireNonNull(context.getTransaction().getUncertified(key));
-            context.chargeStoredRow(value.length);
+            // The scan has read only the start of this large row.
+            value = readLockedValue(key, context);
         }
         @Nullable Object[] row = requireNonNull(source.getTable()).getLayout().decodeRow(value);
         context.getMemoryAccount().reserve(BUFFERED_ROW_BYTES + value.length + BUFFERED_VALUE_BYTES * row.length);

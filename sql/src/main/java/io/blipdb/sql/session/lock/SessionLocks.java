@@ -1,5 +1,11 @@
 package io.blipdb.sql.session.lock;
 
+import io.blipdb.sql.session.variable.SessionMemory;
+
+import io.blipdb.sql.error.ErrorCode;
+
+import io.blipdb.sql.error.SqlException;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
@@ -21,10 +27,14 @@ public final class SessionLocks {
 
     private static final int MAX_ENTRY_BYTES = 256;
 
+    /** The name, and its entries here and in the service. */
+    private static final int HEAP_BYTES_PER_LOCK = 512;
+
     private final NamedLockService service;
     private final long connectionId;
     private final Runnable lockLossHandler;
     private final Multiset<String> heldNames = HashMultiset.create();
+    private final SessionMemory memory = new SessionMemory();
     private volatile long initialPrimaryLossCount;
     private volatile boolean isMoving;
     private volatile int moveCount;
@@ -65,6 +75,12 @@ public final class SessionLocks {
             BooleanSupplier isWorthwhile,
             Duration timeout,
             Consumer<Duration> sleeper) {
+        if (!memory.canHold((long) names.size() * HEAP_BYTES_PER_LOCK)) {
+            throw new SqlException(
+                    ErrorCode.OUT_OF_RESOURCES,
+                    "the locks, variables and other state of all sessions would exceed %d MiB"
+                            .formatted(SessionMemory.PROCESS_LIMIT_BYTES >> 20));
+        }
         Stopwatch stopwatch = Stopwatch.createStarted();
         while (!tryAcquireLocks(names, attempt)) {
             do {
@@ -104,7 +120,7 @@ public final class SessionLocks {
         if (previousCount > 0) {
             confirmLocks();
             heldNames.remove(name);
-            changeCount++;
+            recordChange();
         }
         if (previousCount == 1) {
             service.releaseLocks(List.of(name), this);
@@ -225,13 +241,18 @@ public final class SessionLocks {
 
     private void addNames(List<String> names) {
         heldNames.addAll(names);
+        recordChange();
+    }
+
+    private void recordChange() {
         changeCount++;
+        memory.addUsage((long) heldNames.elementSet().size() * HEAP_BYTES_PER_LOCK - memory.getUsedBytes());
     }
 
     private List<String> takeNames() {
         List<String> names = List.copyOf(heldNames.elementSet());
         heldNames.clear();
-        changeCount++;
+        recordChange();
         return names;
     }
 }

@@ -197,6 +197,9 @@ public enum SystemVariable {
             Maps.uniqueIndex(List.of(values()), SystemVariable::getName);
 
     private final VariableAccess access;
+    /** Keeps the values of a session within the heap that is set aside for each connection. */
+    private static final int MAX_SESSION_TEXT_LENGTH = 2048;
+
     private final VariableType type;
 
     SystemVariable(VariableType type) {
@@ -257,6 +260,12 @@ public enum SystemVariable {
             throw new SqlException(ErrorCode.WRONG_VALUE_FOR_VAR, getName(), "NULL");
         }
         Object parsedValue = type.parseValue(getName(), value);
+        if (parsedValue instanceof String text && hasSessionValue() && text.length() > MAX_SESSION_TEXT_LENGTH) {
+            throw new SqlException(
+                    ErrorCode.WRONG_VALUE_FOR_VAR,
+                    getName(),
+                    "a text of over " + MAX_SESSION_TEXT_LENGTH + " characters");
+        }
         if (access == FIXED && !parsedValue.equals(getDefaultValue())) {
             throw SqlException.unsupported(getName() + " = " + value);
         }
