@@ -13,14 +13,14 @@ import java.util.TreeMap;
 final class EmptyRange {
     private static final int MAX_PUT_COUNT = 64;
 
-    /** Tracking a range through this many writes costs more than one slow seek saves. */
-    static final long MAX_IDLE_VERSION_COUNT = 500;
-
     private static final int MAX_EARLIER_END_COUNT = 256;
 
     private record LowestPut(long version, byte[] key) {}
 
     private final byte[] start;
+
+    /** Tracking the range through this many writes costs more than one slow seek saves. */
+    private final long idleVersionLimit;
 
     /** The lowest key at or after {@code start} that was put at each version or later; ascending in both. */
     private final Deque<LowestPut> lowestPuts = new ArrayDeque<>();
@@ -31,7 +31,8 @@ final class EmptyRange {
     private byte[] end;
     private long observedVersion;
 
-    EmptyRange(byte[] start, long version) {
+    EmptyRange(byte[] start, long version, long idleVersionLimit) {
+        this.idleVersionLimit = idleVersionLimit;
         this.start = start;
         this.end = start;
         this.observedVersion = version;
@@ -42,7 +43,7 @@ final class EmptyRange {
     }
 
     synchronized boolean isIdle(long currentVersion) {
-        return currentVersion - observedVersion > MAX_IDLE_VERSION_COUNT;
+        return currentVersion - observedVersion > idleVersionLimit;
     }
 
     /** Returns a key such that the snapshot of {@code version} has no key from the start up to it. */

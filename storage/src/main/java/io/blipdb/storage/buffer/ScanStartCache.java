@@ -21,6 +21,14 @@ final class ScanStartCache {
     /** Several hundred tombstones. */
     private static final long SLOW_SEEK_NANOS = 50_000;
 
+    /** About what it costs to track a range through one write. */
+    private static final long TRACKING_NANOS_PER_VERSION = 100;
+
+    private static final long MAX_IDLE_VERSION_COUNT = 100_000;
+
+    /** Only tombstones make two seeks to the same start this slow. */
+    private static final long VERY_SLOW_SEEK_NANOS = 2_000_000;
+
     private static final int MAX_RANGE_COUNT = 16;
     private static final int SLOW_SEEK_SLOT_COUNT = 16;
     private static final int REQUIRED_SLOW_SEEK_COUNT = 4;
@@ -49,8 +57,12 @@ final class ScanStartCache {
         }
         long startNanos = System.nanoTime();
         byte[] key = seek.findCeilingKey(from);
-        if (System.nanoTime() - startNanos > SLOW_SEEK_NANOS) {
-            recordSlowSeek(from);
+        long seekNanos = System.nanoTime() - startNanos;
+        if (seekNanos > SLOW_SEEK_NANOS) {
+            EmptyRange added = recordSlowSeek(from, seekNanos);
+            if (added != null) {
+                added.recordObservation(key != null ? key : to, snapshotVersion);
+            }
         }
         return key;
     }
@@ -66,21 +78,25 @@ final class ScanStartCache {
 
     /**
      * Tracks {@code start} once its seeks are often slow, which those delayed by a disk read or a cold CPU cache are
-     * not.
+     * not. Returns the range if it is new. A slower seek justifies tracking it for longer.
      */
-    private synchronized void recordSlowSeek(byte[] start) {
+    private synchronized @Nullable EmptyRange recordSlowSeek(byte[] start, long seekNanos) {
+        long idleVersionLimit = Math.min(seekNanos / TRACKING_NANOS_PER_VERSION, MAX_IDLE_VERSION_COUNT);
         int hash = Arrays.hashCode(start);
         int slot = Math.floorMod(hash, SLOW_SEEK_SLOT_COUNT);
-        boolean repeated =
-                slowStartHashes[slot] == hash && version - slowSeekVersions[slot] < EmptyRange.MAX_IDLE_VERSION_COUNT;
+        boolean repeated = slowStartHashes[slot] == hash && version - slowSeekVersions[slot] < idleVersionLimit;
         slowSeekVersions[slot] = version;
-        slowSeekCounts[slot] = repeated ? slowSeekCounts[slot] + 1 : 1;
+        slowSeekCounts[slot] = (repeated ? slowSeekCounts[slot] : 0)
+                + (seekNanos > VERY_SLOW_SEEK_NANOS ? REQUIRED_SLOW_SEEK_COUNT / 2 : 1);
         slowStartHashes[slot] = hash;
         if (slowSeekCounts[slot] >= REQUIRED_SLOW_SEEK_COUNT
                 && ranges.size() < MAX_RANGE_COUNT
                 && findRange(start) == null) {
-            ranges.add(new EmptyRange(start, version));
+            var range = new EmptyRange(start, version, idleVersionLimit);
+            ranges.add(range);
+            return range;
         }
+        return null;
     }
 
     private synchronized long incrementVersion() {
