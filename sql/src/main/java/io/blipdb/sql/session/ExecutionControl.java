@@ -27,11 +27,11 @@ final class ExecutionControl {
     private final WorkerPool workers;
     private final CompletableFuture<ErrorCode> interruption = new CompletableFuture<>();
     private boolean canBlock;
-    private long initialWeight;
+    private long grantedWeight;
     private long remainingWeight;
     private boolean isLongRunning;
-    private boolean isInLongTask;
-    private long chargedCpuNanos;
+    private boolean isExpectedToBeShort;
+    private LongTaskScheduler.@Nullable Task longTask;
     private @Nullable MemoryAccount threadMemory;
 
     ExecutionControl(WorkerPool workers) {
@@ -41,10 +41,11 @@ final class ExecutionControl {
     void startPhase(boolean isOnWorker) {
         canBlock = isOnWorker;
         // In a burst of long statements, the first 20,000 rows of each would delay the short ones in the pool's queue.
-        int rowBudget =
-                isOnWorker && !workers.isCrowdedByLongTasks() ? SHORT_STATEMENT_ROW_BUDGET : EVENT_LOOP_ROW_BUDGET;
-        initialWeight = (long) rowBudget * RowWork.KEYED.getWeight();
-        remainingWeight = initialWeight;
+        int rowBudget = isOnWorker && (isExpectedToBeShort || !workers.isCrowdedByLongTasks())
+                ? SHORT_STATEMENT_ROW_BUDGET
+                : EVENT_LOOP_ROW_BUDGET;
+        grantedWeight = (long) rowBudget * RowWork.KEYED.getWeight();
+        remainingWeight = grantedWeight;
     }
 
     void endPhase() {
@@ -52,9 +53,9 @@ final class ExecutionControl {
             threadMemory.reset();
             threadMemory = null;
         }
-        if (isInLongTask) {
-            isInLongTask = false;
-            workers.endLongTask();
+        if (longTask != null) {
+            workers.endLongTask(longTask);
+            longTask = null;
         }
     }
 
@@ -65,9 +66,21 @@ final class ExecutionControl {
 
     /** Returns whether the current phase has done more work than an event loop allows. */
     boolean hasExceededEventLoopBudget() {
-        return isInLongTask
-                || (canBlock
-                        && initialWeight - remainingWeight > (long) EVENT_LOOP_ROW_BUDGET * RowWork.KEYED.getWeight());
+        return longTask != null || (canBlock && hasExceededRowCount(EVENT_LOOP_ROW_BUDGET));
+    }
+
+    /** Returns whether the current phase has done no more work than a short statement on a worker may. */
+    boolean isWithinShortBudget() {
+        return !hasExceededRowCount(SHORT_STATEMENT_ROW_BUDGET);
+    }
+
+    /** Keeps the statement out of the queue of long ones until it has used the whole budget of a short one. */
+    void setExpectedToBeShort(boolean expectedToBeShort) {
+        isExpectedToBeShort = expectedToBeShort;
+    }
+
+    private boolean hasExceededRowCount(int rowCount) {
+        return grantedWeight - remainingWeight > (long) rowCount * RowWork.KEYED.getWeight();
     }
 
     boolean canBlock() {
@@ -106,16 +119,19 @@ final class ExecutionControl {
     }
 
     private void extendBudget() {
-        if (!isInLongTask) {
+        if (longTask == null) {
             requireWorkerThread();
             isLongRunning = true;
-            isInLongTask = true;
-            workers.beginLongTask();
-            chargedCpuNanos = WorkerPool.readThreadCpuNanos();
+            longTask = workers.beginLongTask();
         }
-        chargedCpuNanos = workers.throttleLongTask(chargedCpuNanos);
+        CompletableFuture<?> slot = longTask.acquireSlot();
+        if (!slot.isDone()) {
+            awaitUnlessInterrupted(slot);
+        }
         HeapBackpressure.awaitHeadroom();
-        remainingWeight = (long) EVENT_LOOP_ROW_BUDGET * RowWork.KEYED.getWeight();
+        long addedWeight = (long) EVENT_LOOP_ROW_BUDGET * RowWork.KEYED.getWeight() - remainingWeight;
+        grantedWeight += addedWeight;
+        remainingWeight += addedWeight;
     }
 
     void interrupt(ErrorCode reason) {
@@ -135,6 +151,10 @@ final class ExecutionControl {
     /** Blocks until {@code future} completes, and throws its failure or the interruption of the statement. */
     void awaitCompletion(CompletableFuture<?> future) {
         prepareToBlock();
+        awaitUnlessInterrupted(future);
+    }
+
+    private void awaitUnlessInterrupted(CompletableFuture<?> future) {
         BlockingTransactions.awaitCompletion(CompletableFuture.anyOf(future, interruption));
         checkInterruption();
     }
@@ -155,6 +175,9 @@ final class ExecutionControl {
     /** A statement that waits for its client, a timer or a named lock keeps its thread's stack and its output buffer. */
     private void prepareToBlock() {
         requireWorkerThread();
+        if (longTask != null) {
+            longTask.releaseSlot();
+        }
         if (threadMemory == null) {
             threadMemory = new MemoryAccount();
             if (!threadMemory.tryReserve(MemoryPool.SMALL_HOLDER_BYTES)) {

@@ -239,6 +239,7 @@ final class StatementExecution {
             session.getRecorder().clear();
         }
         boolean predictsLongExecution = plan.workHistory().predictsLongExecution();
+        control.setExpectedToBeShort(plan.workHistory().isWithinShortBudget());
         if (plan.usesTransaction()) {
             ownsTransaction = transaction.isAutocommitted();
             takesFirstSnapshot = !transaction.hasSnapshot();
@@ -268,7 +269,9 @@ final class StatementExecution {
 
     private Phase execute() {
         attempt.execute();
-        request.getPlan().workHistory().recordExecution(control.hasExceededEventLoopBudget());
+        request.getPlan()
+                .workHistory()
+                .recordExecution(control.hasExceededEventLoopBudget(), control.isWithinShortBudget());
         if (request.getPlan().usesTransaction()) {
             confirmStatement();
         } else if (request.getPlan().syntax() instanceof SessionStatement.Rollback) {

@@ -1,11 +1,10 @@
 package io.blipdb.sql.session;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.MoreExecutors;
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Runnables;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.TimeUnit;
@@ -19,12 +18,10 @@ final class WorkerPool implements AutoCloseable {
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_PARALLELISM = 1024;
     private static final int THREADS_PER_CORE = 4;
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final ForkJoinPool pool;
 
-    /** Its permits are microseconds of CPU time. */
-    private final RateLimiter longTaskLimiter;
+    private final LongTaskScheduler longTasks;
 
     private final int baseParallelism;
     private volatile int requestedParallelism;
@@ -34,39 +31,29 @@ final class WorkerPool implements AutoCloseable {
         baseParallelism = parallelism;
         requestedParallelism = parallelism;
         int coreCount = Math.min(Runtime.getRuntime().availableProcessors(), parallelism / THREADS_PER_CORE);
-        longTaskLimiter = RateLimiter.create(Math.max(1, coreCount / 2) * (double) TimeUnit.SECONDS.toMicros(1));
+        longTasks = new LongTaskScheduler(
+                Math.max(1, coreCount / 2),
+                Ticker.systemTicker(),
+                CompletableFuture.delayedExecutor(LongTaskScheduler.LEASE_NANOS, TimeUnit.NANOSECONDS, Runnable::run));
     }
 
     void execute(Runnable task) {
         pool.execute(task);
     }
 
-    void beginLongTask() {
+    LongTaskScheduler.Task beginLongTask() {
         adjustParallelism(1);
         // The pool starts threads only on a submission, and tasks may already be queued.
         pool.execute(Runnables.doNothing());
-    }
-
-    /**
-     * Charges a long task for its thread's CPU time since {@code chargedCpuNanos}, and pauses it while such tasks together
-     * use over half of the cores. Unlike a permit, this is not held by a task that blocks. Returns the next argument.
-     */
-    long throttleLongTask(long chargedCpuNanos) {
-        long cpuNanos = readThreadCpuNanos();
-        longTaskLimiter.acquire(
-                Math.clamp(TimeUnit.NANOSECONDS.toMicros(cpuNanos - chargedCpuNanos), 1, Integer.MAX_VALUE));
-        return cpuNanos;
-    }
-
-    static long readThreadCpuNanos() {
-        return THREADS.getCurrentThreadCpuTime();
+        return longTasks.createTask();
     }
 
     boolean isCrowdedByLongTasks() {
         return requestedParallelism >= 2 * baseParallelism;
     }
 
-    void endLongTask() {
+    void endLongTask(LongTaskScheduler.Task task) {
+        task.releaseSlot();
         adjustParallelism(-1);
     }
 

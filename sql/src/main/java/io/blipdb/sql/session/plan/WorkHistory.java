@@ -9,12 +9,22 @@ public final class WorkHistory {
 
     private final AtomicInteger consecutiveLongCount = new AtomicInteger();
 
+    private volatile boolean isWithinShortBudget;
+
+    /** Returns whether the last execution needed no slot for long statements. It is false before the first. */
+    public boolean isWithinShortBudget() {
+        return isWithinShortBudget;
+    }
+
     public boolean predictsLongExecution() {
         return consecutiveLongCount.get() >= PREDICTING_EXECUTION_COUNT;
     }
 
     /** Writes only on a change, so that the event loops share the cache line of a short statement. */
-    public void recordExecution(boolean isLong) {
+    public void recordExecution(boolean isLong, boolean withinShortBudget) {
+        if (isWithinShortBudget != withinShortBudget) {
+            isWithinShortBudget = withinShortBudget;
+        }
         int count = consecutiveLongCount.get();
         int newCount = isLong ? Math.min(count + 1, PREDICTING_EXECUTION_COUNT) : 0;
         if (newCount != count) {
