@@ -90,8 +90,8 @@ public interface Transaction extends AutoCloseable {
 
     long getSnapshotSeqno();
 
-    /** Opens a cursor over the catalog keyspace at the snapshot. It is not certified and ignores own writes. */
-    Cursor scanCatalog();
+    /** Opens a cursor over a range of the catalog keyspace at the snapshot. It is not certified and ignores own writes. */
+    Cursor scanCatalog(byte[] from, byte[] to);
 
     /**
      * Returns the value of {@code key}, or null if it is absent or skipped. SHARED and EXCLUSIVE take the row lock.

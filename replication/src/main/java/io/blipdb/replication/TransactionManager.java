@@ -25,6 +25,10 @@ public interface TransactionManager {
     /** Returns the catalog version of the latest local snapshot. */
     long getLocalCatalogVersion();
 
+    /** Returns the catalog keys written after {@code fromVersion} up to {@code toVersion}, or null if they are not known. */
+    @Nullable
+    List<byte[]> findChangedCatalogKeys(long fromVersion, long toVersion);
+
     /**
      * Returns the cluster version at the latest local snapshot. While the node is primary it never decreases, and
      * whatever the node broadcasts afterwards is ordered under that version or a later one.

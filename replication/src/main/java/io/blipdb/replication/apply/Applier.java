@@ -10,6 +10,7 @@ import io.blipdb.group.DeliveryBatch;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.Group;
 import io.blipdb.replication.DeltaEvaluator;
+import io.blipdb.replication.certification.CatalogHistory;
 import io.blipdb.replication.certification.Certifier;
 import io.blipdb.replication.certification.MutationBatch;
 import io.blipdb.replication.certification.Verdict;
@@ -117,6 +118,11 @@ public final class Applier {
     /** Thread-safe. A full copy replaces the registry. */
     public ChannelRegistry getChannels() {
         return certifier.getChannels();
+    }
+
+    /** Thread-safe. A full copy replaces the history. */
+    public CatalogHistory getCatalogHistory() {
+        return certifier.getCatalogHistory();
     }
 
     /** Thread-safe. The group's delivery window bounds the queue. */

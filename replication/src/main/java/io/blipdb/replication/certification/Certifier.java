@@ -26,6 +26,7 @@ public final class Certifier {
     private final ConflictWindow window;
     private int clusterVersion = VersionRange.SUPPORTED.newest();
     private final ChannelRegistry channels = new ChannelRegistry();
+    private final CatalogHistory catalogHistory = new CatalogHistory();
     private long catalogVersion;
     private long runningHash;
 
@@ -84,6 +85,10 @@ public final class Certifier {
         return channels;
     }
 
+    public CatalogHistory getCatalogHistory() {
+        return catalogHistory;
+    }
+
     public long getCatalogVersion() {
         return catalogVersion;
     }
@@ -109,6 +114,7 @@ public final class Certifier {
         var certifier = new Certifier(deltaEvaluator, ConflictWindow.readFrom(reader));
         certifier.clusterVersion = clusterVersion;
         certifier.catalogVersion = reader.readVarint();
+        certifier.catalogHistory.restartAt(certifier.catalogVersion);
         certifier.runningHash = reader.readLong();
         if (clusterVersion >= VersionRange.VERSION_3) {
             certifier.channels.readFrom(reader);
@@ -165,6 +171,7 @@ public final class Certifier {
             }
             if (keyspaceId == Keys.CATALOG_KEYSPACE_ID) {
                 catalogVersion = seqno;
+                catalogHistory.recordMutation(seqno, mutation);
             }
         }
     }

@@ -23,6 +23,7 @@ import io.blipdb.storage.Store;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the transactions of one node, and reports its state. */
 record ReplicaTransactionManager(
@@ -48,6 +49,11 @@ record ReplicaTransactionManager(
     @Override
     public long getLocalCatalogVersion() {
         return services.appliedState().getCatalogVersion();
+    }
+
+    @Override
+    public @Nullable List<byte[]> findChangedCatalogKeys(long fromVersion, long toVersion) {
+        return applier.getCatalogHistory().findChangedKeys(fromVersion, toVersion);
     }
 
     @Override

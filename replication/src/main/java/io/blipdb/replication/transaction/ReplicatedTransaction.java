@@ -46,11 +46,11 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     /** From this retry on, a transaction first locks everything that its predecessor used. */
     private static final int FIRST_LOCKING_RETRY = 2;
 
-    private static final MergingCursor.Range CATALOG_RANGE = new MergingCursor.Range(
-            Keys.getKeyspaceStart(Keys.CATALOG_KEYSPACE_ID), Keys.getKeyspaceEnd(Keys.CATALOG_KEYSPACE_ID), false);
-
-    private static final Access CATALOG_READ =
-            new Access(AccessKind.READ, CATALOG_RANGE.from(), CATALOG_RANGE.to(), ColumnMask.ALL);
+    private static final Access CATALOG_READ = new Access(
+            AccessKind.READ,
+            Keys.getKeyspaceStart(Keys.CATALOG_KEYSPACE_ID),
+            Keys.getKeyspaceEnd(Keys.CATALOG_KEYSPACE_ID),
+            ColumnMask.ALL);
     static final CompletableFuture<@Nullable Void> COMPLETED = CompletableFuture.<@Nullable Void>completedFuture(null);
 
     private final TransactionServices services;
@@ -270,8 +270,9 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     }
 
     @Override
-    public Cursor scanCatalog() {
-        return getData().openCursor(CATALOG_RANGE, WriteBuffer.EMPTY, 0, null, LockWaitPolicy.WAIT);
+    public Cursor scanCatalog(byte[] from, byte[] to) {
+        return getData()
+                .openCursor(new MergingCursor.Range(from, to, false), WriteBuffer.EMPTY, 0, null, LockWaitPolicy.WAIT);
     }
 
     @Override

@@ -1,11 +1,11 @@
 package io.blipdb.sql.catalog;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.ListMultimap;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
 import io.blipdb.sql.account.Accounts;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -15,11 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every schema object and account at one catalog version. Immutable. Listings are ordered by name. */
 public final class Catalog {
     private final long version;
+    private final long storedBytes;
     private final SortedMap<String, Database> databases;
     private final ImmutableMap<QualifiedName, Table> tables;
     private final ImmutableMap<QualifiedName, View> views;
@@ -28,11 +30,11 @@ public final class Catalog {
     private final ImmutableListMultimap<String, TableLock> tableLocks;
     private final ImmutableMap<String, String> globalVariables;
     private final List<Table> changingTables;
-    private final ListMultimap<QualifiedName, ResolvedForeignKey> foreignKeysByChild;
-    private final ListMultimap<QualifiedName, ResolvedForeignKey> foreignKeysByParent;
+    private final SetMultimap<QualifiedName, Table> childrenByParent;
 
     public Catalog(
             long version,
+            long storedBytes,
             List<Database> databases,
             List<Table> tables,
             List<View> views,
@@ -40,10 +42,10 @@ public final class Catalog {
             List<TableLock> tableLocks,
             Map<String, String> globalVariables) {
         this.version = version;
+        this.storedBytes = storedBytes;
         this.temporarySchema = TemporarySchema.EMPTY;
         this.databases = new TreeMap<>();
-        this.foreignKeysByChild = ArrayListMultimap.create();
-        this.foreignKeysByParent = ArrayListMultimap.create();
+        this.childrenByParent = LinkedHashMultimap.create();
         this.tables = Maps.uniqueIndex(tables, Table::getQualifiedName);
         this.views = Maps.uniqueIndex(views, View::name);
         this.accounts = accounts;
@@ -60,10 +62,7 @@ public final class Catalog {
                         name.equals(Database.INFORMATION_SCHEMA) ? Collation.UTF8MB3_GENERAL_CI : Collation.DEFAULT)));
         for (Table child : tables) {
             for (ForeignKey foreignKey : child.getForeignKeys()) {
-                ResolvedForeignKey resolved =
-                        ResolvedForeignKey.resolve(foreignKey, child, this.tables.get(foreignKey.parentName()));
-                foreignKeysByChild.put(child.getQualifiedName(), resolved);
-                foreignKeysByParent.put(foreignKey.parentName(), resolved);
+                childrenByParent.put(foreignKey.parentName(), child);
             }
         }
     }
@@ -71,6 +70,7 @@ public final class Catalog {
     private Catalog(Catalog source, TemporarySchema temporarySchema) {
         this.temporarySchema = temporarySchema;
         version = source.version;
+        storedBytes = source.storedBytes;
         databases = source.databases;
         tables = source.tables;
         views = source.views;
@@ -78,8 +78,7 @@ public final class Catalog {
         tableLocks = source.tableLocks;
         globalVariables = source.globalVariables;
         changingTables = source.changingTables;
-        foreignKeysByChild = source.foreignKeysByChild;
-        foreignKeysByParent = source.foreignKeysByParent;
+        childrenByParent = source.childrenByParent;
     }
 
     /** Returns the catalog of a session, whose temporary tables hide other objects in lookups but are not listed. */
@@ -93,6 +92,11 @@ public final class Catalog {
 
     public long getVersion() {
         return version;
+    }
+
+    /** Returns the total size of the catalog's encoded records. */
+    public long getStoredBytes() {
+        return storedBytes;
     }
 
     /** Returns all databases, the system ones included. */
@@ -150,12 +154,24 @@ public final class Catalog {
 
     /** Returns the foreign keys whose child is {@code table}. */
     public List<ResolvedForeignKey> getOutgoingForeignKeys(Table table) {
-        return table.isTemporary() ? List.of() : List.copyOf(foreignKeysByChild.get(table.getQualifiedName()));
+        Table child = table.isTemporary() ? null : tables.get(table.getQualifiedName());
+        return child == null ? List.of() : resolveForeignKeys(child).toList();
     }
 
     /** Returns the foreign keys whose parent is {@code table}. */
     public List<ResolvedForeignKey> getIncomingForeignKeys(Table table) {
-        return table.isTemporary() ? List.of() : List.copyOf(foreignKeysByParent.get(table.getQualifiedName()));
+        QualifiedName name = table.getQualifiedName();
+        return table.isTemporary()
+                ? List.of()
+                : childrenByParent.get(name).stream()
+                        .flatMap(this::resolveForeignKeys)
+                        .filter(key -> key.definition().parentName().equals(name))
+                        .toList();
+    }
+
+    private Stream<ResolvedForeignKey> resolveForeignKeys(Table child) {
+        return child.getForeignKeys().stream()
+                .map(key -> ResolvedForeignKey.resolve(key, child, tables.get(key.parentName())));
     }
 
     public Accounts getAccounts() {

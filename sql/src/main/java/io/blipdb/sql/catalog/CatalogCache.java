@@ -27,7 +27,7 @@ public final class CatalogCache {
      */
     public CatalogCache(TransactionManager transactionManager, Credential initialRootCredential) {
         this.transactionManager = transactionManager;
-        this.loader = new CatalogLoader(Account.createRoot(initialRootCredential));
+        this.loader = new CatalogLoader(transactionManager, Account.createRoot(initialRootCredential));
     }
 
     /**

@@ -69,9 +69,40 @@ class ClientMemoryTest {
     }
 
     @Test
+    void namedLocksCountAsSessionMemory() {
+        otherSessions.addUsage(MemoryPool.HEAP_BYTES / 4);
+
+        assertThat(IntStream.range(0, 100).map(index -> connection.getErrorNumber("DO GET_LOCK('n" + index + "', 0)")))
+                .contains(1041);
+        connection.execute("DO RELEASE_ALL_LOCKS()");
+        assertThat(connection.queryRow("SELECT GET_LOCK('n', 0)")).isEqualTo("1");
+    }
+
+    @Test
+    void sessionVariableRefusesALongText() {
+        assertThat(connection.getErrorNumber("SET optimizer_switch = REPEAT('x', 1000000)"))
+                .isEqualTo(1231);
+    }
+
+    @Test
+    void deletionNeedsNoMemoryForTheValuesOfItsRows() {
+        connection.execute("CREATE TABLE posters (id INT PRIMARY KEY, image TEXT, owner INT, UNIQUE (owner))");
+        connection.execute(IntStream.range(0, 2000)
+                .mapToObj(id -> "(%d, REPEAT('x', %d), %d)".formatted(id, id % 2 == 0 ? 4000 : 100, id))
+                .collect(joining(",", "INSERT INTO posters VALUES ", "")));
+        otherStatements.reserve(MemoryAccount.STATEMENT_POOL.getAvailableBytes() - (2 << 20));
+
+        connection.execute("DELETE FROM posters WHERE id > 0");
+
+        assertThat(connection.queryRow("SELECT COUNT(*) FROM posters FORCE INDEX (owner) WHERE owner >= 0"))
+                .isEqualTo("1");
+    }
+
+    @Test
     void closedSessionReturnsAllItsMemory() {
         long initialBytes = MemoryPool.getTotalUsedBytes();
         connection.execute("PREPARE lookup FROM 'SELECT 1 IN (" + "?,".repeat(5000) + "?)'");
+        IntStream.range(0, 50).forEach(index -> connection.execute("DO GET_LOCK('n" + index + "', 0)"));
         connection.execute("BEGIN");
         IntStream.range(0, 200).forEach(index -> connection.execute("SAVEPOINT s" + index));
         connection.execute("INSERT INTO seats VALUES "

@@ -94,6 +94,7 @@ class DiskSpaceTest {
         for (String statement : new String[] {
             "INSERT INTO shop.bookings VALUES (5)",
             "UPDATE shop.bookings SET id = 6 WHERE id = 1",
+            "CREATE TABLE shop.venues (id INT PRIMARY KEY)",
             "CREATE INDEX by_id ON shop.bookings (id)",
             "CREATE TABLE shop.copy AS SELECT * FROM shop.bookings"
         }) {

@@ -3,7 +3,6 @@ package io.blipdb.sql.ddl.edit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import io.blipdb.replication.ColumnMask;
@@ -27,6 +26,7 @@ import io.blipdb.sql.ddl.table.Identifiers;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.Collation;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -38,12 +38,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A mutable copy of the catalog within one transaction. Every edit writes the id sequence, which orders all edits. */
 public final class CatalogEditor {
-    /** Longer ids, as after TRUNCATE, do not count as growth of a record. */
-    private static final int ID_GROWTH_BYTES = 32;
+    /** Longer ids, as after TRUNCATE, a longer name or another password do not count as growth of a record. */
+    private static final int ID_GROWTH_BYTES = 256;
 
     private final Transaction transaction;
     private final Catalog catalog;
-    private final Map<QualifiedName, Table> tables = new LinkedHashMap<>();
+
+    /** The tables that this edit has stored, or removed if the value is null. */
+    private final Map<QualifiedName, @Nullable Table> editedTables = new LinkedHashMap<>();
+
     private final Map<QualifiedName, View> views = new HashMap<>();
     private final Map<AccountName, Account> accounts = new LinkedHashMap<>();
     private final Set<QualifiedName> tablesWithEndedChange = new HashSet<>();
@@ -57,7 +60,6 @@ public final class CatalogEditor {
         this.catalog = catalog;
         byte[] storedId = transaction.get(CatalogKeys.encodeNextIdKey(), ColumnMask.ALL, LockMode.EXCLUSIVE);
         this.nextId = storedId == null ? CatalogKeys.FIRST_USER_KEYSPACE_ID : Ints.fromByteArray(storedId);
-        catalog.getTables().forEach(table -> tables.put(table.getQualifiedName(), table));
         catalog.getViews().forEach(view -> views.put(view.name(), view));
         catalog.getAccounts().getAll().forEach(account -> accounts.put(account.name(), account));
     }
@@ -86,11 +88,11 @@ public final class CatalogEditor {
     }
 
     public void removeDatabase(String name) {
-        transaction.delete(CatalogKeys.encodeDatabaseKey(name));
+        removeRecord(CatalogKeys.encodeDatabaseKey(name));
     }
 
     public boolean containsName(QualifiedName name) {
-        return tables.containsKey(name) || views.containsKey(name);
+        return findTable(name) != null || views.containsKey(name);
     }
 
     /** Throws unless a table or view can be created under {@code name}. */
@@ -103,11 +105,16 @@ public final class CatalogEditor {
     }
 
     public List<Table> getTables() {
-        return List.copyOf(tables.values());
+        List<Table> tables = new ArrayList<>(catalog.getTables());
+        if (!editedTables.isEmpty()) {
+            tables.removeIf(table -> editedTables.containsKey(table.getQualifiedName()));
+            editedTables.values().stream().filter(Objects::nonNull).forEach(tables::add);
+        }
+        return tables;
     }
 
     public @Nullable Table findTable(QualifiedName name) {
-        return tables.get(name);
+        return editedTables.containsKey(name) ? editedTables.get(name) : catalog.findTable(name);
     }
 
     public boolean hasRows(Table table) {
@@ -120,11 +127,11 @@ public final class CatalogEditor {
     /** Stores {@code table} unchecked; {@link TableEdits} has the operations that keep related tables consistent. */
     public void putTable(Table table) {
         checkReadableByAllMembers(table.getDefinition());
-        tables.put(table.getQualifiedName(), table);
+        editedTables.put(table.getQualifiedName(), table);
     }
 
     void removeTable(QualifiedName name) {
-        tables.remove(name);
+        editedTables.put(name, null);
     }
 
     /** Declares that this edit publishes or cancels the table's pending change, if any, instead of waiting for it. */
@@ -134,10 +141,7 @@ public final class CatalogEditor {
 
     /** Returns the names of the tables that this edit creates, changes or removes. */
     public Set<QualifiedName> getChangedTableNames() {
-        Map<QualifiedName, Table> originalTables = Maps.uniqueIndex(catalog.getTables(), Table::getQualifiedName);
-        return Sets.filter(
-                Sets.union(originalTables.keySet(), tables.keySet()),
-                name -> !Objects.equals(originalTables.get(name), tables.get(name)));
+        return Sets.filter(editedTables.keySet(), name -> !Objects.equals(catalog.findTable(name), findTable(name)));
     }
 
     /**
@@ -170,7 +174,7 @@ public final class CatalogEditor {
 
     public void removeView(QualifiedName name) {
         views.remove(name);
-        transaction.delete(CatalogKeys.encodeViewKey(name));
+        removeRecord(CatalogKeys.encodeViewKey(name));
     }
 
     public @Nullable Account findAccount(AccountName name) {
@@ -193,7 +197,7 @@ public final class CatalogEditor {
             // Without stored accounts, the initial root password would become valid again.
             throw new SqlException(ErrorCode.CANNOT_USER, "DROP USER", name + ", which is the last account");
         }
-        transaction.delete(CatalogKeys.encodeAccountKey(name));
+        removeRecord(CatalogKeys.encodeAccountKey(name));
         for (Account holder : getAccounts().getAll()) {
             if (holder.findRole(name) != null) {
                 putAccount(holder.withoutRole(name));
@@ -202,7 +206,7 @@ public final class CatalogEditor {
     }
 
     void writeChanges() {
-        new TableChanges(catalog, tables).writeTo(transaction, tablesWithEndedChange);
+        new TableChanges(this).writeTo(transaction, tablesWithEndedChange);
         if (transaction.hasWrites()) {
             transaction.put(CatalogKeys.encodeNextIdKey(), Ints.toByteArray(nextId), ColumnMask.ALL);
         }
@@ -228,7 +232,10 @@ public final class CatalogEditor {
     private void storeInitialRoot() {
         Account root = accounts.get(AccountName.ROOT);
         if (root != null && accounts.size() == 1) {
+            // It is not growth, or the initial password could not be changed on a full disk.
+            long previousAddedBytes = addedBytes;
             storeAccount(root);
+            addedBytes = previousAddedBytes;
         }
     }
 
@@ -238,18 +245,13 @@ public final class CatalogEditor {
                 account.withConfiguredCredential(Credential.CONFIGURED_PLACEHOLDER));
     }
 
-    /** Fails an edit that makes the stored catalog larger than {@code maxBytes}. */
+    /** Fails an edit that makes the stored catalog grow on a full disk, or beyond {@code maxBytes}. */
     void checkGrowth(long maxBytes) {
         if (addedBytes <= 0) {
             return;
         }
-        long sizeBytes = addedBytes;
-        try (Cursor records = transaction.scanCatalog()) {
-            while (records.next()) {
-                sizeBytes += records.getValue().length;
-            }
-        }
-        if (sizeBytes > maxBytes) {
+        transaction.requireDiskSpace(CatalogKeys.encodeNextIdKey());
+        if (catalog.getStoredBytes() + addedBytes > maxBytes) {
             throw new SqlException(
                     ErrorCode.OUT_OF_RESOURCES,
                     "the definitions of tables, views and accounts would exceed %d MiB, their share of the smallest heap"
@@ -257,7 +259,13 @@ public final class CatalogEditor {
         }
     }
 
-    private void putRecord(byte[] key, Record value) {
+    void removeRecord(byte[] key) {
+        byte[] previous = transaction.getUncertified(key);
+        addedBytes -= previous == null ? 0 : previous.length + ID_GROWTH_BYTES;
+        transaction.delete(key);
+    }
+
+    void putRecord(byte[] key, Record value) {
         byte[] encoding = CatalogCodec.encodeRecord(value);
         byte[] previous = transaction.getUncertified(key);
         addedBytes += encoding.length - (previous == null ? 0 : previous.length + ID_GROWTH_BYTES);

@@ -1,12 +1,12 @@
 package io.blipdb.sql.ddl.edit;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import io.blipdb.replication.ColumnMask;
+import com.google.common.collect.Multimap;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.Catalog;
-import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.Index;
@@ -16,7 +16,7 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableDefinition;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -25,19 +25,25 @@ import java.util.stream.Stream;
 /** The difference between the tables before and after an edit. It alone decides what to write and what to delete. */
 final class TableChanges {
     private final Catalog catalog;
-    private final Map<QualifiedName, Table> tables;
+    private final CatalogEditor editor;
     private final List<Table> oldTables;
     private final List<Table> newTables;
+    private final Multimap<QualifiedName, QualifiedName> childNamesByParent = ArrayListMultimap.create();
 
-    TableChanges(Catalog catalog, Map<QualifiedName, Table> tables) {
-        this.catalog = catalog;
-        this.tables = tables;
-        this.oldTables = catalog.getTables().stream()
-                .filter(table -> !table.equals(tables.get(table.getQualifiedName())))
-                .toList();
-        this.newTables = tables.values().stream()
-                .filter(table -> !table.equals(catalog.findTable(table.getQualifiedName())))
-                .toList();
+    TableChanges(CatalogEditor editor) {
+        this.catalog = editor.getOriginalCatalog();
+        this.editor = editor;
+        Set<QualifiedName> names = editor.getChangedTableNames();
+        this.oldTables =
+                names.stream().map(catalog::findTable).filter(Objects::nonNull).toList();
+        this.newTables =
+                names.stream().map(editor::findTable).filter(Objects::nonNull).toList();
+        for (Table child : names.isEmpty() ? List.<Table>of() : editor.getTables()) {
+            if (!child.getForeignKeys().isEmpty() || child.getPendingChange() != null) {
+                getForeignKeys(child)
+                        .forEach(key -> childNamesByParent.put(key.parentName(), child.getQualifiedName()));
+            }
+        }
     }
 
     void writeTo(Transaction transaction, Set<QualifiedName> tablesWithEndedChange) {
@@ -53,7 +59,7 @@ final class TableChanges {
             writtenNames.addAll(
                     affectsRelatedTables(table.getQualifiedName()) ? relatedNames : Set.of(table.getQualifiedName()));
         }
-        writtenNames.forEach(name -> writeDescriptor(transaction, name));
+        writtenNames.forEach(this::writeDescriptor);
         for (int keyspaceId : findReleasedIds(TableChanges::getKeyspaceIds)) {
             deleteKeyspace(transaction, keyspaceId);
         }
@@ -79,12 +85,12 @@ final class TableChanges {
         }
     }
 
-    private void writeDescriptor(Transaction transaction, QualifiedName name) {
-        Table table = tables.get(name);
+    private void writeDescriptor(QualifiedName name) {
+        Table table = editor.findTable(name);
         if (table != null) {
-            transaction.put(table.getDescriptorKey(), CatalogCodec.encodeRecord(table.getDefinition()), ColumnMask.ALL);
+            editor.putRecord(table.getDescriptorKey(), table.getDefinition());
         } else if (catalog.findTable(name) != null) {
-            transaction.delete(CatalogKeys.encodeTableKey(name));
+            editor.removeRecord(CatalogKeys.encodeTableKey(name));
         }
     }
 
@@ -92,11 +98,7 @@ final class TableChanges {
     private Set<QualifiedName> findRelatedNames(Table table) {
         Set<QualifiedName> names = new LinkedHashSet<>(Set.of(table.getQualifiedName()));
         getForeignKeys(table).forEach(key -> names.add(key.parentName()));
-        for (Table other : tables.values()) {
-            if (getForeignKeys(other).stream().anyMatch(key -> key.parentName().equals(table.getQualifiedName()))) {
-                names.add(other.getQualifiedName());
-            }
-        }
+        names.addAll(childNamesByParent.get(table.getQualifiedName()));
         return names;
     }
 
@@ -106,7 +108,7 @@ final class TableChanges {
      */
     private boolean affectsRelatedTables(QualifiedName name) {
         Table oldTable = catalog.findTable(name);
-        Table newTable = tables.get(name);
+        Table newTable = editor.findTable(name);
         return oldTable == null
                 || newTable == null
                 || !getKeyspaceIds(newTable).containsAll(Lists.transform(oldTable.getIndexes(), Index::keyspaceId))

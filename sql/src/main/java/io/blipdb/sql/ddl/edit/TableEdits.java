@@ -102,7 +102,8 @@ public final class TableEdits {
         for (Table child : editor.getTables()) {
             UnaryOperator<ForeignKey> replace =
                     key -> key.parentName().equals(parentName) ? replacement.apply(child, key) : key;
-            if (!child.getQualifiedName().equals(parentName)
+            if (!child.getForeignKeys().isEmpty()
+                    && !child.getQualifiedName().equals(parentName)
                     && !child.getForeignKeys().stream().map(replace).toList().equals(child.getForeignKeys())) {
                 TableDraft draft = TableDraft.of(child);
                 draft.replaceForeignKeys(replace);
@@ -114,7 +115,10 @@ public final class TableEdits {
 
     /** The names of foreign keys, and those of checks, are unique within a database. */
     private void checkConstraintNames(Table table) {
-        List<Table> tables = new ArrayList<>(editor.getTables());
+        if (table.getForeignKeys().isEmpty() && table.getChecks().isEmpty()) {
+            return;
+        }
+        List<Table> tables = editor.getTables();
         tables.removeIf(other -> !other.getDatabaseName().equals(table.getDatabaseName())
                 || other.getName().equals(table.getName()));
         tables.add(table);

@@ -22,7 +22,8 @@ record DeleteStatement(PlannedRows rows, List<Target> targets, boolean joined, b
 
     private static final long BUFFERED_KEY_BYTES = 80;
 
-    private record Deletion(TableWriter writer, byte[] key, @Nullable StoredRow row) {}
+    private record Deletion(
+            TableWriter writer, byte[] key, @Nullable StoredRow row) {}
 
     @Override
     public Kind getKind() {

@@ -1,17 +1,14 @@
 package io.blipdb.sql.session.lock;
 
-import io.blipdb.sql.session.variable.SessionMemory;
-
-import io.blipdb.sql.error.ErrorCode;
-
-import io.blipdb.sql.error.SqlException;
-
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.variable.SessionMemory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

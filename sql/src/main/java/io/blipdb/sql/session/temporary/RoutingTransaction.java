@@ -96,8 +96,8 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
-    public Cursor scanCatalog() {
-        return replicated.scanCatalog();
+    public Cursor scanCatalog(byte[] from, byte[] to) {
+        return replicated.scanCatalog(from, to);
     }
 
     @Override
