@@ -12,6 +12,9 @@ public interface Group {
     /** The largest payload of {@link #broadcast}. */
     int MAX_MESSAGE_BYTES = 512 << 20;
 
+    /** A payload above this size takes several round trips, and so gains from {@link #broadcastInBackground}. */
+    int LARGE_MESSAGE_BYTES = 128 << 10;
+
     /** The largest payload of {@link #send}. */
     int MAX_DIRECT_MESSAGE_BYTES = 4 << 20;
 
@@ -25,6 +28,11 @@ public interface Group {
      * comes back exactly once: in the local {@link Delivery.Message} or in {@link GroupListener#onBroadcastFailed}.
      */
     void broadcast(byte[] payload, Object context);
+
+    /** Like {@link #broadcast}, except that this member's later messages may be ordered first instead of waiting for it. */
+    default void broadcastInBackground(byte[] payload, Object context) {
+        broadcast(payload, context);
+    }
 
     /** Finds a seqno at or after every message that any member delivered before this call. Calls share rounds. */
     void requestBarrier(BarrierCallback callback);

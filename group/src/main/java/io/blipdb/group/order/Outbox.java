@@ -11,8 +11,6 @@ import io.blipdb.group.state.ConditionTimer;
 import io.blipdb.group.state.Messenger;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,17 +19,15 @@ public final class Outbox {
     /** A message is accepted while less than this is waiting, so the bound is this plus one message. */
     private static final long MAX_WAITING_BYTES = 512 << 20;
 
-    record Broadcast(byte[] payload, Object context) {}
+    record Broadcast(byte[] payload, Object context, boolean isBackground) {}
 
     private final NodeContext context;
     private final GroupListener listener;
-    private final Deque<Broadcast> waiting = new ArrayDeque<>();
     private final ConditionTimer probeTimer;
+    private WaitingMessages waiting = new WaitingMessages();
     private SendWindow window = new SendWindow();
     private LargeFragmentWindow largeFragments;
     private long joinViewId = Session.NONE;
-    private long waitingBytes;
-    private int firstWaitingOffset;
     private int windowLimitBytes = AdmissionControl.MAX_WINDOW_BYTES;
     private long epoch;
     private long epochStartNanos;
@@ -44,7 +40,7 @@ public final class Outbox {
     }
 
     public long getPendingBytes() {
-        return waitingBytes + window.getSizeBytes();
+        return waiting.getSizeBytes() + window.getSizeBytes();
     }
 
     public boolean isThrottled() {
@@ -65,23 +61,21 @@ public final class Outbox {
                         window.wasEverSent(fragment) ? BroadcastFailure.OUTCOME_UNKNOWN : BroadcastFailure.NON_PRIMARY);
             }
         }
-        waiting.forEach(broadcast -> listener.onBroadcastFailed(broadcast.context(), BroadcastFailure.NON_PRIMARY));
-        waiting.clear();
-        waitingBytes = 0;
-        firstWaitingOffset = 0;
+        waiting.listMessages()
+                .forEach(broadcast -> listener.onBroadcastFailed(broadcast.context(), BroadcastFailure.NON_PRIMARY));
+        waiting = new WaitingMessages();
         window = new SendWindow();
         largeFragments = new LargeFragmentWindow(context);
         joinViewId = Session.NONE;
     }
 
-    public void addBroadcast(byte[] payload, Object broadcastContext) {
+    public void addBroadcast(byte[] payload, Object broadcastContext, boolean isBackground) {
         if (joinViewId == Session.NONE) {
             listener.onBroadcastFailed(broadcastContext, BroadcastFailure.NON_PRIMARY);
-        } else if (waitingBytes >= MAX_WAITING_BYTES) {
+        } else if (waiting.getSizeBytes() >= MAX_WAITING_BYTES) {
             listener.onBroadcastFailed(broadcastContext, BroadcastFailure.QUEUE_FULL);
         } else {
-            waiting.add(new Broadcast(payload, broadcastContext));
-            waitingBytes += payload.length;
+            waiting.addMessage(new Broadcast(payload, broadcastContext, isBackground));
         }
     }
 
@@ -188,28 +182,24 @@ public final class Outbox {
 
     private void fillWindow() {
         largeFragments.releaseFragments();
-        while (!waiting.isEmpty() && hasCapacityForNextFragment()) {
+        while (window.getSizeBytes() < windowLimitBytes) {
+            Broadcast message = waiting.selectMessage(largeFragments.hasCapacity());
+            if (message == null) {
+                return;
+            }
             byte[] fragment = Payloads.createFragment(
                     context.config().localId(),
                     joinViewId,
                     window.getNextCounter(),
-                    waiting.getFirst().payload(),
-                    firstWaitingOffset);
+                    message.payload(),
+                    waiting.getOffset(message));
             largeFragments.onCreated(fragment);
-            boolean last = Payloads.isLastFragment(fragment);
-            waitingBytes -= Payloads.getDataSizeBytes(fragment);
-            firstWaitingOffset = last ? 0 : firstWaitingOffset + Payloads.getDataSizeBytes(fragment);
+            waiting.removeFragment(message, fragment);
             window.addFragment(
                     fragment,
-                    last ? waiting.removeFirst() : null,
+                    Payloads.isLastFragment(fragment) ? message : null,
                     context.clock().getNowNanos());
         }
-    }
-
-    private boolean hasCapacityForNextFragment() {
-        boolean isLarge =
-                waiting.getFirst().payload().length - firstWaitingOffset >= Payloads.LARGE_FRAGMENT_DATA_BYTES;
-        return window.getSizeBytes() < windowLimitBytes && (!isLarge || largeFragments.hasCapacity());
     }
 
     private void observeLog() {

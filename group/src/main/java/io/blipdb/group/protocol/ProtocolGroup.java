@@ -89,7 +89,13 @@ public final class ProtocolGroup implements Group, HostedProtocol {
     @Override
     public void broadcast(byte[] payload, Object context) {
         checkPayloadSize(payload, MAX_MESSAGE_BYTES);
-        coreThread.execute(() -> getComponents().outbox.addBroadcast(payload, context));
+        coreThread.execute(() -> getComponents().outbox.addBroadcast(payload, context, false));
+    }
+
+    @Override
+    public void broadcastInBackground(byte[] payload, Object context) {
+        checkPayloadSize(payload, MAX_MESSAGE_BYTES);
+        coreThread.execute(() -> getComponents().outbox.addBroadcast(payload, context, true));
     }
 
     @Override

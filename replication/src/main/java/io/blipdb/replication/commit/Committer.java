@@ -173,7 +173,11 @@ public final class Committer {
     private void broadcastWriteset(PendingCommit commit, byte[] payload, long lastSeenSeqno) {
         WritesetEncoder.setLastSeenSeqno(payload, lastSeenSeqno);
         broadcastCommits.add(commit);
-        group.broadcast(payload, commit);
+        if (payload.length > Group.LARGE_MESSAGE_BYTES) {
+            group.broadcastInBackground(payload, commit);
+        } else {
+            group.broadcast(payload, commit);
+        }
     }
 
     private static void failCommit(PendingCommit commit, Throwable failure) {

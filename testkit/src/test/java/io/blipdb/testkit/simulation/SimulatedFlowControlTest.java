@@ -52,6 +52,22 @@ class SimulatedFlowControlTest {
     }
 
     @Test
+    void smallTransactionPassesALargeOneOfItsOrigin() {
+        try (var test = new ScriptedCluster(3)) {
+            SimulatedNode origin = test.getFollowers().getFirst();
+            TransactionRecord large = submitInsert(test, origin, 32 << 20);
+            test.runForMillis(20);
+            TransactionRecord small = submitInsert(test, origin, 100);
+            test.runForMillis(3000);
+
+            assertThat(List.of(small.getOutcome(), large.getOutcome()))
+                    .containsOnly(TransactionRecord.Outcome.COMMITTED);
+            assertThat(small.getLatency()).isLessThan(large.getLatency().dividedBy(4));
+            test.verifyRecovery();
+        }
+    }
+
+    @Test
     void memberWhoseBuffersOverflowDuringADiskStallCatchesUpFromTheLog() {
         try (var test = new ScriptedCluster(3)) {
             SimulatedNode stalled = test.getFollowers().getFirst();

@@ -35,6 +35,11 @@ public class ForwardingGroup implements Group {
     }
 
     @Override
+    public void broadcastInBackground(byte[] payload, Object context) {
+        delegate.broadcastInBackground(payload, context);
+    }
+
+    @Override
     public void requestBarrier(BarrierCallback callback) {
         delegate.requestBarrier(callback);
     }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 
 /** Sits between the group and the replication layer of one process, tags each broadcast, and feeds the invariants. */
 final class ObservedGroup extends ForwardingGroup {
@@ -45,9 +46,19 @@ final class ObservedGroup extends ForwardingGroup {
 
     @Override
     public void broadcast(byte[] payload, Object broadcastContext) {
-        long broadcastId = invariants.exactlyOnce().allocateBroadcastId();
+        broadcastTagged(payload, broadcastContext, false, super::broadcast);
+    }
+
+    @Override
+    public void broadcastInBackground(byte[] payload, Object broadcastContext) {
+        broadcastTagged(payload, broadcastContext, true, super::broadcastInBackground);
+    }
+
+    private void broadcastTagged(
+            byte[] payload, Object broadcastContext, boolean isBackground, BiConsumer<byte[], Object> sender) {
+        long broadcastId = invariants.exactlyOnce().allocateBroadcastId(isBackground);
         coreThread.execute(() -> invariants.sameViewDelivery().recordBroadcast(broadcastId, primarySeqno));
-        super.broadcast(
+        sender.accept(
                 Bytes.concat(Longs.toByteArray(broadcastId), payload),
                 new TaggedContext(broadcastId, broadcastContext));
     }

@@ -10,21 +10,29 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A broadcast is ordered at most once, FIFO per origin and never after a definite failure; its origin gets one result.
+ * Only a background broadcast may be passed, and only by one that is not.
  */
 public final class ExactlyOnce {
     private final long[] lastOrderedIds = new long[Member.ID_LIMIT];
+    private final long[] lastOrderedBackgroundIds = new long[Member.ID_LIMIT];
+    private final Set<Long> backgroundIds = new HashSet<>();
     private final Set<Long> orderedIds = new HashSet<>();
     private final Set<Long> rejectedIds = new HashSet<>();
     private final Set<Long> completedIds = new HashSet<>();
     private long lastBroadcastId;
 
-    public long allocateBroadcastId() {
-        return ++lastBroadcastId;
+    public long allocateBroadcastId(boolean isBackground) {
+        lastBroadcastId++;
+        if (isBackground) {
+            backgroundIds.add(lastBroadcastId);
+        }
+        return lastBroadcastId;
     }
 
     public void checkDelivery(OrderedEvent.Broadcast broadcast) {
         long id = broadcast.broadcastId();
-        long previousId = lastOrderedIds[broadcast.originId()];
+        boolean isBackground = backgroundIds.contains(id);
+        long previousId = (isBackground ? lastOrderedBackgroundIds : lastOrderedIds)[broadcast.originId()];
         checkInvariant(
                 id > previousId,
                 ExactlyOnce.class,
@@ -36,7 +44,10 @@ public final class ExactlyOnce {
                 ExactlyOnce.class,
                 "%s is ordered after it was reported as never sent",
                 broadcast);
-        lastOrderedIds[broadcast.originId()] = id;
+        lastOrderedIds[broadcast.originId()] = Math.max(lastOrderedIds[broadcast.originId()], id);
+        if (isBackground) {
+            lastOrderedBackgroundIds[broadcast.originId()] = id;
+        }
         orderedIds.add(id);
     }
 
