@@ -17,6 +17,9 @@ public final class Keys {
      */
     public static final int MAXIMUM_KEYSPACE_ID = 15;
 
+    /** It holds no data. The lock on its first key lets one very large writeset at a time into the log. */
+    public static final int TURN_KEYSPACE_ID = 14;
+
     private Keys() {}
 
     public static int getKeyspaceId(byte[] key) {

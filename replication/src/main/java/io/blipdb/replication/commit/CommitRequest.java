@@ -1,5 +1,9 @@
 package io.blipdb.replication.commit;
 
+import org.jspecify.annotations.Nullable;
+
+import java.util.concurrent.CompletableFuture;
+
 import io.blipdb.replication.snapshot.CompletionBatch;
 
 /** A transaction that asks to commit. The {@link Committer} calls it from one thread at a time. */
@@ -9,6 +13,10 @@ public interface CommitRequest {
 
     /** Returns whether {@link #encodeWriteset()} is too much work for an event loop. */
     boolean isLarge();
+
+    /** Returns the wait of a large request for its turn among those of all nodes, or null if it needs none. */
+    @Nullable
+    CompletableFuture<@Nullable Void> acquireTurn();
 
     /** Called once. */
     Encoded encodeWriteset();

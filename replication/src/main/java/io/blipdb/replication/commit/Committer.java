@@ -69,7 +69,7 @@ public final class Committer {
         var waiter = new Waiter(executor);
         var commit = new PendingCommit(request, tag, snapshot, waiter, ticker.read());
         if (request.isLarge()) {
-            submitOnWorker(commit);
+            submitAfter(request.acquireTurn(), commit);
         } else {
             validateAndBroadcast(commit);
         }
@@ -141,6 +141,20 @@ public final class Committer {
             counters.increment(Counter.RESUBMISSIONS);
             submitOnWorker(commit);
         }
+    }
+
+    private void submitAfter(@Nullable CompletableFuture<@Nullable Void> turn, PendingCommit commit) {
+        if (turn == null) {
+            submitOnWorker(commit);
+            return;
+        }
+        turn.whenComplete((_, failure) -> {
+            if (failure == null) {
+                submitOnWorker(commit);
+            } else {
+                failCommit(commit, failure);
+            }
+        });
     }
 
     private void submitOnWorker(PendingCommit commit) {

@@ -15,6 +15,9 @@ public record WriteLimits(Limit disk, Limit heap, int memberCount) {
     /** What the store's write buffer needs for a key, beyond the bytes that the key has in a writeset. */
     private static final int HEAP_BYTES_PER_ACCESS = 64;
 
+    /** Smaller writesets of all origins together take a small part of the heap. */
+    private static final int HEAP_BYTES_PER_CONCURRENT_BYTE = 128;
+
     /** {@code memberDescription} completes the phrase "the disk of" or "the heap of" in an error message. */
     public record Limit(String memberDescription, long sizeBytes) {}
 
@@ -26,6 +29,11 @@ public record WriteLimits(Limit disk, Limit heap, int memberCount) {
                     "The table is full: the disk of %s has %d MiB left for new data. Delete data or add disk space"
                             .formatted(disk.memberDescription(), disk.sizeBytes() >> 20));
         }
+    }
+
+    /** Returns whether a writeset must be the only one of its size in flight, because every member holds its fragments. */
+    public boolean needsTurn(long encodedBytes) {
+        return memberCount > 1 && encodedBytes > heap.sizeBytes() / HEAP_BYTES_PER_CONCURRENT_BYTE;
     }
 
     /**

@@ -595,6 +595,17 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
                 > MAX_INLINE_ENCODING_BYTES;
     }
 
+    /** The turn is a lock, so the writeset's commit releases it, and it is revoked if this node fails. */
+    @Override
+    public @Nullable CompletableFuture<@Nullable Void> acquireTurn() {
+        if (!services.resources().getLimits().needsTurn(getData().getWrites().getEncodedBytes())) {
+            return null;
+        }
+        Access turn = Access.ofKey(AccessKind.EXCLUSIVE, Keys.getKeyspaceStart(Keys.TURN_KEYSPACE_ID), ColumnMask.ALL);
+        return services.locks()
+                .acquireLocks(settings.getLockOwner(), List.of(turn), List.of(), LockPurpose.PROGRESS, Long.MAX_VALUE);
+    }
+
     @Override
     public Encoded encodeWriteset() {
         Encoded writeset = getData().takeWriteset(settings.getLockOwner().getId());
