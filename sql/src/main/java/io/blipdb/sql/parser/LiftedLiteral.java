@@ -1,5 +1,9 @@
 package io.blipdb.sql.parser;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.HexFormat;
+
 import com.google.common.base.CharMatcher;
 import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
 import io.blipdb.sql.parser.tree.LiteralKind;
@@ -27,6 +31,12 @@ record LiftedLiteral(Literal literal, int start, int end, boolean isAfterBinaryI
             return new LiftedLiteral(bytes, start, end, isAfterBinaryIntroducer);
         }
         return isAfterBinaryIntroducer ? null : new LiftedLiteral(literal, start, end, false);
+    }
+
+    /** Returns the value of the parameter. */
+    Object getValue() {
+        Object value = requireNonNull(literal.value());
+        return literal.kind() == LiteralKind.HEXADECIMAL ? HexFormat.of().parseHex((String) value) : value;
     }
 
     /** Returns a number that is equal for literals that one parameter type can hold. */

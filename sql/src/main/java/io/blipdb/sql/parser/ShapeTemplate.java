@@ -1,5 +1,7 @@
 package io.blipdb.sql.parser;
 
+import io.blipdb.sql.parser.tree.LiteralKind;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +54,7 @@ record ShapeTemplate(int hash, ParserOptions options, String key, List<Slot> slo
     /** Returns the shape of {@code sql}, or null if it is not this one. */
     @Nullable
     StatementShape matchText(String sql) {
-        List<LiftedLiteral> literals = new ArrayList<>(slots.size());
+        @Nullable Object[] values = new Object[slots.size()];
         Lexer lexer = new Lexer(sql, 0, options);
         int offset = 0;
         for (int index = 0; index < slots.size(); index++) {
@@ -65,15 +67,29 @@ record ShapeTemplate(int hash, ParserOptions options, String key, List<Slot> slo
             }
             TokenType type = lexer.scanTokenAt(start);
             offset = lexer.getEnd();
-            LiftedLiteral lifted = LiftedLiteral.read(type, sql, start, offset, options, slot.isBinary);
-            if (lifted == null || lifted.getTypeCode() != slot.typeCode) {
+            values[index] = readValue(slot, type, sql, start, offset);
+            if (values[index] == null) {
                 return null;
             }
-            literals.add(lifted);
         }
         return offset + suffix.length() == sql.length() && sql.endsWith(suffix)
-                ? StatementShape.ofWholeText(sql, options, key, literals)
+                ? StatementShape.ofWholeText(sql, options, key, values)
                 : null;
+    }
+
+    /** Returns null unless the token is a literal of the slot's type. The usual ones need no syntax node. */
+    private @Nullable Object readValue(Slot slot, TokenType type, String sql, int start, int end) {
+        if (type == TokenType.INTEGER
+                && slot.typeCode == LiteralKind.INTEGER.ordinal()
+                && end - start <= TokenValues.MAX_SAFE_LONG_DIGITS) {
+            return Long.parseLong(sql, start, end, 10);
+        }
+        if (type == TokenType.STRING && slot.typeCode == LiteralKind.STRING.ordinal()) {
+            String text = TokenValues.unquote(sql, start, end, !options.noBackslashEscapes());
+            return SqlText.hasRawBytes(text) ? null : text;
+        }
+        LiftedLiteral lifted = LiftedLiteral.read(type, sql, start, end, options, slot.isBinary);
+        return lifted == null || lifted.getTypeCode() != slot.typeCode ? null : lifted.getValue();
     }
 
     private static char getInitial(String sql, int start) {

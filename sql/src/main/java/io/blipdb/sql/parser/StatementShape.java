@@ -26,6 +26,10 @@ public final class StatementShape {
     private final int offset;
     private final ParserOptions options;
     private final List<LiftedLiteral> literals;
+
+    /** Present instead of {@code literals} if a template has matched the text. */
+    private @Nullable Object @Nullable [] matchedValues;
+
     private @Nullable String key;
     private @Nullable String soleColumnLabel;
     private int endOffset;
@@ -40,8 +44,9 @@ public final class StatementShape {
     }
 
     /** Creates the already known shape of a statement that is all of {@code sql}. */
-    static StatementShape ofWholeText(String sql, ParserOptions options, String key, List<LiftedLiteral> literals) {
-        StatementShape shape = new StatementShape(sql, 0, options, literals);
+    static StatementShape ofWholeText(String sql, ParserOptions options, String key, @Nullable Object[] values) {
+        StatementShape shape = new StatementShape(sql, 0, options, List.of());
+        shape.matchedValues = values;
         shape.key = key;
         shape.endOffset = sql.length();
         return shape;
@@ -84,8 +89,15 @@ public final class StatementShape {
     }
 
     /** Returns the value of each {@link Parameter} of the syntax tree. */
+    public @Nullable Object[] getParameterValues() {
+        return matchedValues != null
+                ? matchedValues
+                : Lists.transform(literals, LiftedLiteral::getValue).toArray();
+    }
+
+    /** Returns the literal that each {@link Parameter} replaces. */
     public List<Literal> getLiterals() {
-        return Lists.transform(literals, LiftedLiteral::literal);
+        return Lists.transform(getLiftedLiterals(), LiftedLiteral::literal);
     }
 
     /** Returns the name of the only result column if it contains lifted literals, so that a shared plan lacks it. */
@@ -94,7 +106,7 @@ public final class StatementShape {
     }
 
     List<LiftedLiteral> getLiftedLiterals() {
-        return literals;
+        return matchedValues == null ? literals : scan(sql, offset, options).literals;
     }
 
     /** Returns the number of tokens beyond the point at which the statement proved too large or irregular to cache. */
@@ -113,7 +125,7 @@ public final class StatementShape {
 
     /** Parses the statement, with parameters in place of the lifted literals. */
     public Statement parse() {
-        int[] liftedOffsets = literals.stream().mapToInt(LiftedLiteral::start).toArray();
+        int[] liftedOffsets = getLiftedLiterals().stream().mapToInt(LiftedLiteral::start).toArray();
         return StatementParser.parseStatement(
                 new TokenCursor(new TokenReader(sql, offset, options, liftedOffsets, false)));
     }

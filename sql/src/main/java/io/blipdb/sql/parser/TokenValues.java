@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the text of a token, {@code sql[start, end)}, to its value. */
 final class TokenValues {
-    private static final int MAX_SAFE_LONG_DIGITS = 18;
+    static final int MAX_SAFE_LONG_DIGITS = 18;
 
     /** MySQL's limit for exact literals. It also bounds the quadratic cost of converting digits. */
     private static final int MAX_DECIMAL_DIGITS = 81;
@@ -49,7 +49,7 @@ final class TokenValues {
         };
     }
 
-    private static String unquote(String sql, int start, int end, boolean backslashEscapes) {
+    static String unquote(String sql, int start, int end, boolean backslashEscapes) {
         char quote = sql.charAt(start);
         String content = sql.substring(start + 1, end - 1);
         if (content.indexOf(quote) < 0 && content.indexOf('\\') < 0) {

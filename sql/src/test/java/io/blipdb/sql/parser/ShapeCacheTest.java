@@ -118,6 +118,7 @@ class ShapeCacheTest {
                         shape.getKey(),
                         shape.getEndOffset(),
                         shape.hasNextStatement(),
+                        shape.getParameterValues(),
                         shape.getLiftedLiterals().stream()
                                 .map(lifted -> new Object[] {
                                     lifted.start(), lifted.literal().value()

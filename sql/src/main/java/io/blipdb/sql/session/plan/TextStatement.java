@@ -21,10 +21,7 @@ public final class TextStatement implements StatementSource {
     public TextStatement(StatementShape shape, PlanningSettings settings) {
         this.shape = shape;
         this.settings = settings;
-        parameters = new Object[shape.getLiterals().size()];
-        for (int i = 0; i < parameters.length; i++) {
-            parameters[i] = Literals.toValue(shape.getLiterals().get(i));
-        }
+        parameters = shape.getParameterValues();
     }
 
     /** Returns the syntax tree, which may require parsing. */
