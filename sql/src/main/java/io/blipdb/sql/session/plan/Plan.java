@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An executable statement with the conditions under which it may be reused. Sessions share it.
  *
+ * @param kind like {@code commitsFirst}, a copy from {@code executable}, on which each call would be megamorphic
  * @param descriptorKeys the catalog keys of the tables and views that the statement reads
  * @param tableUses the replicated tables of the statement, which LOCK TABLES can exclude it from
  * @param strict whether invalid data is an error rather than a warning
@@ -28,6 +29,8 @@ public record Plan(
         Statement syntax,
         ParserOptions parserOptions,
         ExecutableStatement executable,
+        ExecutableStatement.Kind kind,
+        boolean commitsFirst,
         ResultDescription description,
         List<RequiredPrivilege> requiredPrivileges,
         List<byte[]> descriptorKeys,
@@ -51,6 +54,8 @@ public record Plan(
                 syntax,
                 parserOptions,
                 executable,
+                kind,
+                commitsFirst,
                 description,
                 requiredPrivileges,
                 descriptorKeys,
@@ -70,7 +75,7 @@ public record Plan(
     }
 
     public ExecutableStatement.Kind getKind() {
-        return executable.getKind();
+        return kind;
     }
 
     public boolean usesTransaction() {
@@ -93,10 +98,6 @@ public record Plan(
 
     public boolean isDefinition() {
         return getKind() == ExecutableStatement.Kind.DEFINITION;
-    }
-
-    public boolean commitsFirst() {
-        return executable.commitsFirst();
     }
 
     public boolean hasResultSet() {

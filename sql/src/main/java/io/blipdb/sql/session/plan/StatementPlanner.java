@@ -82,6 +82,8 @@ public final class StatementPlanner {
                 syntax,
                 settings.parserOptions(),
                 executable,
+                executable.getKind(),
+                executable.commitsFirst(),
                 new ResultDescription(executable.getResultColumns()),
                 context.getRequiredPrivileges(),
                 context.getDescriptorKeys(),
