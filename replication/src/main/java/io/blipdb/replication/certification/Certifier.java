@@ -126,12 +126,20 @@ public final class Certifier {
         if (lockedAccess != null) {
             return new Verdict(Verdict.Outcome.CONFLICT, lockedAccess);
         }
+        List<Access> spans = writeset.findSpans();
+        Verdict verdict = spans == null ? null : checkWindow(spans, writeset.lastSeenSeqno());
+        return verdict == null || verdict.outcome() == Verdict.Outcome.CONFLICT
+                ? checkWindow(writeset.accesses(), writeset.lastSeenSeqno())
+                : verdict;
+    }
+
+    private Verdict checkWindow(List<Access> accesses, long lastSeenSeqno) {
         boolean covered = true;
-        for (Access access : writeset.accesses()) {
-            if (window.hasConflict(access, writeset.lastSeenSeqno())) {
+        for (Access access : accesses) {
+            if (window.hasConflict(access, lastSeenSeqno)) {
                 return new Verdict(Verdict.Outcome.CONFLICT, access);
             }
-            covered &= window.coversAccess(access, writeset.lastSeenSeqno());
+            covered &= window.coversAccess(access, lastSeenSeqno);
         }
         return covered ? Verdict.COMMITTED : Verdict.TOO_OLD;
     }

@@ -103,6 +103,10 @@ public final class ConflictWindow {
     }
 
     void addWriteset(long seqno, List<Access> accesses) {
+        if (accesses instanceof EncodedAccesses encoded && encoded.getWindowWeightBytes() > capacityBytes / 2) {
+            horizon = horizon.advanceTo(seqno, listKeyspaceIds(encoded.getSpans()));
+            return;
+        }
         List<Access> retained = new ArrayList<>(Math.min(accesses.size(), INITIAL_ACCESS_CAPACITY));
         long weightBytes = 0;
         for (Access access : accesses) {

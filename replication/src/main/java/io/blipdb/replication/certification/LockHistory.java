@@ -43,14 +43,22 @@ public final class LockHistory {
     }
 
     static void recordLocks(List<Access> accesses, long seqno, MutationBatch batch) {
+        if (accesses instanceof EncodedAccesses encoded && !encoded.hasRecordedLock()) {
+            return;
+        }
         for (Access access : accesses) {
-            boolean unchangedWrite = access.kind() == AccessKind.WRITE && access.columnMask() == 0;
-            AccessKind kind = unchangedWrite ? AccessKind.EXCLUSIVE : access.kind();
-            if (access.end() == null && (kind == AccessKind.SHARED || kind == AccessKind.EXCLUSIVE)) {
+            if (isRecorded(access)) {
+                AccessKind kind = access.kind() == AccessKind.WRITE ? AccessKind.EXCLUSIVE : access.kind();
                 byte[] key = createKey(getGeneration(seqno), kind, access.key());
                 batch.addMutation(new Mutation.Put(key, Longs.toByteArray(seqno)));
             }
         }
+    }
+
+    static boolean isRecorded(Access access) {
+        AccessKind kind = access.kind();
+        boolean isUnchangedWrite = kind == AccessKind.WRITE && access.columnMask() == 0;
+        return access.end() == null && (isUnchangedWrite || kind == AccessKind.SHARED || kind == AccessKind.EXCLUSIVE);
     }
 
     static void purgeGenerations(long previousSeqno, long seqno, MutationBatch batch) {

@@ -1,5 +1,7 @@
 package io.blipdb.replication.certification;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.blipdb.replication.Keys;
 import io.blipdb.storage.index.SearchKey;
 import java.util.Arrays;
@@ -106,7 +108,7 @@ final class PrefixIndex {
 
     void prefetchChains(List<Writeset> writesets, long sinceSeqno) {
         for (Writeset writeset : writesets) {
-            List<Access> accesses = writeset.accesses();
+            List<Access> accesses = requireNonNullElse(writeset.findSpans(), writeset.accesses());
             for (int index = 0; index < accesses.size() && chains.canQueuePrefetch(); index++) {
                 queuePrefetches(accesses.get(index), sinceSeqno);
             }

@@ -74,36 +74,46 @@ public record Writeset(
 
     /** Returns a writeset with this header, whose lists decode their elements on each access. */
     private Writeset indexEntries(byte[] payload, BinaryReader reader) {
-        ImmutableIntArray.Builder accessOffsets = ImmutableIntArray.builder();
+        var encodedAccesses = new EncodedAccesses.Builder();
         ImmutableIntArray.Builder mutationOffsets = ImmutableIntArray.builder();
         ImmutableIntArray.Builder deltaOffsets = ImmutableIntArray.builder();
         while (reader.hasRemaining()) {
             int offset = reader.skipBytes(0);
-            Writeset entry = decodeEntry(reader, payload);
-            accessOffsets.add(offset);
-            entry.mutations.forEach(_ -> mutationOffsets.add(offset));
-            entry.deltas.forEach(_ -> deltaOffsets.add(offset));
+            readEntry(reader, payload);
+            encodedAccesses.addAccess(accesses.removeLast(), offset);
+            if (!mutations.isEmpty()) {
+                mutationOffsets.add(offset);
+                mutations.clear();
+            } else if (!deltas.isEmpty()) {
+                deltaOffsets.add(offset);
+                deltas.clear();
+            }
         }
-        Function<Integer, Writeset> decoder = offset -> decodeEntry(new BinaryReader(payload, offset), payload);
         return new Writeset(
                 lastSeenSeqno,
                 transactionId,
                 tag,
-                Lists.transform(
-                        accessOffsets.build().asList(), offset -> Access.readFrom(new BinaryReader(payload, offset))),
-                Lists.transform(
-                        mutationOffsets.build().asList(),
-                        offset -> decoder.apply(offset).mutations.getFirst()),
-                Lists.transform(
-                        deltaOffsets.build().asList(),
-                        offset -> decoder.apply(offset).deltas.getFirst()));
+                encodedAccesses.build(payload),
+                Lists.transform(mutationOffsets.build().asList(), offset -> {
+                    var entryReader = new BinaryReader(payload, offset);
+                    return readMutation(Access.readFrom(entryReader), entryReader, payload);
+                }),
+                Lists.transform(deltaOffsets.build().asList(), offset -> {
+                    var entryReader = new BinaryReader(payload, offset);
+                    return readDelta(Access.readFrom(entryReader), entryReader);
+                }));
     }
 
-    /** Returns a writeset of the next access alone. */
-    private static Writeset decodeEntry(BinaryReader reader, byte[] payload) {
-        var entry = new Writeset(0, 0, null, new ArrayList<>(1), new ArrayList<>(1), new ArrayList<>(0));
-        entry.readEntry(reader, payload);
-        return entry;
+    /**
+     * Returns ranges that cover the accesses of a large writeset, each of the kind that it covers, or null for a small one. If
+     * none of them conflicts, no access does.
+     */
+    public @Nullable List<Access> findSpans() {
+        return accesses instanceof EncodedAccesses encoded ? encoded.getSpans() : null;
+    }
+
+    public Writeset withAccesses(List<Access> newAccesses) {
+        return new Writeset(lastSeenSeqno, transactionId, tag, newAccesses, mutations, deltas);
     }
 
     private void readEntry(BinaryReader reader, byte[] payload) {
@@ -111,12 +121,14 @@ public record Writeset(
         accesses.add(access);
         switch (access.kind()) {
             case WRITE, UNCERTIFIED_WRITE -> mutations.add(readMutation(access, reader, payload));
-            case DELTA ->
-                deltas.add(new GuardedDelta(
-                        access.key(), reader.readList(reader::readArray), reader.readVarint(), reader.readArray()));
+            case DELTA -> deltas.add(readDelta(access, reader));
             case READ, REFERENCE, SHARED, EXCLUSIVE -> {}
             case SNAPSHOT_READ -> throw new IllegalArgumentException("A writeset contains a SNAPSHOT_READ");
         }
+    }
+
+    private static GuardedDelta readDelta(Access access, BinaryReader reader) {
+        return new GuardedDelta(access.key(), reader.readList(reader::readArray), reader.readVarint(), reader.readArray());
     }
 
     private static Mutation readMutation(Access access, BinaryReader reader, byte[] payload) {

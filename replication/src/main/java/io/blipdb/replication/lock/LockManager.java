@@ -282,7 +282,9 @@ public final class LockManager {
             return null;
         }
         synchronized (this) {
-            return table.findLockedAccess(writeset);
+            List<Access> spans = writeset.findSpans();
+            boolean mayBeLocked = spans == null || table.findLockedAccess(writeset.withAccesses(spans)) != null;
+            return mayBeLocked ? table.findLockedAccess(writeset) : null;
         }
     }
 

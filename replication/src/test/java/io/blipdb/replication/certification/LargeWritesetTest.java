@@ -1,5 +1,13 @@
 package io.blipdb.replication.certification;
 
+import io.blipdb.storage.memory.MemoryStore;
+
+import org.junit.jupiter.params.provider.CsvSource;
+
+import org.junit.jupiter.params.ParameterizedTest;
+
+import java.util.stream.IntStream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.replication.ColumnMask;
@@ -13,6 +21,29 @@ import org.junit.jupiter.api.io.TempDir;
 class LargeWritesetTest {
     /** Enough for a payload that stays encoded, and for a batch that drops its written mutations. */
     private static final int ROW_COUNT = 70_000;
+
+    @ParameterizedTest
+    @CsvSource({"0, CONFLICT", "1, COMMITTED", "500, CONFLICT", "139998, CONFLICT", "139999, COMMITTED"})
+    void largeWritesetConflictsExactlyOnItsKeys(int concurrentId, Verdict.Outcome expected) {
+        var certifier = new Certifier((_, _) -> null, ConflictWindow.DEFAULT_CAPACITY_BYTES);
+        var store = new MemoryStore();
+        var batch = new MutationBatch(store, store::createSnapshot);
+        assertThat(certifier
+                        .certifyWriteset(1, createWriteset(IntStream.of(concurrentId)), batch)
+                        .outcome())
+                .isEqualTo(Verdict.Outcome.COMMITTED);
+        Writeset large = createWriteset(IntStream.range(0, ROW_COUNT).map(index -> 2 * index));
+
+        assertThat(large.findSpans()).hasSize(1);
+        assertThat(certifier.certifyWriteset(2, large, batch).outcome()).isEqualTo(expected);
+    }
+
+    private static Writeset createWriteset(IntStream ids) {
+        var encoder = new WritesetEncoder(1, 0);
+        ids.forEach(id -> encoder.addWrite(
+                Access.ofKey(AccessKind.WRITE, Rows.createKey(id), ColumnMask.ALL), Rows.createRow(id, 0, 0)));
+        return Writeset.decode(encoder.toByteArray());
+    }
 
     @Test
     void deltaBehindALargeWritesetInOneBatchSeesItsRows(@TempDir Path directory) {
