@@ -1,5 +1,15 @@
 package io.blipdb.replication.certification;
 
+import io.blipdb.replication.IsolationLevel;
+
+import io.blipdb.replication.Transaction;
+
+import java.util.concurrent.CompletableFuture;
+
+import java.util.ArrayList;
+
+import java.util.Arrays;
+
 import io.blipdb.storage.memory.MemoryStore;
 
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,6 +46,35 @@ class LargeWritesetTest {
 
         assertThat(large.findSpans()).hasSize(1);
         assertThat(certifier.certifyWriteset(2, large, batch).outcome()).isEqualTo(expected);
+    }
+
+    @Test
+    void veryLargeWritesetsTakeTurnsWhileSmallOnesPass(@TempDir Path directory) {
+        var cluster = new TestCluster(directory, 1);
+        // Until the members have reported their heaps, 256 MiB is assumed.
+        cluster.setMessageFault(_ -> List.of());
+        cluster.tickNodes();
+        cluster.getScheduler().runUntilIdle();
+        byte[] value = Arrays.copyOf(Rows.createRow(1, 0, 0), 3 << 20);
+        List<Transaction> transactions = new ArrayList<>();
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            byte[] key = Rows.createKey(nodeId);
+            byte[] row = nodeId < 2 ? value : Rows.createRow(1, 0, 0);
+            transactions.add(cluster.beginTransaction(nodeId, IsolationLevel.SERIALIZABLE));
+            cluster.executeStatement(transactions.getLast(), writer -> writer.put(key, row, ColumnMask.ALL));
+        }
+        cluster.getNode(0).getGroup().setDelivering(false);
+
+        List<CompletableFuture<Void>> commits = new ArrayList<>();
+        for (Transaction transaction : transactions) {
+            commits.add(transaction.commit());
+            cluster.getScheduler().runUntilIdle();
+        }
+
+        assertThat(commits.get(1)).isNotDone();
+        assertThat(commits.get(2)).isCompleted();
+        cluster.getNode(0).getGroup().setDelivering(true);
+        commits.forEach(cluster::awaitSuccess);
     }
 
     private static Writeset createWriteset(IntStream ids) {

@@ -79,8 +79,9 @@ class DiskFailureTest {
         LocalNode healthy = cluster.getNode("node3");
         executeSql(healthy, "CREATE TABLE shop.posters (image LONGBLOB)");
         Path filler = full.getConfig().dataDirectory().resolve("filler");
-        assertThatThrownBy(() -> runCommand("fallocate", "--length", "65G", filler))
-                .hasMessageContaining("No space");
+        fillVolume(filler);
+        waitUntil("the node frees its ballast", () -> Files.notExists(filler.resolveSibling("ballast")));
+        fillVolume(filler);
         waitUntil("the node with the full disk exits", () -> {
             executeSql(healthy, "INSERT INTO shop.posters VALUES (REPEAT(UUID(), 5000))");
             return full.findProcess().isEmpty();
@@ -99,5 +100,10 @@ class DiskFailureTest {
                 .containsPattern("Stopping: .*(Input/output error|Read-only file system)");
         writer.waitForCommits();
         writer.assertNothingLost(full);
+    }
+
+    private static void fillVolume(Path filler) {
+        assertThatThrownBy(() -> runCommand("fallocate", "--length", "65G", filler))
+                .hasMessageContaining("No space");
     }
 }
