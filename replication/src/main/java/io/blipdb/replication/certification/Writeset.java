@@ -8,7 +8,6 @@ import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.storage.Mutation;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,7 +127,8 @@ public record Writeset(
     }
 
     private static GuardedDelta readDelta(Access access, BinaryReader reader) {
-        return new GuardedDelta(access.key(), reader.readList(reader::readArray), reader.readVarint(), reader.readArray());
+        return new GuardedDelta(
+                access.key(), reader.readList(reader::readArray), reader.readVarint(), reader.readArray());
     }
 
     private static Mutation readMutation(Access access, BinaryReader reader, byte[] payload) {

@@ -1,10 +1,8 @@
 package io.blipdb.replication.commit;
 
-import org.jspecify.annotations.Nullable;
-
-import java.util.concurrent.CompletableFuture;
-
 import io.blipdb.replication.snapshot.CompletionBatch;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A transaction that asks to commit. The {@link Committer} calls it from one thread at a time. */
 public interface CommitRequest {

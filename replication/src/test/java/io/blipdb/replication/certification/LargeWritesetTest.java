@@ -1,32 +1,23 @@
 package io.blipdb.replication.certification;
 
-import io.blipdb.replication.IsolationLevel;
-
-import io.blipdb.replication.Transaction;
-
-import java.util.concurrent.CompletableFuture;
-
-import java.util.ArrayList;
-
-import java.util.Arrays;
-
-import io.blipdb.storage.memory.MemoryStore;
-
-import org.junit.jupiter.params.provider.CsvSource;
-
-import org.junit.jupiter.params.ParameterizedTest;
-
-import java.util.stream.IntStream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.Transaction;
 import io.blipdb.replication.testing.Rows;
 import io.blipdb.replication.testing.TestCluster;
+import io.blipdb.storage.memory.MemoryStore;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LargeWritesetTest {
     /** Enough for a payload that stays encoded, and for a batch that drops its written mutations. */

@@ -2,12 +2,11 @@ package io.blipdb.sql.parser;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.HexFormat;
-
 import com.google.common.base.CharMatcher;
 import io.blipdb.sql.parser.tree.ExpressionNode.Literal;
 import io.blipdb.sql.parser.tree.LiteralKind;
 import java.math.BigDecimal;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** A literal that becomes a parameter, and its range {@code [start, end)} in the statement's text. */

@@ -1,7 +1,6 @@
 package io.blipdb.sql.parser;
 
 import io.blipdb.sql.parser.tree.LiteralKind;
-
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -125,7 +125,8 @@ public final class StatementShape {
 
     /** Parses the statement, with parameters in place of the lifted literals. */
     public Statement parse() {
-        int[] liftedOffsets = getLiftedLiterals().stream().mapToInt(LiftedLiteral::start).toArray();
+        int[] liftedOffsets =
+                getLiftedLiterals().stream().mapToInt(LiftedLiteral::start).toArray();
         return StatementParser.parseStatement(
                 new TokenCursor(new TokenReader(sql, offset, options, liftedOffsets, false)));
     }

@@ -39,7 +39,8 @@ class SmallHeapTest {
                 insertRows(statement, 0, ADMITTED_ROW_COUNT);
                 statement.execute("SAVEPOINT admitted");
                 assertThatThrownBy(() -> insertRows(statement, ADMITTED_ROW_COUNT, ADMITTED_ROW_COUNT + 100))
-                        .hasMessageContaining("more than 100 MiB, the limit with a cluster size of 1 and the 600 MiB heap");
+                        .hasMessageContaining(
+                                "more than 100 MiB, the limit with a cluster size of 1 and the 600 MiB heap");
                 statement.execute("ROLLBACK TO admitted");
                 statement.execute("COMMIT");
 
