@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Reads from the log's memory tail, which avoids a round trip through the log's reader thread. */
-final class CachedEntries {
+public final class CachedEntries {
     private CachedEntries() {}
 
     /** Returns a prefix of the inclusive range, ending once {@code maxBytes} is reached; empty if it starts on disk. */
@@ -25,7 +25,7 @@ final class CachedEntries {
     }
 
     /** Returns the prefix of the consecutive {@code entries} that ends at {@code toSeqno}. */
-    static List<LogEntry> trimAfter(List<LogEntry> entries, long toSeqno) {
+    public static List<LogEntry> trimAfter(List<LogEntry> entries, long toSeqno) {
         return entries.subList(0, Math.clamp(toSeqno - entries.getFirst().seqno() + 1, 0, entries.size()));
     }
 }

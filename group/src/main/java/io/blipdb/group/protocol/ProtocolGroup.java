@@ -20,7 +20,10 @@ import io.blipdb.group.View;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.log.Log;
+import io.blipdb.group.log.LogEntry;
+import io.blipdb.group.order.CachedEntries;
 import io.blipdb.group.state.NodeContext;
+import io.blipdb.group.state.Replica;
 import io.blipdb.group.state.Witness;
 import io.blipdb.group.transport.TransferPath;
 import io.blipdb.group.transport.Transport;
@@ -150,6 +153,29 @@ public final class ProtocolGroup implements Group, HostedProtocol {
         List<Member> validated = Member.validateAll(members);
         CompletableFuture<Void> result = new CompletableFuture<>();
         coreThread.execute(() -> getComponents().reconfigurer.addRequest(validated, result));
+        return result;
+    }
+
+    /**
+     * Reads about {@code maxBytes} of consecutive committed entries from {@code fromSeqno}, or from the oldest retained
+     * one if that is later. The result is empty if there are none yet.
+     */
+    public CompletableFuture<List<LogEntry>> readCommitted(long fromSeqno, int maxBytes) {
+        CompletableFuture<List<LogEntry>> result = new CompletableFuture<>();
+        coreThread.execute(() -> {
+            Replica replica = getComponents().context.replica();
+            long firstSeqno = Math.max(fromSeqno, replica.getLog().getFirstSeqno());
+            long committedSeqno = replica.getCommitted().seqno();
+            if (firstSeqno > committedSeqno) {
+                result.complete(List.of());
+            } else {
+                replica.getLog()
+                        .read(
+                                firstSeqno,
+                                maxBytes,
+                                entries -> result.complete(CachedEntries.trimAfter(entries, committedSeqno)));
+            }
+        });
         return result;
     }
 

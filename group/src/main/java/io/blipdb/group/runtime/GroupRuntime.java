@@ -5,6 +5,7 @@ import io.blipdb.group.Group;
 import io.blipdb.group.GroupConfig;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.format.Epochs;
+import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.log.FileSystemLogDirectory;
 import io.blipdb.group.log.LogExecutors;
 import io.blipdb.group.log.LogOptions;
@@ -98,6 +99,16 @@ public final class GroupRuntime implements Closeable {
             log.sync(() -> result.complete(end));
         });
         return result;
+    }
+
+    /**
+     * Makes the empty log continue after {@code start}, before the group is started.
+     *
+     * @param failure fails when the constructor's {@code onFailure} is called
+     */
+    public LogImporter startImport(LogPosition start, CompletableFuture<?> failure) {
+        loop.execute(() -> log.reset(start.seqno(), start.epoch()));
+        return new LogImporter(log, loop, failure);
     }
 
     @Override

@@ -32,6 +32,13 @@ public record PersistentState(
                 clusterVersion >= VersionRange.VERSION_3 ? reader.readArray() : new byte[0]);
     }
 
+    /** Returns the position of the store that holds {@code point}, which must not be empty. */
+    public static DeliveryPosition decodePosition(RecoveryPoint point) {
+        var reader = new BinaryReader(point.state());
+        VersionRange.checkSupported(reader.readByte());
+        return new DeliveryPosition(point.seqno(), reader.readArray());
+    }
+
     RecoveryPoint encode() {
         var writer = new BinaryWriter(certifier.estimateEncodedBytes());
         writer.writeByte(certifier.getClusterVersion())

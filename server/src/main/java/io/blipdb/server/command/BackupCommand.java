@@ -1,12 +1,20 @@
 package io.blipdb.server.command;
 
+import io.blipdb.server.archive.ArchiveReader;
+import io.blipdb.server.archive.ArchiveReader.TimedSeqno;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.node.OfflineRecovery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code blipdb backup}. */
@@ -34,10 +42,52 @@ public final class BackupCommand {
             description = "Fill the empty data directory of one stopped node, as the origin of a new cluster.")
     void restoreBackup(
             @Mixin ConfigOption configOption,
+            @ArgGroup(exclusive = false) @Nullable ArchiveOptions options,
             @Parameters(paramLabel = "DIR", description = "The backup.") Path directory)
             throws IOException {
         NodeConfig config = configOption.readConfig();
-        System.out.printf("Restored the backup at seqno %d.%n", OfflineRecovery.restoreBackup(config, directory));
+        if (options == null) {
+            System.out.printf("Restored the backup at seqno %d.%n", OfflineRecovery.restoreBackup(config, directory));
+        } else {
+            restoreFromArchive(config, directory, options);
+        }
         NodeCommand.printStartInstructions(config);
+    }
+
+    private static void restoreFromArchive(NodeConfig config, Path directory, ArchiveOptions options)
+            throws IOException {
+        ArchiveReader archive = OfflineRecovery.openArchive(config, directory, options.archives);
+        OffsetDateTime time = options.target.time;
+        TimedSeqno found = time == null ? null : archive.findSeqno(time.toInstant());
+        long seqno = found == null ? options.target.seqno : found.seqno();
+        OfflineRecovery.restoreToSeqno(config, directory, archive, seqno);
+        System.out.printf("Restored the backup and the archived log through seqno %d.%n", seqno);
+        if (found != null) {
+            System.out.printf("That includes every commit acknowledged before %s.%n", found.completeUntil());
+        }
+    }
+
+    static final class ArchiveOptions {
+        @Option(
+                names = "--archive",
+                required = true,
+                paramLabel = "DIR",
+                description = "The archive_dir of a node. Repeat it to fill gaps from another node's archive.")
+        List<Path> archives = new ArrayList<>();
+
+        @ArgGroup(multiplicity = "1")
+        Target target = new Target();
+    }
+
+    static final class Target {
+        @Option(names = "--until-seqno", paramLabel = "SEQNO", description = "The last seqno to restore.")
+        long seqno;
+
+        @Option(
+                names = "--until-time",
+                paramLabel = "TIME",
+                description = "Restore nothing that was committed after this time, such as 2027-01-08T14:05:00Z.")
+        @Nullable
+        OffsetDateTime time;
     }
 }

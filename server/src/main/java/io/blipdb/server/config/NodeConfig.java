@@ -18,6 +18,7 @@ public record NodeConfig(
         List<MemberConfig> members,
         Path dataDirectory,
         Optional<Path> runtimeDirectory,
+        Optional<Path> archiveDirectory,
         Compression compression,
         String bindAddress,
         Duration handoverTimeout,

@@ -81,6 +81,7 @@ final class Metrics {
                 "cluster_disk_headroom_bytes",
                 "Space for new data in the cluster; at 0, writes that add data fail.",
                 node -> node.getCounter("cluster_disk_headroom_bytes"));
+        addGauge("archived_seqno", "The last seqno that is durable in archive_dir.", Observation::archivedSeqno);
         addGauge("log_size_bytes", "Disk space of the log.", Observation::logSizeBytes);
         addLabeledGauge(
                 "member_lag_entries",

@@ -16,6 +16,7 @@ public record Observation(
         ReplicationStatus replication,
         Topology topology,
         long logSizeBytes,
+        long archivedSeqno,
         boolean isDraining) {
 
     boolean isReady() {

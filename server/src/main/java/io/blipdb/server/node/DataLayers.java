@@ -1,6 +1,7 @@
 package io.blipdb.server.node;
 
 import com.google.common.io.Closer;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.StartMode;
 import io.blipdb.group.log.LogOptions;
@@ -12,6 +13,7 @@ import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.config.NodeResources;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
 import io.blipdb.storage.BallastFile;
+import io.blipdb.storage.Directories;
 import io.blipdb.storage.buffer.BufferedStore;
 import io.blipdb.storage.rocks.RocksSettings;
 import io.blipdb.storage.rocks.RocksStore;
@@ -82,13 +84,22 @@ final class DataLayers implements Closeable {
         return replica;
     }
 
-    /** Fills the empty store from a backup and returns its seqno. */
-    long restoreStore(Path backupDirectory) {
+    void checkEmpty() {
         if (Files.exists(logDirectory)) {
             throw new IllegalArgumentException(
                     config.dataDirectory() + " already holds data; restore needs an empty data directory");
         }
+    }
+
+    /** Fills the empty store from a backup and returns its seqno. */
+    @CanIgnoreReturnValue
+    long restoreStore(Path backupDirectory) {
         return RocksStore.restoreCheckpoint(backupDirectory, storeDirectory);
+    }
+
+    /** Deletes the log of a failed restore. The group must be closed. */
+    void deleteLog() {
+        Directories.deleteRecursively(logDirectory);
     }
 
     private void reportFailure(Throwable cause) {

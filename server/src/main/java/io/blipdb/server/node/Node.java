@@ -13,6 +13,7 @@ import io.blipdb.replication.node.Replica;
 import io.blipdb.server.admin.AdminServer;
 import io.blipdb.server.admin.ControlEndpoint;
 import io.blipdb.server.admin.NodeEndpoint;
+import io.blipdb.server.archive.LogArchiver;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.config.NodeResources;
 import io.blipdb.server.config.SecretFiles;
@@ -30,6 +31,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -47,6 +49,7 @@ public final class Node {
     private final DataLayers layers;
     private final GroupRuntime runtime;
     private final Replica replica;
+    private final Optional<LogArchiver> archiver;
     private final MySqlServer sqlServer;
     private volatile boolean isDraining;
 
@@ -72,6 +75,9 @@ public final class Node {
         firstView.thenRunAsync(this::revokeFoundingPermit, Thread::startVirtualThread);
         replica = layers.startReplica(runtime);
         closer.register(this::leaveGroup);
+        archiver = config.archiveDirectory()
+                .map(archive ->
+                        closer.register(new LogArchiver(archive, runtime.getGroup(), replica.getTransactionManager())));
 
         SqlEngine engine = new SqlEngine(
                 replica.getTransactionManager(), engineOptions, () -> StatusVariables.listVariables(observeLayers()));
@@ -143,6 +149,7 @@ public final class Node {
                 replica.getTransactionManager().getStatus(),
                 runtime.getTopology(),
                 runtime.getLogSizeBytes(),
+                archiver.map(LogArchiver::getArchivedSeqno).orElse(0L),
                 isDraining);
     }
 

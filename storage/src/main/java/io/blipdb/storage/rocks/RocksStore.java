@@ -73,8 +73,7 @@ public final class RocksStore implements Store {
      */
     @CanIgnoreReturnValue
     public static long restoreCheckpoint(Path checkpoint, Path directory) {
-        RocksLibrary.loadLibrary();
-        checkArgument(Files.exists(checkpoint.resolve("CURRENT")), "%s is not a complete backup", checkpoint);
+        checkComplete(checkpoint);
         var target = new StoreDirectory(directory);
         checkArgument(target.recoverLatestGeneration().isEmpty(), "%s already holds a store", directory);
         long seqno = Checkpoints.readRecoveryPoint(checkpoint, true).seqno();
@@ -85,6 +84,17 @@ public final class RocksStore implements Store {
         }
         target.addGeneration(staging);
         return seqno;
+    }
+
+    /** Returns the recovery point of {@code checkpoint}, without verifying its other data. */
+    public static RecoveryPoint readCheckpointRecoveryPoint(Path checkpoint) {
+        checkComplete(checkpoint);
+        return Checkpoints.readRecoveryPoint(checkpoint, false);
+    }
+
+    private static void checkComplete(Path checkpoint) {
+        RocksLibrary.loadLibrary();
+        checkArgument(Files.exists(checkpoint.resolve("CURRENT")), "%s is not a complete backup", checkpoint);
     }
 
     private static Database openDatabase(StoreDirectory directory, Options options) {

@@ -1,0 +1,26 @@
+# Archiving the log for point-in-time recovery
+
+## Problem
+
+A backup was the only way back from a mistaken `DELETE`, and lost every later commit. The group log has those commits, but it is
+trimmed, and its entries carry no time.
+
+## Options
+
+None of the rejected options was built, so they have no numbers.
+
+| Question | Option | Verdict |
+|---|---|---|
+| What to copy | Closed log segments | Rejected. An idle cluster closes none, and a segment can end in entries that are later truncated. |
+| | Deliveries, through a queue | Rejected. A bounded queue turns a short stall of the archive into a gap, and a restart loses it. |
+| | Committed entries, polled from the log | Chosen. The log is the queue, the commit path is unchanged, and a restart resumes at the archive's end. |
+| Retention | Pin the log until it is archived | Rejected. A full archive would fill the data volume and stop writes. A gap is logged instead, and a restore across it fails. |
+| Time | A timestamp in each entry | Rejected. It changes the log format and costs every commit, for a feature that is off by default. |
+| | The time of archiving | Rejected. After a stall, old commits look new, and a restore would silently omit them. |
+| | A read barrier every 100 ms, recorded with the clock before and after it | Chosen. Both bounds are provable, and missing marks show that the time is unknown. It costs 28 MB a day, by calculation. |
+| Restore | A separate replayer | Rejected. It would duplicate deduplication and fragment assembly. |
+| | Write the entries into the new node's log, then force a new cluster | Chosen. It is the state that `node recover` already handles. |
+
+A restore requires a target. "As far as the archive goes" cannot tell a complete archive from one whose last file is lost.
+
+The log is imported before the backup is copied, so a gap is reported before a copy of hundreds of gigabytes.

@@ -1,0 +1,72 @@
+package io.blipdb.server.archive;
+
+import io.blipdb.group.log.LogEntry;
+import io.blipdb.storage.Directories;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * The files of an archive: {@code CLUSTER_ID/FIRST_SEQNO-MEMBER_ID.entries} and {@code
+ * CLUSTER_ID/EPOCH_MILLIS-MEMBER_ID.times}. A restored cluster reuses seqnos, so each cluster id has its own directory.
+ */
+final class ArchiveLayout {
+    static final String ENTRIES_SUFFIX = ".entries";
+    static final String TIMES_SUFFIX = ".times";
+
+    private static final int NUMBER_LENGTH = 19;
+
+    private ArchiveLayout() {}
+
+    static Path resolveClusterDirectory(Path archive, long clusterId) {
+        return archive.resolve("%016x".formatted(clusterId));
+    }
+
+    /** Does not create {@code archive} itself, which may be a volume that is not mounted. */
+    static RecordWriter createFile(Path archive, long clusterId, long number, int memberId, String suffix)
+            throws IOException {
+        if (!Files.isDirectory(archive)) {
+            throw new IOException("archive_dir " + archive + " is not a directory");
+        }
+        Path directory = resolveClusterDirectory(archive, clusterId);
+        Files.createDirectories(
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        Directories.syncPath(archive);
+        return new RecordWriter(directory.resolve("%019d-%d%s".formatted(number, memberId, suffix)));
+    }
+
+    /** Returns the files of all {@code archives} whose names end in {@code suffix}, ordered by their number. */
+    static List<Path> listFiles(List<Path> archives, long clusterId, String suffix) {
+        Pattern pattern = Pattern.compile("\\d{" + NUMBER_LENGTH + "}(-\\d+)?" + Pattern.quote(suffix));
+        return archives.stream()
+                .map(archive -> resolveClusterDirectory(archive, clusterId))
+                .filter(Files::isDirectory)
+                .flatMap(directory -> Directories.listEntries(directory).stream())
+                .filter(file -> pattern.matcher(file.getFileName().toString()).matches())
+                .sorted(Comparator.comparingLong(ArchiveLayout::parseNumber))
+                .toList();
+    }
+
+    static long parseNumber(Path file) {
+        return Long.parseLong(file.getFileName().toString(), 0, NUMBER_LENGTH, 10);
+    }
+
+    static byte[] encodeEntry(LogEntry entry) {
+        return ByteBuffer.allocate(2 * Long.BYTES + entry.payload().length)
+                .putLong(entry.seqno())
+                .putLong(entry.epoch())
+                .put(entry.payload())
+                .array();
+    }
+
+    static LogEntry decodeEntry(ByteBuffer record) {
+        var entry = new LogEntry(record.getLong(), record.getLong(), new byte[record.remaining()]);
+        record.get(entry.payload());
+        return entry;
+    }
+}

@@ -1,0 +1,114 @@
+package io.blipdb.server.archive;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.blipdb.group.log.LogEntry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Reads the log of one cluster from the archives of one or more of its nodes, which fill each other's gaps. */
+public final class ArchiveReader {
+    /** A restore to a time may omit the commits of at most this interval before it. */
+    private static final long MAX_TIME_ERROR_MILLIS = 1000;
+
+    /** A point in the log that includes every commit acknowledged before {@code completeUntil}. */
+    public record TimedSeqno(long seqno, Instant completeUntil) {}
+
+    private final List<Path> archives;
+    private final long clusterId;
+
+    public ArchiveReader(List<Path> archives, long clusterId) {
+        for (Path archive : archives) {
+            Path directory = ArchiveLayout.resolveClusterDirectory(archive, clusterId);
+            checkArgument(
+                    Files.isDirectory(directory),
+                    "%s holds no archive of the backup's cluster: %s is missing",
+                    archive,
+                    directory);
+        }
+        this.archives = archives;
+        this.clusterId = clusterId;
+    }
+
+    /** Returns the last known point before which nothing was committed after {@code time}. */
+    public TimedSeqno findSeqno(Instant time) throws IOException {
+        long millis = time.toEpochMilli();
+        Comparator<TimeMark> order = Comparator.comparingLong(TimeMark::seqno).thenComparingLong(TimeMark::startMillis);
+        TimeMark before = null;
+        TimeMark after = null;
+        for (Path file : ArchiveLayout.listFiles(archives, clusterId, ArchiveLayout.TIMES_SUFFIX)) {
+            try (var reader = new RecordReader(file)) {
+                for (ByteBuffer record = reader.readRecord(); record != null; record = reader.readRecord()) {
+                    TimeMark mark = TimeMark.decode(record);
+                    if (mark.endMillis() <= millis && (before == null || order.compare(mark, before) > 0)) {
+                        before = mark;
+                    } else if (mark.startMillis() > millis && (after == null || order.compare(mark, after) < 0)) {
+                        after = mark;
+                    }
+                }
+            }
+        }
+        if (before == null) {
+            throw new IllegalArgumentException("the archive records no time before " + time);
+        }
+        if (after != null && after.seqno() <= before.seqno()) {
+            return new TimedSeqno(before.seqno(), time);
+        }
+        Instant completeUntil = Instant.ofEpochMilli(before.startMillis());
+        checkArgument(
+                after != null && millis - before.startMillis() <= MAX_TIME_ERROR_MILLIS,
+                "the archive records no time between %s (seqno %s) and %s; use --until-seqno, or add another node's archive",
+                completeUntil,
+                before.seqno(),
+                after == null ? time : Instant.ofEpochMilli(after.endMillis()) + " (seqno " + after.seqno() + ")");
+        return new TimedSeqno(before.seqno(), completeUntil);
+    }
+
+    /** Passes the entries from {@code firstSeqno} through {@code lastSeqno} in order, or throws at a missing one. */
+    public void readEntries(long firstSeqno, long lastSeqno, Consumer<LogEntry> consumer) throws IOException {
+        List<Path> unreadFiles =
+                new ArrayList<>(ArchiveLayout.listFiles(archives, clusterId, ArchiveLayout.ENTRIES_SUFFIX));
+        long nextSeqno = firstSeqno;
+        String damage = "";
+        while (nextSeqno <= lastSeqno) {
+            // The file that starts last is tried first, so older ones are read only after a gap or damage.
+            int index = unreadFiles.size() - 1;
+            while (index >= 0 && ArchiveLayout.parseNumber(unreadFiles.get(index)) > nextSeqno) {
+                index--;
+            }
+            checkArgument(
+                    index >= 0,
+                    "the archive %s seqno %s%s, so it cannot restore seqno %s",
+                    unreadFiles.isEmpty() ? "ends after" : "has a gap after",
+                    nextSeqno - 1,
+                    damage,
+                    lastSeqno);
+            Path file = unreadFiles.remove(index);
+            try (var reader = new RecordReader(file)) {
+                long seqno = ArchiveLayout.parseNumber(file);
+                for (; nextSeqno <= lastSeqno; seqno++) {
+                    ByteBuffer record = reader.readRecord();
+                    LogEntry entry = record == null ? null : ArchiveLayout.decodeEntry(record);
+                    if (entry == null || entry.seqno() != seqno) {
+                        if (entry != null || reader.hasRemainingBytes()) {
+                            damage = " (%s is damaged at seqno %d)".formatted(file, seqno);
+                        }
+                        break;
+                    }
+                    if (seqno == nextSeqno) {
+                        consumer.accept(entry);
+                        nextSeqno++;
+                        damage = "";
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package io.blipdb.server.archive;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.group.protocol.ProtocolGroup;
+import io.blipdb.replication.TransactionManager;
+import java.io.Closeable;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** The threads that archive the log of one node. */
+public final class LogArchiver implements Closeable {
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(1);
+
+    private final EntryArchiver entries;
+    private final TimeArchiver times;
+    private final List<Thread> threads;
+
+    public LogArchiver(Path archive, ProtocolGroup group, TransactionManager transactions) {
+        entries = new EntryArchiver(archive, group);
+        times = new TimeArchiver(archive, group, transactions);
+        threads = List.of(
+                Thread.ofPlatform().name("archive-entries").daemon().start(entries),
+                Thread.ofPlatform().name("archive-times").daemon().start(times));
+    }
+
+    /** Returns the last seqno that is durable in the archive. */
+    public long getArchivedSeqno() {
+        return entries.getArchivedSeqno();
+    }
+
+    /** Does not wait for a stalled archive; the next start continues where it ends. */
+    @Override
+    public void close() {
+        entries.requestStop();
+        times.requestStop();
+        threads.forEach(thread -> Uninterruptibles.joinUninterruptibly(thread, STOP_TIMEOUT));
+    }
+}

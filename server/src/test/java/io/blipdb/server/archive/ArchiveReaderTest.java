@@ -1,0 +1,94 @@
+package io.blipdb.server.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.blipdb.group.log.LogEntry;
+import io.blipdb.server.archive.ArchiveReader.TimedSeqno;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ArchiveReaderTest {
+    private static final long CLUSTER_ID = 7;
+
+    @TempDir
+    Path archive;
+
+    @Test
+    void gapIsAnErrorUntilAnotherMemberFillsIt() throws IOException {
+        writeEntries(0, 1, 3);
+        writeEntries(0, 6, 8);
+        assertThatThrownBy(() -> readSeqnos(2, 7)).hasMessageContaining("has a gap after seqno 3");
+        assertThatThrownBy(() -> readSeqnos(6, 9)).hasMessageContaining("after seqno 8");
+
+        writeEntries(1, 1, 6);
+
+        assertThat(readSeqnos(2, 7)).containsExactly(2L, 3L, 4L, 5L, 6L, 7L);
+    }
+
+    @Test
+    void everyChangedByteAndEveryTruncationIsAnError() throws IOException {
+        writeEntries(0, 1, 3);
+        Path file = ArchiveLayout.listFiles(List.of(archive), CLUSTER_ID, ArchiveLayout.ENTRIES_SUFFIX)
+                .getFirst();
+        byte[] original = Files.readAllBytes(file);
+        for (int offset = 0; offset < original.length; offset++) {
+            byte[] damaged = original.clone();
+            damaged[offset] ^= 0x40;
+            Files.write(file, damaged);
+            assertThatThrownBy(() -> readSeqnos(1, 3)).hasMessageContaining(file + " is damaged");
+            Files.write(file, Arrays.copyOf(original, offset));
+            assertThatThrownBy(() -> readSeqnos(1, 3)).hasMessageContaining("cannot restore seqno 3");
+        }
+    }
+
+    @Test
+    void timeResolvesOnlyWhereTheMarksBoundIt() throws IOException {
+        try (RecordWriter writer = ArchiveLayout.createFile(archive, CLUSTER_ID, 0, 0, ArchiveLayout.TIMES_SUFFIX)) {
+            for (TimeMark mark : List.of(
+                    new TimeMark(1000, 10, 1005),
+                    new TimeMark(1100, 20, 1105),
+                    new TimeMark(9000, 30, 9005),
+                    new TimeMark(20_000, 30, 20_005))) {
+                writer.appendRecord(mark.encode());
+            }
+            writer.syncFile();
+        }
+        var reader = new ArchiveReader(List.of(archive), CLUSTER_ID);
+
+        assertThat(reader.findSeqno(Instant.ofEpochMilli(1102)))
+                .isEqualTo(new TimedSeqno(10, Instant.ofEpochMilli(1000)));
+        assertThat(reader.findSeqno(Instant.ofEpochMilli(15_000)))
+                .isEqualTo(new TimedSeqno(30, Instant.ofEpochMilli(15_000)));
+        for (long millis : new long[] {500, 5000, 20_100}) {
+            assertThatThrownBy(() -> reader.findSeqno(Instant.ofEpochMilli(millis)))
+                    .hasMessageContaining("records no time");
+        }
+        assertThatThrownBy(() -> new ArchiveReader(List.of(archive), CLUSTER_ID + 1))
+                .hasMessageContaining("no archive of the backup's cluster");
+    }
+
+    private void writeEntries(int memberId, long firstSeqno, long lastSeqno) throws IOException {
+        try (RecordWriter writer =
+                ArchiveLayout.createFile(archive, CLUSTER_ID, firstSeqno, memberId, ArchiveLayout.ENTRIES_SUFFIX)) {
+            for (long seqno = firstSeqno; seqno <= lastSeqno; seqno++) {
+                writer.appendRecord(ArchiveLayout.encodeEntry(new LogEntry(seqno, 1, new byte[5])));
+            }
+            writer.syncFile();
+        }
+    }
+
+    private List<Long> readSeqnos(long firstSeqno, long lastSeqno) throws IOException {
+        List<Long> seqnos = new ArrayList<>();
+        new ArchiveReader(List.of(archive), CLUSTER_ID)
+                .readEntries(firstSeqno, lastSeqno, entry -> seqnos.add(entry.seqno()));
+        return seqnos;
+    }
+}

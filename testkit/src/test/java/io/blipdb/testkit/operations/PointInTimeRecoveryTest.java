@@ -1,0 +1,88 @@
+package io.blipdb.testkit.operations;
+
+import static io.blipdb.testkit.operations.Operator.executeSql;
+import static io.blipdb.testkit.operations.Operator.formatConfigOption;
+import static io.blipdb.testkit.operations.Operator.runBlipDb;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.server.local.LocalCluster;
+import io.blipdb.server.local.LocalNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PointInTimeRecoveryTest {
+    private static final String ROWS_QUERY =
+            "SELECT CONCAT(id, ':', COALESCE(MD5(note), '')) FROM shop.bookings ORDER BY id";
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void restoreToJustBeforeADeleteReturnsEveryRow() throws Exception {
+        Path backup = directory.resolve("backup");
+        Path archive = directory.resolve("archive");
+        List<String> expectedRows;
+        long seqno;
+        Instant time;
+        try (LocalCluster original = Operator.createCluster(directory.resolve("original"), 3)) {
+            LocalNode node = original.getNode("node1");
+            Path configFile = node.getConfig().file();
+            Files.writeString(configFile, "archive_dir = '" + archive + "'\n" + Files.readString(configFile));
+            original.start();
+            try (BookingWriter writer = new BookingWriter(original.getNodes())) {
+                runBlipDb(0, "backup", "create", formatConfigOption(node), backup);
+                Operator.waitForLogMessage(node, "Cannot write to the archive");
+                writer.waitForCommits();
+                Files.createDirectory(archive);
+                waitUntilArchived(node);
+                node.kill();
+                writer.waitForCommits();
+                node.start();
+                node.awaitReady(Duration.ofMinutes(1));
+            }
+            executeSql(node, "ALTER TABLE shop.bookings ADD note LONGTEXT");
+            executeSql(node, "INSERT INTO shop.bookings VALUES (0, REPEAT('fragmented', 600000))");
+            expectedRows = executeSql(node, ROWS_QUERY);
+            seqno = readStatus(node, "wsrep_last_committed");
+            Thread.sleep(1000);
+            time = Instant.now();
+            executeSql(original.getNode("node2"), "DELETE FROM shop.bookings");
+            assertThat(executeSql(node, ROWS_QUERY)).isEmpty();
+            waitUntilArchived(node);
+            node.stop();
+        }
+
+        for (String target : List.of("--until-seqno=" + seqno, "--until-time=" + time)) {
+            int nodeCount = target.contains("seqno") ? 1 : 2;
+            try (LocalCluster restored = Operator.createCluster(directory.resolve("restored" + nodeCount), nodeCount)) {
+                String config = formatConfigOption(restored.getNode("node1"));
+                assertThat(runBlipDb(
+                                1, "backup", "restore", config, backup, "--archive", archive, "--until-seqno=99999999"))
+                        .contains("cannot restore seqno 99999999");
+                runBlipDb(0, "backup", "restore", config, backup, "--archive", archive, target);
+                restored.start();
+
+                assertThat(executeSql(restored.getNodes().getLast(), ROWS_QUERY))
+                        .isEqualTo(expectedRows);
+                executeSql(restored.getNodes().getLast(), "INSERT INTO shop.bookings (id) VALUES (-1)");
+                runBlipDb(0, "verify", config);
+            }
+        }
+    }
+
+    private static void waitUntilArchived(LocalNode node) throws Exception {
+        long seqno = readStatus(node, "wsrep_last_committed");
+        Operator.waitUntil("seqno " + seqno + " is archived", () -> readStatus(node, "blipdb_archived_seqno") >= seqno);
+    }
+
+    private static long readStatus(LocalNode node, String name) throws SQLException {
+        return Long.parseLong(
+                executeSql(node, "SHOW STATUS LIKE '" + name + "'").getLast());
+    }
+}
