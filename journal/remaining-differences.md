@@ -26,16 +26,35 @@ Results that differ from MySQL's, of 2,000 random arguments from 0 to 50:
 
 ## Stored values that depend on a session
 
-Virtual columns and functional key parts are stored with the row. Recomputing them on upgrade would not help, since no stored value
-is right for every reader. Instead the planner ignores a functional index whose expression reads the time zone or a setting, or calls a
-function whose results have changed, and a virtual column over a TIMESTAMP is computed again when it is read. Index entries are still
-removed by the stored value, so tables of release 0.1.0 need no migration.
+Virtual columns and functional key parts are stored with the row. For one that reads the time zone or a setting, no stored value
+is right for every reader: the planner ignores such a functional index, and a virtual column over a TIMESTAMP is computed again when it is read.
+
+## Stored values of release 0.1.0
+
+The first fix ignored functional indexes that call a function on a list of changed ones. That was wrong twice. The list was already incomplete
+(`LOG`, and implicit conversions such as `'1.2.3'` to a date), and it left indexed virtual columns alone: a backup of 0.1.0 holds 3 for
+`CEIL(LOG(3, 9))`, so a lookup of 2 missed the row. It also cost new tables their indexes for good.
+
+Distrusting every generated value of an old table would turn a lookup by `LOWER(email)` into a scan for the whole rolling upgrade. So
+`OutdatedValues` lists the expressions that have *not* changed. All others are computed on reading until the collation migration has copied
+the table, and for good if the new values violate a unique key. Index entries are removed by the stored value throughout.
+
+## Negative zero
+
+Rows keep it, and keys do not, since it must equal zero. A covering index therefore returns zero. Treating FLOAT and DOUBLE keys as not
+decodable would cost every range scan of such an index a row lookup, for a sign.
+
+## LOCK=SHARED
+
+Taking the table lock before the change would deadlock two such statements: each holds a shared lock and waits for the other's. The lock is
+taken after the change is recorded as pending, which already excludes other holders. Writes in between count as preceding the statement.
 
 ## Partitions
 
 Refusing `RANGE` and `LIST` with 1235 would have stopped dumps from loading, and real partitions would bring nothing but `DROP PARTITION`.
 The definitions become a hidden check, which validation, renaming and online changes already handle. It is evaluated after the
-AUTO_INCREMENT value exists. A node of release 0.1.0 reads it as an ordinary check.
+AUTO_INCREMENT value exists. A node of release 0.1.0 reads it as an ordinary check. The check also keeps the
+partitions' names and bounds, because a dump without them restored a table that accepted every row.
 
 ## Refused instead of fixed
 

@@ -7,6 +7,7 @@ import io.blipdb.server.command.CertificateCommand;
 import io.blipdb.server.command.ClusterCommand;
 import io.blipdb.server.command.ConfigCommand;
 import io.blipdb.server.command.MemberCommand;
+import io.blipdb.server.command.MigrateCommand;
 import io.blipdb.server.command.NodeCommand;
 import io.blipdb.server.command.RouterCommand;
 import io.blipdb.server.command.VerifyCommand;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Command;
             MemberCommand.class,
             BackupCommand.class,
             VerifyCommand.class,
+            MigrateCommand.class,
             DemoCommand.class,
             BenchCommand.class,
             FaultsCommand.class,

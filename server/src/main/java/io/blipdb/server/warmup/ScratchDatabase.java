@@ -9,7 +9,9 @@ import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
 import io.blipdb.storage.Directories;
+import io.blipdb.storage.Store;
 import io.blipdb.storage.buffer.BufferedStore;
+import io.blipdb.storage.memory.MemoryStore;
 import io.blipdb.storage.rocks.RocksSettings;
 import io.blipdb.storage.rocks.RocksStore;
 import java.io.Closeable;
@@ -28,7 +30,7 @@ import java.util.Properties;
  * A disposable database that runs the node's code from the socket to the store, and shares no state with the node. It
  * listens on a free loopback port, and only this object knows its password.
  */
-final class ScratchDatabase implements Closeable {
+public final class ScratchDatabase implements Closeable {
     private static final String HOST = "127.0.0.1";
     private static final long STORE_NATIVE_BYTES = 16 << 20;
     private static final long STORE_HEAP_BYTES = 16 << 20;
@@ -42,9 +44,16 @@ final class ScratchDatabase implements Closeable {
     /** Creates {@code directory}. {@link #close} deletes it, also after a failure of this method. */
     void start(Path directory) throws IOException {
         closer.register(() -> Directories.deleteRecursively(directory));
-        var store = new BufferedStore(
+        start(new BufferedStore(
                 RocksStore.open(directory.resolve("store"), new RocksSettings(STORE_NATIVE_BYTES, 1)),
-                STORE_HEAP_BYTES);
+                STORE_HEAP_BYTES));
+    }
+
+    public void startInMemory() throws IOException {
+        start(new MemoryStore());
+    }
+
+    private void start(Store store) throws IOException {
         StandaloneReplica replica = StandaloneReplica.open(store, new RowDeltaEvaluator());
         closer.register(replica::close);
         var options = new SqlEngineOptions(
@@ -64,7 +73,7 @@ final class ScratchDatabase implements Closeable {
     }
 
     /** Without {@code preparesOnServer}, the driver sends prepared statements as text with literals. */
-    Connection openConnection(boolean preparesOnServer) throws SQLException {
+    public Connection openConnection(boolean preparesOnServer) throws SQLException {
         Properties properties = new Properties();
         properties.setProperty("user", "root");
         properties.setProperty("password", password);

@@ -1,5 +1,6 @@
 package io.blipdb.sql.binder;
 
+import com.google.common.base.CharMatcher;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.DataType;
@@ -91,8 +92,16 @@ public final class DataTypes {
             case VARBINARY -> resolveVarchar(Collation.BINARY);
             case TINYTEXT, TEXT, MEDIUMTEXT, LONGTEXT -> resolveLargeObject(collation);
             case TINYBLOB, BLOB, MEDIUMBLOB, LONGBLOB -> resolveLargeObject(Collation.BINARY);
-            case ENUM -> SqlType.ofEnum(resolveMembers(collation, 0xFFFF, ErrorCode.TOO_BIG_ENUM), collation);
-            case SET -> SqlType.ofSet(resolveMembers(collation, Long.SIZE, ErrorCode.TOO_BIG_SET), collation);
+            case ENUM ->
+                SqlType.ofEnum(resolveMembers(collation, 0xFFFF, ErrorCode.TOO_BIG_ENUM), toMemberCollation(collation));
+            case SET ->
+                SqlType.ofSet(
+                        resolveMembers(collation, Long.SIZE, ErrorCode.TOO_BIG_SET), toMemberCollation(collation));
+            case UUID, INET4, INET6 -> {
+                Collation own = Collation.valueOf(syntax.name().name());
+                yield SqlType.ofChar(
+                        Objects.requireNonNull(own.findBinaryFormat()).getMaxTextLength(), own);
+            }
             case DATE -> SqlType.DATE;
             case TIME, DATETIME, TIMESTAMP -> SqlType.of(getKind(), 0, getPrecision(SqlType.MAX_TEMPORAL_SCALE));
             case YEAR -> SqlType.YEAR;
@@ -146,9 +155,16 @@ public final class DataTypes {
                 collation);
     }
 
+    private static Collation toMemberCollation(Collation collation) {
+        return collation == Collation.BINARY ? Collation.BINARY_MEMBERS : collation;
+    }
+
     private List<String> resolveMembers(Collation collation, int maxCount, ErrorCode tooManyError) {
-        if (collation == Collation.BINARY) {
-            throw SqlException.unsupported(syntax.name() + " with CHARACTER SET binary");
+        if (collation == Collation.BINARY
+                && !syntax.members().stream()
+                        .allMatch(member -> CharMatcher.ascii().matchesAllOf(member) && !member.endsWith(" "))) {
+            throw SqlException.unsupported(
+                    "a member of a binary " + syntax.name() + " that is not ASCII or ends with a space");
         }
         if (syntax.members().size() > maxCount) {
             throw new SqlException(tooManyError, columnName);

@@ -19,7 +19,14 @@ final class Variables {
     private Variables() {}
 
     static Expression bindUserVariable(String name, BindingContext bindingContext) {
-        return new UserVariableValue(name, widenType(bindingContext.getUserVariableType(name)));
+        SqlType type = widenType(bindingContext.getUserVariableType(name));
+        // As in MySQL, a DECIMAL variable shows its own digits, but results that are computed from it have the maximum.
+        return new UserVariableValue(
+                name,
+                type.kind() == TypeKind.DECIMAL
+                        ? SqlType.ofDecimal(SqlType.MAX_DECIMAL_PRECISION, SqlType.MAX_DECIMAL_SCALE)
+                                .withoutPadding()
+                        : type);
     }
 
     static Expression bindSystemVariable(ExpressionNode.SystemVariable variable, BindingContext bindingContext) {

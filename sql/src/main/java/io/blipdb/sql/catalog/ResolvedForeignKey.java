@@ -29,6 +29,11 @@ public record ResolvedForeignKey(
                     .map(layout -> new Side(table, positions, layout))
                     .orElse(null);
         }
+
+        /** Returns whether the columns are all those of a unique index. */
+        public boolean isUniqueKey() {
+            return index.getIndex().unique() && index.getKeyParts().size() == columnPositions.size();
+        }
     }
 
     public static ResolvedForeignKey resolve(ForeignKey definition, Table child, @Nullable Table parent) {

@@ -12,6 +12,7 @@ import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.online.RowConverter;
 import io.blipdb.sql.ddl.online.SchemaChanges;
+import io.blipdb.sql.ddl.table.ConditionalActions;
 import io.blipdb.sql.ddl.table.SessionDependencies;
 import io.blipdb.sql.ddl.table.TableAlteration;
 import io.blipdb.sql.error.ErrorCode;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** ALTER TABLE, CREATE INDEX and DROP INDEX. All actions of a statement take effect together, or none does. */
 final class AlterTableStatement {
@@ -41,14 +43,28 @@ final class AlterTableStatement {
         QualifiedName name = context.authorizeTable(statement.name(), getRequiredPrivilege(statement, context));
         Optional<SchemaChange> pendingChange = context.computeEdit(editor -> {
             Table table = editor.getOriginalCatalog().getTable(name);
-            SchemaChange change = createChange(statement, table, editor, context);
+            List<AlterAction> actions = ConditionalActions.selectActions(statement.actions(), table, context.session());
+            SchemaChange change =
+                    createChange(new SchemaStatement.AlterTable(statement.name(), actions), table, editor, context);
             boolean visitsRows = SchemaChanges.startChange(editor, table, change);
             checkAlgorithm(statement, table, change.target(), visitsRows);
             return visitsRows ? Optional.of(change) : Optional.empty();
         });
-        pendingChange.ifPresent(change -> SchemaChanges.finishChange(
-                context.transactions(), change.id(), context.loadProbe(), () -> context.sleep(Duration.ZERO)));
+        pendingChange.ifPresent(change -> finishChange(statement, name, change, context));
         context.sink().setUpdateResult(0, 0, 0, "Records: 0  Duplicates: 0  Warnings: 0");
+    }
+
+    private static void finishChange(
+            SchemaStatement.AlterTable statement, QualifiedName name, SchemaChange change, DefinitionContext context) {
+        Runnable completion = () -> SchemaChanges.finishChange(
+                context.transactions(), change.id(), context.loadProbe(), () -> context.sleep(Duration.ZERO));
+        for (AlterAction action : statement.actions()) {
+            if (action instanceof AlterAction.RequireLock(boolean exclusive)) {
+                context.session().runWithTableLock(name, exclusive, completion);
+                return;
+            }
+        }
+        completion.run();
     }
 
     private static SchemaChange createChange(
@@ -152,7 +168,11 @@ final class AlterTableStatement {
     private static Privilege getRequiredPrivilege(SchemaStatement.AlterTable statement, DefinitionContext context) {
         QualifiedName name = context.names().resolveTable(statement.name());
         List<AlterAction> changes = statement.actions().stream()
-                .filter(action -> !(action instanceof AlterAction.RequireAlgorithm))
+                .flatMap(action -> action instanceof AlterAction.Conditional conditional
+                        ? conditional.actions().stream()
+                        : Stream.of(action))
+                .filter(action ->
+                        !(action instanceof AlterAction.RequireAlgorithm || action instanceof AlterAction.RequireLock))
                 .toList();
         boolean changesOneIndex = changes.size() == 1
                 && switch (changes.getFirst()) {

@@ -56,6 +56,8 @@ public final class CatalogService implements AutoCloseable {
                         (_, context) -> TableStatements.createTableLike(create, planning.getCatalog(), context));
             case SchemaStatement.AlterTable alter -> createPlan(planning, alter, AlterTableStatement::alterTable);
             case SchemaStatement.DropTable drop -> createPlan(planning, drop, TableStatements::dropTables);
+            case SchemaStatement.CreateSequence create -> createPlan(planning, create, TableStatements::createSequence);
+            case SchemaStatement.DropSequence drop -> createPlan(planning, drop, TableStatements::dropSequences);
             case SchemaStatement.TruncateTable truncate ->
                 createPlan(planning, truncate, TableStatements::truncateTable);
             case SchemaStatement.RenameTable rename -> createPlan(planning, rename, TableStatements::renameTables);

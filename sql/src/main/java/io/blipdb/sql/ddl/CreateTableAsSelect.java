@@ -8,7 +8,9 @@ import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.edit.TableEdits;
+import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.metadata.ViewDescriber;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import java.util.List;
@@ -29,6 +31,11 @@ final class CreateTableAsSelect {
                                 new NameResolver(planning.getDefaultDatabase()).resolveTable(statement.name()))
                 != null) {
             throw SqlException.unsupported("CREATE TABLE ... SELECT under the name of a temporary table");
+        }
+        if (statement.ifExists() == SchemaStatement.ExistingTableAction.REPLACE
+                && ViewDescriber.listBaseTables(selection.query(), planning)
+                        .contains(new NameResolver(planning.getDefaultDatabase()).resolveTable(statement.name()))) {
+            throw new SqlException(ErrorCode.UPDATE_TABLE_USED, statement.name().name());
         }
     }
 

@@ -39,6 +39,7 @@ public record SelectedColumns(Query query, List<Column> columns) {
                 List.of(),
                 query,
                 null,
+                List.of(),
                 List.of());
     }
 

@@ -4,8 +4,10 @@ import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.catalog.AutoIncrementCounter;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.HiddenRowId;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.ResolvedForeignKey;
+import io.blipdb.sql.catalog.SequenceState;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
@@ -15,11 +17,14 @@ import io.blipdb.sql.ddl.table.TableDraft;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.parser.tree.SchemaStatement.ExistingTableAction;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableOptions;
+import io.blipdb.sql.type.Collation;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The statements that create, drop, truncate and rename whole tables and views, each in one transaction. */
 final class TableStatements {
@@ -33,7 +38,7 @@ final class TableStatements {
     static boolean createTableWithColumns(
             SchemaStatement.CreateTable statement, List<Column> selectedColumns, DefinitionContext context) {
         QualifiedName name = context.authorizeTable(statement.name(), Privilege.CREATE);
-        return storeNewTable(name, statement.ifNotExists(), context, editor -> {
+        return storeNewTable(name, statement.ifExists(), context, editor -> {
             TableDraft draft = new TableDraft(
                     name,
                     editor.getOriginalCatalog().getDatabase(name.database()).collation());
@@ -47,9 +52,13 @@ final class TableStatements {
     static void createTableLike(
             SchemaStatement.CreateTableLike statement, Catalog sessionCatalog, DefinitionContext context) {
         QualifiedName name = context.authorizeTable(statement.name(), Privilege.CREATE);
+        if (statement.ifExists() == ExistingTableAction.REPLACE
+                && name.equals(context.names().resolveTable(statement.source()))) {
+            throw new SqlException(ErrorCode.NONUNIQ_TABLE, name.name());
+        }
         Table temporarySource =
                 sessionCatalog.findTemporaryTable(context.names().resolveTable(statement.source()));
-        storeNewTable(name, statement.ifNotExists(), context, editor -> {
+        storeNewTable(name, statement.ifExists(), context, editor -> {
             Table source = temporarySource != null
                     ? temporarySource
                     : editor.getOriginalCatalog()
@@ -68,6 +77,28 @@ final class TableStatements {
         dropObjects(statement.names(), statement.ifExists(), context, (editor, names) -> {
             List<QualifiedName> existing = names.stream()
                     .filter(name -> editor.findTable(name) != null)
+                    .toList();
+            new TableEdits(editor).dropTables(existing, context.hasForeignKeyChecks());
+            return existing;
+        });
+    }
+
+    static void createSequence(SchemaStatement.CreateSequence statement, DefinitionContext context) {
+        QualifiedName name = context.authorizeTable(statement.name(), Privilege.CREATE);
+        SequenceState state = SequenceState.of(statement, name);
+        storeNewTable(name, statement.ifExists(), context, editor -> {
+            TableDraft draft = new TableDraft(name, Collation.DEFAULT);
+            draft.addDefinition(SequenceState.TABLE_DEFINITION, List.of(), context.session());
+            Table table = draft.build(null, editor::allocateId);
+            state.writeRow(table, HiddenRowId.generate(), editor.getTransaction());
+            return table;
+        });
+    }
+
+    static void dropSequences(SchemaStatement.DropSequence statement, DefinitionContext context) {
+        dropObjects(statement.names(), statement.ifExists(), context, (editor, names) -> {
+            List<QualifiedName> existing = names.stream()
+                    .filter(name -> Stream.ofNullable(editor.findTable(name)).anyMatch(SequenceState::isSequence))
                     .toList();
             new TableEdits(editor).dropTables(existing, context.hasForeignKeyChecks());
             return existing;
@@ -133,10 +164,16 @@ final class TableStatements {
 
     private static boolean storeNewTable(
             QualifiedName name,
-            boolean ifNotExists,
+            ExistingTableAction ifExists,
             DefinitionContext context,
             Function<CatalogEditor, Table> buildTable) {
+        if (ifExists == ExistingTableAction.REPLACE) {
+            context.authorizeTable(new TableName(name.database(), name.name()), Privilege.DROP);
+        }
         boolean created = context.computeEdit(editor -> {
+            if (ifExists == ExistingTableAction.REPLACE && editor.findTable(name) != null) {
+                new TableEdits(editor).dropTables(List.of(name), context.hasForeignKeyChecks());
+            }
             if (editor.containsName(name)) {
                 return false;
             }
@@ -150,7 +187,7 @@ final class TableStatements {
             return true;
         });
         if (!created) {
-            context.reportCondition(ifNotExists, ErrorCode.TABLE_EXISTS_ERROR, name.name());
+            context.reportCondition(ifExists == ExistingTableAction.KEEP, ErrorCode.TABLE_EXISTS_ERROR, name.name());
         }
         return created;
     }

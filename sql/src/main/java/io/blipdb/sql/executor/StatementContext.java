@@ -84,6 +84,9 @@ public interface StatementContext extends EvaluationContext {
      */
     boolean admitDefinition(Catalog catalog, Set<QualifiedName> changedTables);
 
+    /** Runs {@code action}, which completes the pending change of {@code table}, under a lock like that of LOCK TABLES. */
+    void runWithTableLock(QualifiedName table, boolean exclusive, Runnable action);
+
     /** Executes and commits {@code statement} on behalf of a DEFINITION statement. Returns the affected row count. */
     long executeNested(WriteStatement statement);
 }

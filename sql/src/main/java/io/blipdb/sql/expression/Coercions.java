@@ -60,7 +60,7 @@ public final class Coercions {
     /** Like {@link #materialize}, but also for a value in a slot, such as the result of AVG. */
     public static Expression roundToScale(Expression expression) {
         SqlType type = expression.type();
-        if (type.kind() != TypeKind.DECIMAL) {
+        if (type.kind() != TypeKind.DECIMAL || (type.isUnpadded() && expression instanceof UserVariableValue)) {
             return expression;
         }
         return Derivation.of(type)

@@ -1,5 +1,6 @@
 package io.blipdb.sql.expression;
 
+import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.type.TypedValue;
 import java.time.Duration;
@@ -54,4 +55,6 @@ public interface SessionAccess {
     /** Returns the connection id of the holder, or null if the lock is free. */
     @Nullable
     Long findNamedLockOwner(String name);
+
+    SequenceAccess getSequence(TableName name);
 }

@@ -28,14 +28,15 @@ public final class StatementInputs {
         RANDOM_SEED,
         RANDOM_BYTES,
         UUID,
-        GENERATED_IDS
+        GENERATED_IDS,
+        SEQUENCE_VALUE
     }
 
     /**
      * Identifies a series of interchangeable values, so that a replay that examines other rows cannot receive a value
      * that was generated for another purpose.
      *
-     * @param counterId the AUTO_INCREMENT counter of GENERATED_IDS
+     * @param counterId the AUTO_INCREMENT counter of GENERATED_IDS, or the keyspace of a sequence
      * @param size the number of ids or of random bytes
      */
     public record Source(Kind kind, long counterId, long size) {

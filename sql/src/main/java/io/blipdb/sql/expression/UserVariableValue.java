@@ -8,6 +8,7 @@ import io.blipdb.sql.type.TypeKind;
 import io.blipdb.sql.type.TypedValue;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.Conversions;
+import java.math.BigDecimal;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,9 @@ public record UserVariableValue(String name, SqlType type) implements Expression
     public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
         TypedValue current = context.getSession().getUserVariable(name);
         context.reserveValueMemory(this, Values.estimateSizeBytes(current.value()));
-        return Conversions.convert(current.value(), current.type(), type, context);
+        return current.value() instanceof BigDecimal && type.isUnpadded()
+                ? current.value()
+                : Conversions.convert(current.value(), current.type(), type, context);
     }
 
     @Override
@@ -33,6 +36,9 @@ public record UserVariableValue(String name, SqlType type) implements Expression
     /** Returns {@code value} as a variable holds it: a number, or a string without any other meaning. */
     public static TypedValue toStoredValue(TypedValue value, ConversionContext context) {
         SqlType type = value.type();
+        if (type.collation().findBinaryFormat() != null) {
+            return new TypedValue(type.withCollation(Collation.ASCII_GENERAL_CI), value.value());
+        }
         if (!type.isTemporal() && !type.hasMembers() && !type.isBinaryLiteral() && type.kind() != TypeKind.JSON) {
             return value;
         }

@@ -31,6 +31,8 @@ public record Call(String name, List<Expression> arguments, Collation connection
     /** The longest string that a function builds, which is the default of {@code max_allowed_packet}. */
     private static final int MAX_RESULT_LENGTH = 64 << 20;
 
+    private static final int MIN_PACKET_LIMIT = 1024;
+
     public int size() {
         return arguments.size();
     }
@@ -146,15 +148,30 @@ public record Call(String name, List<Expression> arguments, Collation connection
         }
     }
 
+    /** Like {@link #checkResultLength}, for the functions that MySQL limits to {@code max_allowed_packet}. */
+    public boolean checkPacketLimit(long sizeBytes, EvaluationContext context) {
+        long limit = sizeBytes > MIN_PACKET_LIMIT ? getPacketLimit(context) : MIN_PACKET_LIMIT;
+        if (sizeBytes > limit) {
+            context.reportInvalidData(ErrorCode.WARN_ALLOWED_PACKET_OVERFLOWED, name, limit);
+            return false;
+        }
+        return checkResultLength(sizeBytes, context);
+    }
+
+    private long getPacketLimit(EvaluationContext context) {
+        return hasSession
+                        && context.getSession()
+                                        .getSystemVariable(VariableScope.SESSION, "max_allowed_packet")
+                                        .value()
+                                instanceof Long limit
+                ? limit
+                : MAX_RESULT_LENGTH;
+    }
+
     /** Returns whether a result of {@code length} may be built; reports it otherwise, and the result is then NULL. */
     public boolean checkResultLength(long length, EvaluationContext context) {
         if (length > MAX_RESULT_LENGTH) {
-            if (hasSession
-                    && context.getSession()
-                                    .getSystemVariable(VariableScope.SESSION, "max_allowed_packet")
-                                    .value()
-                            instanceof Long limit
-                    && length <= limit) {
+            if (length <= getPacketLimit(context)) {
                 throw SqlException.unsupported("a result of " + Ascii.toUpperCase(name) + " above 64 MiB");
             }
             context.reportInvalidData(ErrorCode.WARN_ALLOWED_PACKET_OVERFLOWED, name, MAX_RESULT_LENGTH);

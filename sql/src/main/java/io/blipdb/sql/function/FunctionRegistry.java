@@ -2,12 +2,16 @@ package io.blipdb.sql.function;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSet;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.ChargedValue;
+import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.type.Collation;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -16,6 +20,9 @@ import java.util.function.Function;
 public final class FunctionRegistry {
     /** The maximum argument count of a variadic function. */
     public static final int UNLIMITED = Integer.MAX_VALUE;
+
+    private static final ImmutableSet<String> FORMAT_PRESERVING_NAMES =
+            ImmutableSet.of("any_value", "coalesce", "greatest", "hex", "if", "ifnull", "least", "nullif", "to_base64");
 
     private record Definition(int minArguments, int maxArguments, Function<Call, Expression> factory) {}
 
@@ -46,6 +53,21 @@ public final class FunctionRegistry {
                     : new SqlException(ErrorCode.SP_DOES_NOT_EXIST, "FUNCTION", call.name());
         }
         call.checkArgumentCount(call.size() >= definition.minArguments() && call.size() <= definition.maxArguments());
-        return ChargedValue.chargeIfLarge(definition.factory().apply(call), call);
+        return ChargedValue.chargeIfLarge(definition.factory().apply(convertFormats(call)), call);
+    }
+
+    /** Most functions see a UUID, INET4 or INET6 value as plain text. */
+    private static Call convertFormats(Call call) {
+        if (FORMAT_PRESERVING_NAMES.contains(call.name())) {
+            return call;
+        }
+        List<Expression> arguments = call.arguments().stream()
+                .map(argument -> argument.type().collation().findBinaryFormat() == null
+                        ? argument
+                        : Derivation.of(argument.type().withCollation(Collation.ASCII_GENERAL_CI))
+                                .withInheritedNullability()
+                                .build(List.of(argument), argument::evaluate))
+                .toList();
+        return new Call(call.name(), arguments, call.connectionCollation(), call.hasSession());
     }
 }

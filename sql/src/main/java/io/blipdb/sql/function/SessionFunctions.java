@@ -1,5 +1,6 @@
 package io.blipdb.sql.function;
 
+import com.google.common.base.Strings;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -8,9 +9,11 @@ import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Evaluator;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.SequenceAccess;
 import io.blipdb.sql.expression.SessionAccess;
 import io.blipdb.sql.expression.Variability;
 import io.blipdb.sql.expression.operator.Logic;
+import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
@@ -68,6 +71,7 @@ public final class SessionFunctions {
         registry.define("last_insert_id", 0, 1, SessionFunctions::bindLastInsertId);
         registry.define("sleep", 1, SessionFunctions::bindSleep);
         registerNamedLocks(registry);
+        registerSequences(registry);
     }
 
     /** Returns CURRENT_USER() within a view that has the privileges of {@code definer}. */
@@ -111,6 +115,35 @@ public final class SessionFunctions {
                                 asLockName(call),
                                 (name, context) ->
                                         Logic.toValue(context.getSession().findNamedLockOwner(name) == null)));
+    }
+
+    private static void registerSequences(FunctionRegistry registry) {
+        registry.define(
+                "nextval",
+                2,
+                call -> deriveVolatile().apply(asSequence(call), (sequence, _) -> sequence.allocateValue()));
+        registry.define(
+                "lastval",
+                2,
+                call -> deriveVolatile().apply(asSequence(call), (sequence, _) -> sequence.getLastValue()));
+        registry.define("setval", 3, 5, shortCall -> {
+            Call call = shortCall.withDefault(3, 1L).withDefault(4, 0L);
+            return deriveVolatile()
+                    .apply(
+                            asSequence(call),
+                            Operand.ofAll(call.convertFrom(2, call::asLong)),
+                            (sequence, arguments, _) ->
+                                    sequence.advanceTo(arguments.get(0), arguments.get(1) != 0, arguments.get(2))
+                                            ? arguments.get(0)
+                                            : null);
+        });
+    }
+
+    /** The parser passes the database, or an empty string, and the name as the first two arguments. */
+    private static Operand<SequenceAccess> asSequence(Call call) {
+        return call.asText(0)
+                .combineWith(call.asText(1), (database, name) -> new TableName(Strings.emptyToNull(database), name))
+                .map((name, context) -> context.getSession().getSequence(name));
     }
 
     private static void defineProperty(FunctionRegistry registry, String names, SqlType type, Evaluator reader) {

@@ -61,7 +61,8 @@ final class ColumnRows {
     private void addColumn(QualifiedName name, Column column, int position, String keyFlag) {
         SqlType type = column.type();
         CharacterSet characterSet = type.collation().getCharacterSet();
-        boolean hasCollation = type.family() == TypeFamily.STRING;
+        boolean hasCollation =
+                type.family() == TypeFamily.STRING && !type.collation().belongsToType();
         boolean hasPrecision = type.isNumeric() && type.kind() != TypeKind.YEAR;
         boolean hasScale = hasPrecision && type.kind() != TypeKind.BIT && type.scale() != SqlType.FLOATING_SCALE;
         long precision = (type.isInteger() ? SqlType.ofInteger(type.kind(), type.unsigned()) : type).length();

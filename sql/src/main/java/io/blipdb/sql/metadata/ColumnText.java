@@ -64,6 +64,11 @@ final class ColumnText {
 
     private static String formatCollation(SqlType type, Collation tableCollation) {
         Collation collation = type.collation().atVersion(CollationVersion.VERSION_2);
+        if (collation.belongsToType()) {
+            return collation == Collation.BINARY_MEMBERS && tableCollation != Collation.BINARY
+                    ? " CHARACTER SET binary"
+                    : "";
+        }
         CharacterSet characterSet = collation.getCharacterSet();
         if (type.family() != TypeFamily.STRING
                 || (collation == tableCollation && collation == characterSet.getDefaultCollation())) {

@@ -7,15 +7,18 @@ import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.Index;
+import io.blipdb.sql.catalog.PartitionScheme;
 import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.catalog.View;
+import io.blipdb.sql.ddl.table.IndexRules;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import java.time.ZoneId;
 import java.util.Comparator;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Formats the statements of SHOW CREATE, in the layout that drivers and dump tools parse. */
@@ -48,7 +51,11 @@ final class CreateStatementText {
                         ? ""
                         : " AUTO_INCREMENT=" + Long.toUnsignedString(nextAutoIncrement))
                 + " DEFAULT CHARSET=" + formatCharacterSet(definition.collation(), " COLLATE=")
-                + ColumnText.formatComment(" COMMENT=", definition.comment());
+                + ColumnText.formatComment(" COMMENT=", definition.comment())
+                + table.getChecks().stream()
+                        .flatMap(check -> Stream.ofNullable(check.partitionScheme()))
+                        .map(PartitionScheme::formatClause)
+                        .collect(joining());
     }
 
     static String formatView(View view, @Nullable String defaultDatabase) {
@@ -77,6 +84,7 @@ final class CreateStatementText {
         String kind = index.unique() ? "UNIQUE KEY " : "KEY ";
         return (index.isPrimary() ? "PRIMARY KEY" : kind + SqlQuoting.quoteIdentifier(index.name()))
                 + parts
+                + (IndexRules.isLongKey(index.parts(), table.getColumns()) ? " USING HASH" : "")
                 + ColumnText.formatComment(" COMMENT ", index.comment())
                 + (index.visible() ? "" : " /*!80000 INVISIBLE */");
     }

@@ -18,6 +18,7 @@ import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.planner.QueryPlanner;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.type.SqlType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -98,5 +99,21 @@ public class ViewDescriber extends SessionlessBindingContext implements Planning
     @Override
     public SqlType getSystemVariableType(VariableScope scope, String name) {
         throw new SqlException(ErrorCode.VIEW_SELECT_VARIABLE);
+    }
+
+    /** Returns the replicated tables that {@code query} reads, also through views. */
+    public static List<QualifiedName> listBaseTables(Query query, PlanningContext planning) {
+        List<QualifiedName> tables = new ArrayList<>();
+        new ViewDescriber(
+                planning.getCatalog(),
+                planning.getTransactionManager(),
+                planning.getDefaultDatabase(),
+                planning::requirePrivilege) {
+            @Override
+            public void recordTableUse(QualifiedName table, boolean exclusive) {
+                tables.add(table);
+            }
+        }.describeQuery(query);
+        return tables;
     }
 }

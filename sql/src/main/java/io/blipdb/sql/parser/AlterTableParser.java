@@ -1,5 +1,7 @@
 package io.blipdb.sql.parser;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.ColumnParser.ParsedColumn;
 import io.blipdb.sql.parser.tree.AlterAction;
@@ -7,12 +9,14 @@ import io.blipdb.sql.parser.tree.AlterAction.AddColumn;
 import io.blipdb.sql.parser.tree.AlterAction.AddConstraint;
 import io.blipdb.sql.parser.tree.AlterAction.ChangeColumn;
 import io.blipdb.sql.parser.tree.AlterAction.ColumnPosition;
+import io.blipdb.sql.parser.tree.AlterAction.Conditional;
 import io.blipdb.sql.parser.tree.AlterAction.ConvertCharacterSet;
 import io.blipdb.sql.parser.tree.AlterAction.DropCheck;
 import io.blipdb.sql.parser.tree.AlterAction.DropColumn;
 import io.blipdb.sql.parser.tree.AlterAction.DropConstraint;
 import io.blipdb.sql.parser.tree.AlterAction.DropForeignKey;
 import io.blipdb.sql.parser.tree.AlterAction.DropIndex;
+import io.blipdb.sql.parser.tree.AlterAction.ObjectKind;
 import io.blipdb.sql.parser.tree.AlterAction.RenameColumn;
 import io.blipdb.sql.parser.tree.AlterAction.RenameIndex;
 import io.blipdb.sql.parser.tree.AlterAction.RenameTo;
@@ -37,6 +41,9 @@ final class AlterTableParser {
     private final TokenCursor tokens;
     private final List<AlterAction> actions = new ArrayList<>();
 
+    /** Whether the current action has IF EXISTS or IF NOT EXISTS. */
+    private boolean isConditional;
+
     private AlterTableParser(TokenCursor tokens) {
         this.tokens = tokens;
     }
@@ -47,26 +54,83 @@ final class AlterTableParser {
         AlterTableParser parser = new AlterTableParser(tokens);
         if (!tokens.isAt(TokenType.END)) {
             do {
-                parser.parseAction();
+                parser.parseOptionallyConditionalAction();
             } while (tokens.accept(","));
         }
         parser.acceptPartitioning();
         return new AlterTable(name, List.copyOf(parser.actions));
     }
 
-    /** Consumes an ALGORITHM clause, which it adds to {@code actions}, or a LOCK clause. No schema change takes a lock. */
+    /** Consumes an ALGORITHM or LOCK clause, and adds what it requires to {@code actions}. */
     static boolean acceptMethodClause(TokenCursor tokens, List<AlterAction> actions) {
         if (TableOptionParser.acceptOption(tokens, "ALGORITHM")) {
             actions.add(new AlterAction.RequireAlgorithm(tokens.expectAny("DEFAULT", "INSTANT", "INPLACE", "COPY")));
         } else if (TableOptionParser.acceptOption(tokens, "LOCK")) {
-            tokens.expectAny("DEFAULT", "NONE", "SHARED", "EXCLUSIVE");
+            String level = tokens.expectAny("DEFAULT", "NONE", "SHARED", "EXCLUSIVE");
+            if (level.equals("SHARED") || level.equals("EXCLUSIVE")) {
+                actions.add(new AlterAction.RequireLock(level.equals("EXCLUSIVE")));
+            }
         } else {
             return false;
         }
         return true;
     }
 
+    private void parseOptionallyConditionalAction() {
+        int start = actions.size();
+        isConditional = false;
+        parseAction();
+        if (isConditional) {
+            List<AlterAction> parsed = List.copyOf(actions.subList(start, actions.size()));
+            actions.subList(start, actions.size()).clear();
+            // A column definition is followed by the constraints that were its attributes.
+            for (int index = 0, end; index < parsed.size(); index = end) {
+                end = index + 1;
+                while (end < parsed.size() && parsed.get(end) instanceof AddConstraint) {
+                    end++;
+                }
+                actions.add(makeConditional(parsed.subList(index, end)));
+            }
+        }
+    }
+
+    /** Returns {@code group} under the condition of IF EXISTS or IF NOT EXISTS for the object of its first action. */
+    static Conditional makeConditional(List<AlterAction> group) {
+        return switch (group.getFirst()) {
+            case AddColumn add ->
+                new Conditional(ObjectKind.COLUMN, add.column().name(), false, group);
+            case ChangeColumn change -> new Conditional(ObjectKind.COLUMN, change.oldName(), true, group);
+            case DropColumn(String name) -> new Conditional(ObjectKind.COLUMN, name, true, group);
+            case DropIndex(String name) -> new Conditional(ObjectKind.INDEX, name, true, group);
+            case DropForeignKey(String name) -> new Conditional(ObjectKind.FOREIGN_KEY, name, true, group);
+            case DropConstraint(String name) -> new Conditional(ObjectKind.CONSTRAINT, name, true, group);
+            case AddConstraint(TableElement.IndexDefinition index) ->
+                new Conditional(
+                        ObjectKind.INDEX,
+                        index.kind() == TableElement.IndexKind.PRIMARY
+                                ? "PRIMARY"
+                                : requireNonNullElse(
+                                        index.name(), index.columns().getFirst().name()),
+                        false,
+                        group);
+            case AddConstraint(TableElement.ForeignKeyDefinition key)
+            when key.name() != null -> new Conditional(ObjectKind.FOREIGN_KEY, key.name(), false, group);
+            case AddConstraint(TableElement.CheckDefinition check)
+            when check.name() != null -> new Conditional(ObjectKind.CONSTRAINT, check.name(), false, group);
+            default -> throw SqlException.unsupported("IF NOT EXISTS without CONSTRAINT and a name");
+        };
+    }
+
+    private void acceptIfNotExists() {
+        isConditional |= SchemaParser.acceptIfNotExists(tokens);
+    }
+
+    private void acceptIfExists() {
+        isConditional |= tokens.acceptSequence("IF", "EXISTS");
+    }
+
     private void parseAction() {
+        TableOptionParser.rejectSystemVersioning(tokens);
         if (acceptPartitioning()) {
             return;
         }
@@ -81,9 +145,11 @@ final class AlterTableParser {
             actions.add(parseDrop());
         } else if (tokens.accept("MODIFY")) {
             tokens.accept("COLUMN");
+            acceptIfExists();
             parseColumn(column -> new ChangeColumn(column.name(), column, parsePosition()));
         } else if (tokens.accept("CHANGE")) {
-            String oldName = parseColumnName();
+            tokens.accept("COLUMN");
+            String oldName = parseExistingName();
             parseColumn(column -> new ChangeColumn(oldName, column, parsePosition()));
         } else if (tokens.accept("ALTER")) {
             actions.add(parseAlter());
@@ -114,10 +180,11 @@ final class AlterTableParser {
 
     private void parseAdd() {
         if (ConstraintParser.isAtConstraint(tokens)) {
-            actions.add(new AddConstraint(ConstraintParser.parseConstraint(tokens)));
+            actions.add(new AddConstraint(ConstraintParser.parseConstraint(tokens, this::acceptIfNotExists)));
             return;
         }
         tokens.accept("COLUMN");
+        acceptIfNotExists();
         if (!tokens.isAt("(")) {
             parseColumn(column -> new AddColumn(column, parsePosition()));
             return;
@@ -147,15 +214,16 @@ final class AlterTableParser {
         if (tokens.acceptSequence("PRIMARY", "KEY")) {
             return new DropIndex("PRIMARY");
         } else if (tokens.acceptAny("INDEX", "KEY")) {
-            return new DropIndex(parseName());
+            return new DropIndex(parseExistingName());
         } else if (tokens.acceptSequence("FOREIGN", "KEY")) {
-            return new DropForeignKey(parseName());
+            return new DropForeignKey(parseExistingName());
         } else if (tokens.accept("CHECK")) {
             return new DropCheck(parseName());
         } else if (tokens.accept("CONSTRAINT")) {
-            return new DropConstraint(parseName());
+            return new DropConstraint(parseExistingName());
         }
-        DropColumn action = new DropColumn(parseColumnName());
+        tokens.accept("COLUMN");
+        DropColumn action = new DropColumn(parseExistingName());
         tokens.acceptAny("RESTRICT", "CASCADE");
         return action;
     }
@@ -177,7 +245,7 @@ final class AlterTableParser {
         if (!tokens.accept("DEFAULT")) {
             return new SetColumnVisibility(name, ConstraintParser.parseVisibility(tokens));
         }
-        boolean expressionDefault = tokens.isAt("(");
+        boolean expressionDefault = ColumnParser.isAtExpressionDefault(tokens);
         return new SetColumnDefault(name, ColumnParser.parseDefault(tokens), expressionDefault);
     }
 
@@ -210,6 +278,11 @@ final class AlterTableParser {
 
     private String parseColumnName() {
         tokens.accept("COLUMN");
+        return parseName();
+    }
+
+    private String parseExistingName() {
+        acceptIfExists();
         return parseName();
     }
 

@@ -1,6 +1,7 @@
 package io.blipdb.sql.parser;
 
 import com.google.common.collect.ImmutableSet;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.DataType;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.FunctionCall;
@@ -58,9 +59,19 @@ final class ColumnParser {
         if (tokens.isAt("(")) {
             return ConstraintParser.parseStoredCondition(tokens);
         }
-        return CURRENT_TIME_FUNCTIONS.contains(tokens.peekKeyword())
-                ? parseCurrentTime(tokens)
-                : StoredText.parseStoredExpression(tokens, ColumnParser::parseSignedLiteral);
+        if (CURRENT_TIME_FUNCTIONS.contains(tokens.peekKeyword())) {
+            return parseCurrentTime(tokens);
+        }
+        return StoredText.parseStoredExpression(
+                tokens, isAtExpressionDefault(tokens) ? OperandParser::parseOperand : ColumnParser::parseSignedLiteral);
+    }
+
+    /** MariaDB needs no parentheses around a function call or a quoted column name. */
+    static boolean isAtExpressionDefault(TokenCursor tokens) {
+        return tokens.isAt("(")
+                || tokens.isAt(TokenType.QUOTED_IDENTIFIER)
+                || SequenceParser.isAtValueFor(tokens)
+                || (FunctionParser.isAtFunction(tokens) && !CURRENT_TIME_FUNCTIONS.contains(tokens.peekKeyword()));
     }
 
     private ParsedColumn parseDefinition() {
@@ -71,10 +82,14 @@ final class ColumnParser {
         }
         acceptCollation();
         if (tokens.acceptSequence("GENERATED", "ALWAYS", "AS") || tokens.accept("AS")) {
+            if (tokens.isAt("ROW")) {
+                throw SqlException.unsupported("system versioning");
+            }
             generatedAs = ConstraintParser.parseStoredCondition(tokens);
-            stored = !tokens.accept("VIRTUAL") && tokens.accept("STORED");
+            stored = !tokens.accept("VIRTUAL") && tokens.acceptAny("STORED", "PERSISTENT");
         }
         do {
+            TableOptionParser.rejectSystemVersioning(tokens);
             tokens.rejectUnsupported("the column attribute ", "SRID", "ENGINE_ATTRIBUTE", "SECONDARY_ENGINE_ATTRIBUTE");
         } while (acceptValueAttribute() || acceptConstraint() || acceptCollation() || acceptDescriptiveAttribute());
         for (IndexKind kind : indexKinds) {
@@ -102,7 +117,7 @@ final class ColumnParser {
         } else if (tokens.accept("NULL")) {
             nullable = true;
         } else if (tokens.accept("DEFAULT")) {
-            expressionDefault = tokens.isAt("(");
+            expressionDefault = isAtExpressionDefault(tokens);
             defaultValue = parseDefault(tokens);
         } else if (tokens.acceptSequence("ON", "UPDATE")) {
             onUpdate = parseCurrentTime(tokens);
@@ -181,7 +196,7 @@ final class ColumnParser {
         boolean signed = tokens.acceptAny("+", "-");
         ExpressionNode value = LiteralParser.parseOptionalLiteral(tokens);
         if (value == null || (signed && !(value instanceof Literal literal && literal.value() instanceof Number))) {
-            throw tokens.createError("expected a literal or a parenthesized expression");
+            throw tokens.createError("expected a literal, a function call or a parenthesized expression");
         }
         return negative ? new Unary(UnaryOperator.NEGATE, value) : value;
     }

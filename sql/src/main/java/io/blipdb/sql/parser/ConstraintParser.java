@@ -30,19 +30,32 @@ final class ConstraintParser {
     }
 
     static TableElement parseConstraint(TokenCursor tokens) {
+        return parseConstraint(tokens, () -> {});
+    }
+
+    /** Runs {@code conditionRule} wherever ALTER TABLE can have IF NOT EXISTS. */
+    static TableElement parseConstraint(TokenCursor tokens, Runnable conditionRule) {
         rejectUnsupportedIndexKind(tokens);
         if (tokens.acceptAny("INDEX", "KEY")) {
+            conditionRule.run();
             return parseIndex(tokens, IndexKind.NON_UNIQUE, null);
         }
-        String name = parseConstraintName(tokens);
+        String name = null;
+        if (tokens.accept("CONSTRAINT")) {
+            conditionRule.run();
+            name = NameParser.parseOptionalIdentifier(tokens);
+        }
         if (tokens.acceptSequence("PRIMARY", "KEY")) {
+            conditionRule.run();
             return parseIndex(tokens, IndexKind.PRIMARY, name);
         }
         if (tokens.accept("UNIQUE")) {
             tokens.acceptAny("INDEX", "KEY");
+            conditionRule.run();
             return parseIndex(tokens, IndexKind.UNIQUE, name);
         }
         if (tokens.acceptSequence("FOREIGN", "KEY")) {
+            conditionRule.run();
             return parseReferences(
                     tokens, name, NameParser.parseOptionalIdentifier(tokens), NameParser.parseIdentifierList(tokens));
         }
@@ -130,6 +143,8 @@ final class ConstraintParser {
         while (true) {
             if (tokens.accept("COMMENT")) {
                 comment = LiteralParser.parseString(tokens);
+            } else if (tokens.isAt("IGNORED") || tokens.acceptSequence("NOT", "IGNORED")) {
+                visible = !tokens.accept("IGNORED");
             } else if (isAtVisibility(tokens)) {
                 visible = parseVisibility(tokens);
             } else if (TableOptionParser.acceptOption(tokens, "KEY_BLOCK_SIZE")) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class DataTypeParser {
     private static final String NATIONAL_CHARACTER_SET = "utf8mb3";
     private static final ImmutableSet<String> CAST_TYPES = Keywords.splitWords(
-            "BINARY CHAR CHARACTER NCHAR NATIONAL DATE DATETIME TIME YEAR DECIMAL DEC DOUBLE FLOAT FLOAT4 FLOAT8 REAL JSON");
+            "BINARY CHAR CHARACTER NCHAR NATIONAL DATE DATETIME TIME YEAR DECIMAL DEC DOUBLE FLOAT FLOAT4 FLOAT8 REAL JSON UUID INET4 INET6");
 
     private DataTypeParser() {}
 
@@ -53,7 +53,7 @@ final class DataTypeParser {
             case ENUM, SET ->
                 parseEncoding(
                         tokens, name, null, tokens.parseParenthesizedList(LiteralParser::parseEncodedString), false);
-            case TINYBLOB, MEDIUMBLOB, LONGBLOB, DATE, JSON -> DataType.of(name, null);
+            case TINYBLOB, MEDIUMBLOB, LONGBLOB, DATE, JSON, UUID, INET4, INET6 -> DataType.of(name, null);
         };
     }
 

@@ -97,6 +97,7 @@ final class FunctionParser {
             case "DEFAULT" -> new DefaultValue(NameParser.parseColumnReference(tokens));
             case "VALUES" -> new InsertedValue(NameParser.parseColumnReference(tokens));
             case "JSON_VALUE" -> parseJsonValue(tokens);
+            case "NEXTVAL", "LASTVAL", "SETVAL" -> SequenceParser.parseArguments(tokens, name);
             case "ROW" -> parseRow(tokens);
             default -> parsePlainArguments(tokens, name);
         };

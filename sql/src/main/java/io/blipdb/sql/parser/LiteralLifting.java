@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class LiteralLifting {
     private enum Role {
         /** Starts a clause whose literals stay. */
-        FIXED_CLAUSE("GROUP HAVING WINDOW"),
+        FIXED_CLAUSE("GROUP HAVING WINDOW RETURNING"),
         /** The same, except within a RANKING. */
         ORDER_CLAUSE("ORDER"),
         /** Applications sort by this function to keep the order of an IN list. */

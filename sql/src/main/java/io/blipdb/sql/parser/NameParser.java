@@ -42,7 +42,9 @@ final class NameParser {
     }
 
     static @Nullable String parseTableAlias(TokenCursor tokens) {
-        return tokens.accept("AS") ? parseIdentifier(tokens) : parseOptionalIdentifier(tokens);
+        return tokens.accept("AS")
+                ? parseIdentifier(tokens)
+                : WriteParser.isAtReturning(tokens) ? null : parseOptionalIdentifier(tokens);
     }
 
     /** Stops before {@code .*}, which the caller handles where it is legal. */

@@ -45,6 +45,8 @@ final class OperandParser {
                 yield new Exists(QueryParser.parseSubquery(tokens));
             }
             case "MATCH" -> throw SqlException.unsupported("MATCH ... AGAINST");
+            case "NEXT", "PREVIOUS" ->
+                SequenceParser.isAtValueFor(tokens) ? SequenceParser.parseValueFor(tokens) : parseColumn(tokens);
             default -> FunctionParser.isAtFunction(tokens) ? FunctionParser.parseFunction(tokens) : parseColumn(tokens);
         };
     }

@@ -6,25 +6,25 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Parses partitioning clauses. The table is stored without partitions, so only the values that they admit matter. */
+/** Parses partitioning clauses. The table is stored without partitions, so their storage options are skipped. */
 final class PartitionParser {
     private PartitionParser() {}
 
     /** Returns null if no PARTITION BY follows. */
     static @Nullable Partitioning parsePartitioning(TokenCursor tokens) {
-        List<String> key = parseScheme(tokens, "PARTITION");
-        if (key == null) {
+        Partitioning scheme = parseScheme(tokens, "PARTITION");
+        if (scheme == null) {
             return null;
         }
         parseScheme(tokens, "SUBPARTITION");
-        return parseDefinitions(tokens, key, false);
+        return new Partitioning(scheme.method(), scheme.key(), List.of(), parseDefinitions(tokens));
     }
 
     /** Parses an action of ALTER TABLE that defines partitions and keeps all rows, or returns null. */
     static @Nullable Partitioning parseRepartitioning(TokenCursor tokens) {
-        boolean reorganizes = tokens.acceptSequence("REORGANIZE", "PARTITION");
-        if (reorganizes) {
-            tokens.parseList(NameParser::parseIdentifier);
+        List<String> replacedNames = List.of();
+        if (tokens.acceptSequence("REORGANIZE", "PARTITION")) {
+            replacedNames = tokens.parseList(NameParser::parseIdentifier);
             tokens.expect("INTO");
         } else if (!tokens.acceptSequence("ADD", "PARTITION")) {
             return null;
@@ -34,47 +34,48 @@ final class PartitionParser {
         } else if (!tokens.isAt("(") || !tokens.isAt(1, "PARTITION")) {
             throw tokens.createError("expected partition definitions");
         }
-        return parseDefinitions(tokens, null, reorganizes);
+        return new Partitioning(null, List.of(), replacedNames, parseDefinitions(tokens));
     }
 
     @CanIgnoreReturnValue
-    private static @Nullable List<String> parseScheme(TokenCursor tokens, String keyword) {
+    private static @Nullable Partitioning parseScheme(TokenCursor tokens, String keyword) {
         if (!tokens.acceptSequence(keyword, "BY")) {
             return null;
         }
         tokens.accept("LINEAR");
-        tokens.expectAny("HASH", "KEY", "RANGE", "LIST");
-        if (!tokens.accept("COLUMNS") && TableOptionParser.acceptOption(tokens, "ALGORITHM")) {
+        String method = tokens.expectAny("HASH", "KEY", "RANGE", "LIST");
+        if (tokens.accept("COLUMNS")) {
+            method += " COLUMNS";
+        } else if (TableOptionParser.acceptOption(tokens, "ALGORITHM")) {
             LiteralParser.parseLong(tokens);
         }
         List<String> key = tokens.acceptSequence("(", ")") ? List.of() : parseTuple(tokens);
         if (tokens.accept(keyword + "S")) {
             LiteralParser.parseLong(tokens);
         }
-        return key;
+        return new Partitioning(method, key, List.of(), List.of());
     }
 
-    private static Partitioning parseDefinitions(TokenCursor tokens, @Nullable List<String> key, boolean reorganizes) {
-        List<List<String>> values = new ArrayList<>();
-        boolean isList = false;
+    private static List<Partitioning.Partition> parseDefinitions(TokenCursor tokens) {
+        List<Partitioning.Partition> partitions = new ArrayList<>();
         if (tokens.isAt("(") && tokens.isAt(1, "PARTITION")) {
             tokens.expect("(");
             do {
                 tokens.expect("PARTITION");
-                NameParser.parseIdentifier(tokens);
+                String name = NameParser.parseIdentifier(tokens);
+                tokens.rejectUnsupported("a LIST partition that is ", "DEFAULT");
                 if (tokens.acceptSequence("VALUES", "IN")) {
-                    isList = true;
-                    values.addAll(tokens.parseParenthesizedList(PartitionParser::parseValue));
+                    partitions.add(new Partitioning.Partition(
+                            name, tokens.parseParenthesizedList(PartitionParser::parseValue)));
                 } else if (tokens.accept("VALUES")) {
-                    tokens.expect("LESS");
-                    tokens.expect("THAN");
-                    values = new ArrayList<>(List.of(parseValue(tokens)));
+                    tokens.expect("LESS", "THAN");
+                    partitions.add(new Partitioning.Partition(name, List.of(parseValue(tokens))));
                 }
                 skipOptions(tokens);
             } while (tokens.accept(","));
             tokens.expect(")");
         }
-        return new Partitioning(key, isList, reorganizes, values);
+        return List.copyOf(partitions);
     }
 
     private static List<String> parseValue(TokenCursor tokens) {

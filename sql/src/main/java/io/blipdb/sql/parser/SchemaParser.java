@@ -2,6 +2,7 @@ package io.blipdb.sql.parser;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.ColumnParser.ParsedColumn;
 import io.blipdb.sql.parser.tree.AccountStatement;
@@ -20,6 +21,7 @@ import io.blipdb.sql.parser.tree.SchemaStatement.CreateView;
 import io.blipdb.sql.parser.tree.SchemaStatement.DropDatabase;
 import io.blipdb.sql.parser.tree.SchemaStatement.DropTable;
 import io.blipdb.sql.parser.tree.SchemaStatement.DropView;
+import io.blipdb.sql.parser.tree.SchemaStatement.ExistingTableAction;
 import io.blipdb.sql.parser.tree.SchemaStatement.MaintainTable;
 import io.blipdb.sql.parser.tree.SchemaStatement.MaintenanceOperation;
 import io.blipdb.sql.parser.tree.SchemaStatement.RenameTable;
@@ -53,15 +55,23 @@ final class SchemaParser {
         "LOGFILE",
         "RESOURCE",
         "INSTANCE",
-        "SPATIAL"
+        "SPATIAL",
+        "PACKAGE"
     };
 
     private SchemaParser() {}
 
     static Statement parseCreate(TokenCursor tokens) {
+        boolean orReplace = tokens.acceptSequence("OR", "REPLACE");
         ConstraintParser.rejectUnsupportedIndexKind(tokens);
+        if (tokens.accept("SEQUENCE")) {
+            return SequenceParser.parseCreateSequence(tokens, parseExistingTableAction(tokens, orReplace));
+        }
         if (tokens.isAt("TABLE") || tokens.isAt("TEMPORARY")) {
-            return parseCreateTable(tokens);
+            return parseCreateTable(tokens, orReplace);
+        }
+        if (orReplace) {
+            tokens.rejectUnsupported("CREATE OR REPLACE ", "DATABASE", "SCHEMA", "UNIQUE", "INDEX", "USER", "ROLE");
         }
         if (tokens.acceptAny("DATABASE", "SCHEMA")) {
             boolean ifNotExists = acceptIfNotExists(tokens);
@@ -79,10 +89,11 @@ final class SchemaParser {
         if (tokens.accept("ROLE")) {
             return RoleParser.parseCreateRole(tokens);
         }
-        return parseView(tokens, tokens.acceptSequence("OR", "REPLACE") ? ViewMode.CREATE_OR_REPLACE : ViewMode.CREATE);
+        return parseView(tokens, orReplace ? ViewMode.CREATE_OR_REPLACE : ViewMode.CREATE);
     }
 
     static Statement parseAlter(TokenCursor tokens) {
+        tokens.rejectUnsupported("ALTER ", "SEQUENCE");
         if (tokens.accept("TABLE")) {
             return AlterTableParser.parseAlterTable(tokens);
         }
@@ -106,9 +117,14 @@ final class SchemaParser {
         }
         tokens.rejectUnsupported("DROP ", UNSUPPORTED_OBJECTS);
         if (tokens.accept("INDEX")) {
+            boolean ifExists = tokens.acceptSequence("IF", "EXISTS");
             DropIndex action = new DropIndex(NameParser.parseIdentifier(tokens));
             tokens.expect("ON");
-            return completeIndexStatement(tokens, NameParser.parseTableName(tokens), action);
+            return completeIndexStatement(tokens, NameParser.parseTableName(tokens), action, ifExists);
+        }
+        if (tokens.accept("SEQUENCE")) {
+            boolean ifExists = tokens.acceptSequence("IF", "EXISTS");
+            return new SchemaStatement.DropSequence(parseDroppedNames(tokens), ifExists);
         }
         boolean temporary = tokens.accept("TEMPORARY");
         String object = temporary
@@ -160,6 +176,9 @@ final class SchemaParser {
         List<TableElement> elements = new ArrayList<>();
         tokens.expect("(");
         do {
+            if (tokens.isAt("PERIOD") && tokens.isAt(1, "FOR")) {
+                throw SqlException.unsupported("system versioning or an application-time PERIOD");
+            }
             if (ConstraintParser.isAtConstraint(tokens)) {
                 elements.add(ConstraintParser.parseConstraint(tokens));
             } else {
@@ -172,18 +191,29 @@ final class SchemaParser {
         return List.copyOf(elements);
     }
 
-    private static SchemaStatement parseCreateTable(TokenCursor tokens) {
+    private static ExistingTableAction parseExistingTableAction(TokenCursor tokens, boolean orReplace) {
+        if (!acceptIfNotExists(tokens)) {
+            return orReplace ? ExistingTableAction.REPLACE : ExistingTableAction.FAIL;
+        }
+        if (orReplace) {
+            throw new SqlException(ErrorCode.WRONG_USAGE, "OR REPLACE", "IF NOT EXISTS");
+        }
+        return ExistingTableAction.KEEP;
+    }
+
+    private static SchemaStatement parseCreateTable(TokenCursor tokens, boolean orReplace) {
         boolean temporary = tokens.accept("TEMPORARY");
+        tokens.rejectUnsupported("CREATE TEMPORARY ", "SEQUENCE");
         tokens.expect("TABLE");
-        boolean ifNotExists = acceptIfNotExists(tokens);
+        ExistingTableAction ifExists = parseExistingTableAction(tokens, orReplace);
         TableName name = NameParser.parseTableName(tokens);
         if (tokens.accept("LIKE")) {
-            return new CreateTableLike(name, temporary, ifNotExists, NameParser.parseTableName(tokens));
+            return new CreateTableLike(name, temporary, ifExists, NameParser.parseTableName(tokens));
         }
         if (tokens.acceptSequence("(", "LIKE")) {
             TableName source = NameParser.parseTableName(tokens);
             tokens.expect(")");
-            return new CreateTableLike(name, temporary, ifNotExists, source);
+            return new CreateTableLike(name, temporary, ifExists, source);
         }
         List<TableElement> elements =
                 tokens.isAt("(") && !QueryParser.isAtQuery(tokens) ? parseTableElements(tokens) : List.of();
@@ -193,24 +223,28 @@ final class SchemaParser {
                 ? WriteStatement.DuplicateHandling.valueOf(tokens.advance().keyword())
                 : WriteStatement.DuplicateHandling.ERROR;
         Query query = tokens.accept("AS") || QueryParser.isAtQuery(tokens) ? QueryParser.parseQuery(tokens) : null;
-        return new CreateTable(name, temporary, ifNotExists, elements, options, partitioning, duplicateHandling, query);
+        return new CreateTable(name, temporary, ifExists, elements, options, partitioning, duplicateHandling, query);
     }
 
     private static AlterTable parseCreateIndex(TokenCursor tokens) {
         IndexKind kind = tokens.accept("UNIQUE") ? IndexKind.UNIQUE : IndexKind.NON_UNIQUE;
         tokens.expect("INDEX");
+        boolean ifNotExists = acceptIfNotExists(tokens);
         String name = NameParser.parseIdentifier(tokens);
         ConstraintParser.acceptIndexAlgorithm(tokens);
         tokens.expect("ON");
         return completeIndexStatement(
                 tokens,
                 NameParser.parseTableName(tokens),
-                new AddConstraint(ConstraintParser.parseIndexBody(tokens, kind, name)));
+                new AddConstraint(ConstraintParser.parseIndexBody(tokens, kind, name)),
+                ifNotExists);
     }
 
     /** Consumes the ALGORITHM and LOCK clauses that may end CREATE INDEX and DROP INDEX. */
-    private static AlterTable completeIndexStatement(TokenCursor tokens, TableName table, AlterAction action) {
-        List<AlterAction> actions = new ArrayList<>(List.of(action));
+    private static AlterTable completeIndexStatement(
+            TokenCursor tokens, TableName table, AlterAction action, boolean isConditional) {
+        List<AlterAction> actions = new ArrayList<>();
+        actions.add(isConditional ? AlterTableParser.makeConditional(List.of(action)) : action);
         if (AlterTableParser.acceptMethodClause(tokens, actions)) {
             AlterTableParser.acceptMethodClause(tokens, actions);
         }
@@ -233,6 +267,7 @@ final class SchemaParser {
         tokens.expect("AS");
         List<Token> queryTokens = new ArrayList<>();
         Query query = tokens.parseRecorded(QueryParser::parseQuery, queryTokens);
+        SequenceParser.requireQualifiedNames(queryTokens);
         String checkOption = null;
         if (tokens.accept("WITH")) {
             checkOption = !tokens.accept("CASCADED") && tokens.accept("LOCAL") ? "LOCAL" : "CASCADED";

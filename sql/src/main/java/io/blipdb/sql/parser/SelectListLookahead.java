@@ -10,7 +10,7 @@ record SelectListLookahead(String sql, ParserOptions options) {
     private static final int MAX_TOKEN_COUNT = 512;
 
     private static final String[] DEPENDENT_KEYWORDS = {
-        "GROUP", "HAVING", "WINDOW", "ORDER", "UNION", "EXCEPT", "INTERSECT"
+        "GROUP", "HAVING", "WINDOW", "ORDER", "UNION", "EXCEPT", "INTERSECT", "RETURNING"
     };
 
     /**

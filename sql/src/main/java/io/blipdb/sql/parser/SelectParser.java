@@ -100,7 +100,9 @@ final class SelectParser {
         }
         Token first = tokens.peek();
         ExpressionNode expression = ExpressionParser.parseExpression(tokens);
-        if (tokens.accept("AS") || tokens.peek().isIdentifier() || tokens.isAt(TokenType.STRING)) {
+        if (tokens.accept("AS")
+                || (tokens.peek().isIdentifier() && !WriteParser.isAtReturning(tokens))
+                || tokens.isAt(TokenType.STRING)) {
             String alias = NameParser.parseIdentifierOrString(tokens).stripLeading();
             return new SingleColumn(expression, alias, alias);
         }

@@ -35,16 +35,19 @@ final class SessionParser {
                 : new UnlockTables();
     }
 
-    static Flush parseFlush(TokenCursor tokens) {
+    static SessionStatement parseFlush(TokenCursor tokens) {
         tokens.acceptAny("NO_WRITE_TO_BINLOG", "LOCAL");
         if (!tokens.acceptAny("TABLES", "TABLE")) {
             return new Flush(tokens.parseList(SessionParser::parseFlushTarget));
+        }
+        if (tokens.acceptSequence("WITH", "READ", "LOCK")) {
+            return new SessionStatement.FlushWithReadLock();
         }
         if (tokens.peek().isIdentifier()) {
             tokens.parseList(NameParser::parseTableName);
         }
         if (tokens.acceptSequence("WITH", "READ", "LOCK") || tokens.acceptSequence("FOR", "EXPORT")) {
-            throw SqlException.unsupported("FLUSH TABLES WITH READ LOCK or FOR EXPORT");
+            throw SqlException.unsupported("FLUSH of named tables WITH READ LOCK or FOR EXPORT");
         }
         return new Flush(List.of(FlushTarget.TABLES));
     }

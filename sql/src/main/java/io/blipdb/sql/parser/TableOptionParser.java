@@ -1,5 +1,6 @@
 package io.blipdb.sql.parser;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.TableOptions;
@@ -9,7 +10,11 @@ import org.jspecify.annotations.Nullable;
 /** Parses the options of tables and databases. */
 final class TableOptionParser {
     private static final ImmutableSet<String> NUMERIC_TUNING_OPTIONS = Keywords.splitWords(
-            "AUTOEXTEND_SIZE AVG_ROW_LENGTH CHECKSUM DELAY_KEY_WRITE KEY_BLOCK_SIZE MAX_ROWS MIN_ROWS PACK_KEYS PAGE_CHECKSUM TRANSACTIONAL STATS_AUTO_RECALC STATS_PERSISTENT STATS_SAMPLE_PAGES");
+            "AUTOEXTEND_SIZE AVG_ROW_LENGTH CHECKSUM DELAY_KEY_WRITE KEY_BLOCK_SIZE MAX_ROWS MIN_ROWS PACK_KEYS PAGE_CHECKSUM TRANSACTIONAL STATS_AUTO_RECALC STATS_PERSISTENT STATS_SAMPLE_PAGES SEQUENCE");
+
+    /** MariaDB's options of InnoDB, whose names and values its dumps quote. */
+    private static final ImmutableSet<String> ENGINE_TUNING_OPTIONS =
+            Keywords.splitWords("PAGE_COMPRESSED PAGE_COMPRESSION_LEVEL ENCRYPTED ENCRYPTION_KEY_ID");
 
     private final TokenCursor tokens;
     private @Nullable String engine;
@@ -35,6 +40,12 @@ final class TableOptionParser {
     /** Consumes {@code keyword} and an optional equals sign. */
     static boolean acceptOption(TokenCursor tokens, String keyword) {
         return tokens.acceptSequence(keyword, "=") || tokens.accept(keyword);
+    }
+
+    static void rejectSystemVersioning(TokenCursor tokens) {
+        if (tokens.isAt(1, "SYSTEM") && tokens.isAt(2, "VERSIONING")) {
+            throw SqlException.unsupported("system versioning");
+        }
     }
 
     private @Nullable TableOptions parseOptions(Predicate<TableOptionParser> optionRule, boolean commasAllowed) {
@@ -73,6 +84,7 @@ final class TableOptionParser {
     }
 
     private boolean acceptTableOption() {
+        rejectSystemVersioning(tokens);
         tokens.rejectUnsupported(
                 "the table option ",
                 "DATA",
@@ -99,11 +111,15 @@ final class TableOptionParser {
 
     private boolean acceptTuningOption() {
         if (acceptOption(tokens, "ROW_FORMAT")) {
-            tokens.expectAny("DEFAULT", "DYNAMIC", "FIXED", "COMPRESSED", "REDUNDANT", "COMPACT");
+            tokens.expectAny("DEFAULT", "DYNAMIC", "FIXED", "COMPRESSED", "REDUNDANT", "COMPACT", "PAGE");
         } else if (acceptOption(tokens, "TABLESPACE")) {
             NameParser.parseIdentifier(tokens);
         } else if (acceptOption(tokens, "COMPRESSION")) {
             LiteralParser.parseString(tokens);
+        } else if (tokens.peek().isIdentifier()
+                && ENGINE_TUNING_OPTIONS.contains(
+                        Ascii.toUpperCase(tokens.peek().name()))) {
+            parseEngineOption();
         } else if (NUMERIC_TUNING_OPTIONS.contains(tokens.peekKeyword())) {
             acceptOption(tokens, tokens.peekKeyword());
             if (!tokens.accept("DEFAULT")) {
@@ -113,5 +129,18 @@ final class TableOptionParser {
             return false;
         }
         return true;
+    }
+
+    private void parseEngineOption() {
+        String name = NameParser.parseIdentifier(tokens);
+        tokens.accept("=");
+        if (tokens.isAt(TokenType.END)) {
+            throw tokens.createError("expected the value of " + name);
+        }
+        Token token = tokens.advance();
+        String value = token.type() == TokenType.STRING ? token.getString() : token.keyword();
+        if (name.equalsIgnoreCase("ENCRYPTED") && !value.equalsIgnoreCase("NO") && !value.equalsIgnoreCase("DEFAULT")) {
+            throw SqlException.unsupported("ENCRYPTED tables");
+        }
     }
 }

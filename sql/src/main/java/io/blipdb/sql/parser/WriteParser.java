@@ -1,9 +1,11 @@
 package io.blipdb.sql.parser;
 
+import com.google.common.collect.ImmutableSet;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.ExpressionNode.DefaultValue;
 import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableReference;
 import io.blipdb.sql.parser.tree.TableReference.NamedTable;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses INSERT, REPLACE, UPDATE and DELETE. Priority modifiers affect only table-locking engines, as in MySQL. */
 final class WriteParser {
+    private static final ImmutableSet<String> RESERVED_OPERANDS =
+            Keywords.splitWords("CASE CONVERT EXISTS FALSE IF NOT NULL REPLACE TRUE");
+
     private WriteParser() {}
 
     static Insert parseInsert(TokenCursor tokens) {
@@ -50,7 +55,7 @@ final class WriteParser {
         List<Assignment> updates = !replace && tokens.acceptSequence("ON", "DUPLICATE", "KEY", "UPDATE")
                 ? parseAssignments(tokens)
                 : List.of();
-        return new Insert(table, handling, columns, rows, query, alias, updates);
+        return new Insert(table, handling, columns, rows, query, alias, updates, parseReturning(tokens));
     }
 
     static Update parseUpdate(TokenCursor tokens, @Nullable With with) {
@@ -88,7 +93,8 @@ final class WriteParser {
                     List.of(table),
                     ExpressionParser.parseClause(tokens, "WHERE"),
                     QueryClauseParser.parseOrderBy(tokens),
-                    QueryClauseParser.parseLimitWithoutOffset(tokens));
+                    QueryClauseParser.parseLimitWithoutOffset(tokens),
+                    parseReturning(tokens));
         }
         while (tokens.accept(",")) {
             targets.add(NameParser.parseTableWildcard(tokens));
@@ -101,7 +107,8 @@ final class WriteParser {
                 TableReferenceParser.parseReferences(tokens),
                 ExpressionParser.parseClause(tokens, "WHERE"),
                 List.of(),
-                null);
+                null,
+                List.of());
     }
 
     static List<Assignment> parseAssignments(TokenCursor tokens) {
@@ -110,6 +117,24 @@ final class WriteParser {
             tokens.expectAny("=", ":=");
             return new Assignment(column, parseValue(tokens));
         });
+    }
+
+    /** RETURNING is not reserved, so it starts MariaDB's clause only if an alias could not precede the next token. */
+    static boolean isAtReturning(TokenCursor tokens) {
+        if (!tokens.isAt("RETURNING")) {
+            return false;
+        }
+        Token next = tokens.peek(1);
+        return switch (next.type()) {
+            case END -> false;
+            case SYMBOL -> tokens.isAt(1, "*") || tokens.isAt(1, "-") || tokens.isAt(1, "(");
+            case WORD -> next.isIdentifier() || RESERVED_OPERANDS.contains(next.keyword());
+            default -> true;
+        };
+    }
+
+    private static List<SelectItem> parseReturning(TokenCursor tokens) {
+        return tokens.accept("RETURNING") ? SelectParser.parseItems(tokens) : List.of();
     }
 
     private static List<List<ExpressionNode>> parseRows(TokenCursor tokens) {

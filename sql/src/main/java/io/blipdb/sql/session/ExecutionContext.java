@@ -2,6 +2,7 @@ package io.blipdb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
@@ -500,8 +501,14 @@ final class ExecutionContext implements CommandContext {
     public boolean admitDefinition(Catalog catalog, Set<QualifiedName> changedTables) {
         session.getEngine().getClusterVariables().applyCatalog(catalog);
         PlanPreconditions.checkWritable(state, getAccount());
-        return changedTables.stream()
+        return Sets.union(changedTables, Set.of(TableLocks.ALL_TABLES)).stream()
                 .noneMatch(table -> getTableLockWait().isExcluded(catalog, new TableUse(table, true)));
+    }
+
+    @Override
+    public void runWithTableLock(QualifiedName table, boolean exclusive, Runnable action) {
+        boolean hasSharedLocks = getTransactionManager().hasReachedVersion3();
+        getTableLocks().runWithLock(new TableUse(table, exclusive || !hasSharedLocks), action);
     }
 
     @Override

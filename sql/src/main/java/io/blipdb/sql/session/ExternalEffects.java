@@ -19,6 +19,7 @@ final class ExternalEffects {
                     SessionStatement.Kill _,
                     SessionStatement.ResetPersist _,
                     SessionStatement.LockTables _,
+                    SessionStatement.FlushWithReadLock _,
                     SessionStatement.UnlockTables _ -> true;
             case SessionStatement.SetTransaction set -> exceedsSession(set.scope());
             case SessionStatement.SetVariables set -> set.items().stream().anyMatch(ExternalEffects::exceedsSession);

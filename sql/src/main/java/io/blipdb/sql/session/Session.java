@@ -152,6 +152,7 @@ public final class Session implements AutoCloseable {
                 && state.getTemporaryTables().getSchema().equals(TemporarySchema.EMPTY)
                 && logins.isConfirmed()
                 && !tableLocks.hasLocks()
+                && !tableLocks.hasGlobalReadLock()
                 && estimateSettingsBytes() <= SessionSettings.MAX_SIZE_BYTES;
     }
 
@@ -640,6 +641,7 @@ public final class Session implements AutoCloseable {
         state.getPreviousDiagnostics().clear();
         state.getTemporaryTables().clear();
         tableLocks.abandonLocks();
+        tableLocks.abandonGlobalReadLock();
         preparedStatements.closeNamedStatements();
     }
 

@@ -4,8 +4,10 @@ import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.executor.SessionMetadata;
+import io.blipdb.sql.expression.SequenceAccess;
 import io.blipdb.sql.expression.SessionAccess;
 import io.blipdb.sql.expression.UserVariableValue;
+import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.session.state.Diagnostics;
 import io.blipdb.sql.session.variable.SystemVariable;
@@ -132,6 +134,11 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
         control.requireWorkerThread();
         context.confirmLogin();
         return session.getUserLocks().findOwner(name);
+    }
+
+    @Override
+    public SequenceAccess getSequence(TableName name) {
+        return new SequenceOperations(session, context, name);
     }
 
     @Override

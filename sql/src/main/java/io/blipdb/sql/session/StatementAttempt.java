@@ -116,10 +116,14 @@ final class StatementAttempt implements ResultSink {
 
     /** Undoes the effects of the last execution on the session and on the client's buffer. */
     void discardEffects() {
+        discardResult();
+        state.getUserVariables().undoAssignments();
+    }
+
+    private void discardResult() {
         if (!context.isReplay()) {
             client.discardResultSet();
         }
-        state.getUserVariables().undoAssignments();
         state.getVariables().setValue(SystemVariable.LAST_INSERT_ID, initialLastInsertId);
     }
 
@@ -243,9 +247,21 @@ final class StatementAttempt implements ResultSink {
             }
             context.executePlan(plan, request.getParameters(), transaction, this);
         } catch (Throwable failure) {
-            discardEffects();
+            if (failure instanceof SqlException error && keepsAssignments(error)) {
+                discardResult();
+            } else {
+                discardEffects();
+            }
             throw failure;
         }
+    }
+
+    /**
+     * As in MySQL, a failed statement keeps its assignments to user variables. An interruption counts as having preceded
+     * them, so that a replay has the same outcome, and a denied statement may be executed again on a newer catalog.
+     */
+    private static boolean keepsAssignments(SqlException error) {
+        return !Failures.isTransient(error) && !Failures.isAccessDenied(error);
     }
 
     private void startResultSet(ResultDescription description) {

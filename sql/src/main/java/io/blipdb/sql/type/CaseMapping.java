@@ -8,6 +8,7 @@ public final class CaseMapping {
     private static final CaseMapping UNICODE_3 = new CaseMapping("general");
     private static final CaseMapping UNICODE_5 = new CaseMapping("5.2.0");
     private static final CaseMapping UNICODE_9 = new CaseMapping("9.0.0");
+    private static final CaseMapping UNICODE_14 = new CaseMapping("14.0.0");
 
     /** The weights are the UTF-16 units of the result. A character without weights does not change. */
     private final WeightTable upperCase;
@@ -35,6 +36,7 @@ public final class CaseMapping {
         return switch (collation) {
             case UTF8MB4_0900_AI_CI, UTF8MB4_0900_AS_CI, UTF8MB4_0900_AS_CS, UTF8MB4_0900_BIN -> UNICODE_9;
             case UTF8MB3_UNICODE_520_CI, UTF8MB4_UNICODE_520_CI -> UNICODE_5;
+            case UTF8MB3_UCA1400_AI_CI, UTF8MB4_UCA1400_AI_CI -> UNICODE_14;
             default -> UNICODE_3;
         };
     }
@@ -42,7 +44,9 @@ public final class CaseMapping {
     private static int mapCharacter(int codePoint, Collation collation, WeightTable table) {
         WeightTable.Scanner units = table.scanWeights(Character.toString(codePoint), 0);
         int first = units.nextWeight();
-        if (first == WeightTable.Scanner.END || collation == Collation.BINARY) {
+        if (first == WeightTable.Scanner.END
+                || collation == Collation.BINARY
+                || collation == Collation.BINARY_MEMBERS) {
             return codePoint;
         }
         if (!collation.getCharacterSet().isUnicode()) {

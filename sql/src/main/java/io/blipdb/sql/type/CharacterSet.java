@@ -99,6 +99,20 @@ public enum CharacterSet {
         return result.toString();
     }
 
+    /** Returns the length of {@link #encode}, for text within the set. A binary string has one character for each byte. */
+    public long countBytes(String text) {
+        long byteCount = text.length();
+        for (int i = 0; isUnicode() && i < text.length(); i++) {
+            byteCount += countUtf8Bytes(text.charAt(i)) - 1;
+        }
+        return byteCount;
+    }
+
+    /** Each half of a surrogate pair counts two bytes. */
+    public static int countUtf8Bytes(char unit) {
+        return unit < 0x80 ? 1 : unit < 0x800 || Character.isSurrogate(unit) ? 2 : 3;
+    }
+
     /** Returns the end index of the longest prefix of {@code text} whose encoding fits in {@code maxBytes}. */
     public int findPrefixEnd(String text, long maxBytes) {
         if (!isUnicode() || text.length() * 3L <= maxBytes) {

@@ -12,6 +12,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,15 +33,25 @@ public enum Collation {
     ASCII_BIN(65, CharacterSet.ASCII, CharacterOrder.CODE_POINT),
     UTF8MB3_BIN(83, CharacterSet.UTF8MB3, CharacterOrder.CODE_POINT),
     UTF8MB3_UNICODE_CI(192, CharacterSet.UTF8MB3, WeightOrder.UNICODE_4),
+    UTF8MB3_SWEDISH_CI(200, CharacterSet.UTF8MB3, WeightOrder.SWEDISH),
+    UTF8MB3_GERMAN2_CI(212, CharacterSet.UTF8MB3, WeightOrder.GERMAN),
     UTF8MB3_UNICODE_520_CI(214, CharacterSet.UTF8MB3, WeightOrder.UNICODE_5),
     UTF8MB4_UNICODE_CI(224, CharacterSet.UTF8MB4, WeightOrder.UNICODE_4),
     UTF8MB4_SWEDISH_CI(232, CharacterSet.UTF8MB4, WeightOrder.SWEDISH),
     UTF8MB4_ESPERANTO_CI(241, CharacterSet.UTF8MB4, WeightOrder.ESPERANTO),
+    UTF8MB4_GERMAN2_CI(244, CharacterSet.UTF8MB4, WeightOrder.GERMAN),
     UTF8MB4_UNICODE_520_CI(246, CharacterSet.UTF8MB4, WeightOrder.UNICODE_5),
     UTF8MB4_0900_AI_CI(255, CharacterSet.UTF8MB4, WeightOrder.PRIMARY),
     UTF8MB4_0900_AS_CS(278, CharacterSet.UTF8MB4, WeightOrder.TERTIARY),
     UTF8MB4_0900_AS_CI(305, CharacterSet.UTF8MB4, WeightOrder.SECONDARY),
     UTF8MB4_0900_BIN(309, CharacterSet.UTF8MB4, CharacterOrder.CODE_POINT),
+    UTF8MB3_UCA1400_AI_CI(2048, CharacterSet.UTF8MB3, WeightOrder.UNICODE_14),
+    UTF8MB4_UCA1400_AI_CI(2304, CharacterSet.UTF8MB4, WeightOrder.UNICODE_14),
+    /** Of an ENUM or SET with CHARACTER SET binary, whose members are held as text. */
+    BINARY_MEMBERS(Collation.FIRST_TYPE_ID, CharacterSet.UTF8MB4, CharacterOrder.CODE_POINT),
+    UUID(Collation.FIRST_TYPE_ID + 1, CharacterSet.ASCII, BinaryFormat.UUID_VALUE),
+    INET4(Collation.FIRST_TYPE_ID + 2, CharacterSet.ASCII, BinaryFormat.INET4),
+    INET6(Collation.FIRST_TYPE_ID + 3, CharacterSet.ASCII, BinaryFormat.INET6),
     /** Of {@code CHAR(... USING ucs2)}, utf16 and utf32. Such a value serves as text, but its bytes are refused. */
     WIDE_GENERAL_CI(UTF8MB4_GENERAL_CI, WeightOrder.GENERAL),
     UTF8MB3_GENERAL_CI_V1(UTF8MB3_GENERAL_CI, CharacterOrder.ICU_GENERAL),
@@ -55,9 +66,12 @@ public enum Collation {
 
     public static final Collation DEFAULT = UTF8MB4_0900_AI_CI;
 
+    /** The collations from this id on belong to a data type, and SQL cannot name them. */
+    private static final int FIRST_TYPE_ID = 0x1_0000;
+
     /** The collations that SQL can name. */
     public static final ImmutableList<Collation> SUPPORTED = Arrays.stream(values())
-            .filter(collation -> collation.namedCollation == null)
+            .filter(collation -> collation.namedCollation == null && !collation.belongsToType())
             .collect(toImmutableList());
 
     private static final ImmutableMap<Collation, Collation> PREDECESSORS = Arrays.stream(values())
@@ -88,15 +102,14 @@ public enum Collation {
     Collation(int id, CharacterSet characterSet, StringOrder order, @Nullable Collation namedCollation) {
         this.id = id;
         this.namedCollation = namedCollation;
-        this.caseInsensitive = name().contains("_CI");
+        this.caseInsensitive = name().contains("_CI") || order instanceof BinaryFormat;
         this.characterSet = characterSet;
-        this.padSpace = characterSet != CharacterSet.BINARY && !name().contains("_0900_");
+        this.padSpace = characterSet != CharacterSet.BINARY && !name().contains("_0900_") && id < FIRST_TYPE_ID;
         this.characterOrder = order;
         this.order = padSpace ? new SpacePadding(order) : order;
     }
 
     /** Returns the collation called {@code name}, or throws error 1273. */
-    @JsonCreator
     public static Collation forName(String name) {
         String canonicalName = Ascii.toUpperCase(name).replace("UTF8_", "UTF8MB3_");
         for (Collation collation : SUPPORTED) {
@@ -105,6 +118,11 @@ public enum Collation {
             }
         }
         throw new SqlException(ErrorCode.UNKNOWN_COLLATION, name);
+    }
+
+    @JsonCreator
+    static Collation forStoredName(String name) {
+        return valueOf(name);
     }
 
     public static Optional<Collation> findById(int id) {
@@ -116,7 +134,7 @@ public enum Collation {
     }
 
     public String getName() {
-        return Ascii.toLowerCase(getStoredName());
+        return this == BINARY_MEMBERS ? BINARY.getName() : Ascii.toLowerCase(getStoredName());
     }
 
     /** The catalog stores the version once for each table, not in the names of its collations. */
@@ -137,7 +155,19 @@ public enum Collation {
 
     /** Returns whether release 0.1.0 cannot read a catalog that names this collation. */
     public boolean needsClusterVersion3() {
-        return this == UTF8MB4_SWEDISH_CI || this == UTF8MB4_ESPERANTO_CI;
+        return belongsToType()
+                || Stream.of(WeightOrder.SWEDISH, WeightOrder.ESPERANTO, WeightOrder.GERMAN, WeightOrder.UNICODE_14)
+                        .anyMatch(characterOrder::equals);
+    }
+
+    /** Returns whether a data type implies this collation. It then prevails over any other but the binary one. */
+    public boolean belongsToType() {
+        return id >= FIRST_TYPE_ID;
+    }
+
+    /** Returns null unless this is the collation of UUID, INET4 or INET6. */
+    public @Nullable BinaryFormat findBinaryFormat() {
+        return characterOrder instanceof BinaryFormat format ? format : null;
     }
 
     public CharacterSet getCharacterSet() {

@@ -54,6 +54,9 @@ public final class CommonTypes {
         if (left == Collation.BINARY || right == Collation.BINARY) {
             return Collation.BINARY;
         }
+        if (left.belongsToType() || right.belongsToType()) {
+            return left.belongsToType() ? left : right;
+        }
         if (left == Collation.WIDE_GENERAL_CI || right == Collation.WIDE_GENERAL_CI) {
             Collation other = left == Collation.WIDE_GENERAL_CI ? right : left;
             return other.getCharacterSet() == CharacterSet.UTF8MB4 ? other : Collation.WIDE_GENERAL_CI;

@@ -259,7 +259,7 @@ public record SqlType(
 
     /** Returns the lower-case name without parameters, as in {@code information_schema.COLUMNS.DATA_TYPE}. */
     public String getName() {
-        String name = Ascii.toLowerCase(kind.name());
+        String name = collation.findBinaryFormat() == null ? Ascii.toLowerCase(kind.name()) : collation.getName();
         if (!isLargeObject() || length == LOB_BYTES) {
             return name;
         }
@@ -269,6 +269,9 @@ public record SqlType(
     /** Returns the type as SHOW CREATE TABLE prints it, without the collation. */
     @Override
     public String toString() {
+        if (collation.findBinaryFormat() != null) {
+            return getName();
+        }
         if (zerofillWidth != null) {
             return (isInteger()
                             ? getName() + "(" + zerofillWidth + ") unsigned"

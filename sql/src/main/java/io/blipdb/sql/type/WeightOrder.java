@@ -18,6 +18,8 @@ final class WeightOrder implements StringOrder {
     static final WeightOrder UNICODE_4 = new WeightOrder(new WeightLevel("uca-4.0.0-primary"));
     static final WeightOrder SWEDISH = new WeightOrder(new WeightLevel("uca-4.0.0-swedish"));
     static final WeightOrder ESPERANTO = new WeightOrder(new WeightLevel("uca-4.0.0-esperanto"));
+    static final WeightOrder GERMAN = new WeightOrder(new WeightLevel("uca-4.0.0-german2"));
+    static final WeightOrder UNICODE_14 = new WeightOrder(new WeightLevel("uca-14.0.0-primary"));
     static final WeightOrder UNICODE_5 = new WeightOrder(new WeightLevel("uca-5.2.0-primary"));
     static final WeightOrder GENERAL = new WeightOrder(new WeightLevel("general"));
 
@@ -66,7 +68,7 @@ final class WeightOrder implements StringOrder {
                 || (codePoint >= 0xAC00 && codePoint < 0xD700)
                 || (codePoint >= 0x2_0000 && codePoint < 0x2_F800)
                 || (!Character.isBmpCodePoint(codePoint)
-                        && (equals(UNICODE_4) || equals(SWEDISH) || equals(ESPERANTO)));
+                        && (equals(UNICODE_4) || equals(SWEDISH) || equals(ESPERANTO) || equals(GERMAN)));
     }
 
     @Override

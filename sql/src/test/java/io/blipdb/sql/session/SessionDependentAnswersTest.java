@@ -39,6 +39,7 @@ class SessionDependentAnswersTest {
             strings = {
                 "CREATE TABLE t (flags SET('a', '', 'b')); INSERT INTO t VALUES (2)",
                 "SELECT 'b' REGEXP '[[a-c]--[b]]'",
+                "SELECT 'ßss' REGEXP '(ß)\\\\1'",
                 "SELECT 1 LIMIT 5, 1; SELECT FOUND_ROWS()",
                 "SELECT ('a', 1) IN (('A', 1), ('b' COLLATE utf8mb4_bin, 2))",
                 "SELECT a AS x, a AS y FROM (SELECT 1 AS a) t GROUP BY x, y WITH ROLLUP",
@@ -55,5 +56,39 @@ class SessionDependentAnswersTest {
         connection.execute("SET time_zone = '+09:00'; INSERT INTO t VALUES (1, 86400); SET time_zone = '+00:00'");
         assertThat(connection.query("SELECT id FROM t FORCE INDEX (k) WHERE FROM_UNIXTIME(seconds) = '1970-01-02'"))
                 .containsExactly("1");
+    }
+
+    @Test
+    void stringFunctionsObeyMaxAllowedPacketInBytes() {
+        connection.execute("SET GLOBAL max_allowed_packet = 2048");
+        assertThat(database.connect()
+                        .queryRow(
+                                "SELECT REPEAT('é', 1024) IS NULL, REPEAT('é', 1025) IS NULL, LPAD('a', 600, 'b') IS NULL,"
+                                        + " CONCAT(SPACE(2048), 'a') IS NULL, HEX(SPACE(1500)) IS NULL"))
+                .isEqualTo(connection.queryRow("SELECT 0, 1, 1, 1, 0"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "RANGE (id) (PARTITION a VALUES LESS THAN (2), PARTITION b VALUES LESS THAN (5))",
+                "RANGE COLUMNS (id, n) (PARTITION a VALUES LESS THAN (4, MAXVALUE))",
+                "LIST COLUMNS (id, n) (PARTITION a VALUES IN ((4, 0), (1, 1)))",
+                "LIST (id + n) (PARTITION a VALUES IN (4, NULL))",
+                "RANGE (id) (PARTITION a VALUES LESS THAN MAXVALUE);"
+                        + " ALTER TABLE t REORGANIZE PARTITION a INTO (PARTITION b VALUES LESS THAN (5))"
+            })
+    void shownDefinitionKeepsThePartitionBounds(String partitioning) {
+        connection.execute("CREATE TABLE t (id INT, n INT) PARTITION BY " + partitioning);
+        String definition =
+                connection.execute("SHOW CREATE TABLE t").rows().getFirst().getLast();
+        connection.execute("DROP TABLE t; " + definition + "; INSERT INTO t VALUES (4, 0)");
+        assertThat(connection.getErrorNumber("INSERT INTO t VALUES (5, 0)")).isEqualTo(1526);
+    }
+
+    @Test
+    void otherEngineIsReplacedWithAWarning() {
+        connection.execute("CREATE TABLE t (id INT) ENGINE = MyISAM");
+        assertThat(connection.queryRow("SHOW WARNINGS")).contains("1266", "InnoDB");
     }
 }

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TableLockTest {
@@ -144,5 +145,39 @@ class TableLockTest {
         assertThat(holder.getErrorNumber(
                         "LOCK TABLES price WRITE; ALTER TABLE price ADD INDEX (id); TRUNCATE price; DROP TABLE price"))
                 .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INSERT INTO price VALUES (1)", "CREATE TABLE t (id INT)", "CREATE USER app"})
+    void globalReadLockOutlastsBeginAndStopsEveryChange(String sql) {
+        holder.execute("FLUSH TABLES WITH READ LOCK; BEGIN; COMMIT");
+        assertThat(holder.getErrorNumber(sql)).isEqualTo(1223);
+        assertThat(other.queryRow("SELECT n FROM counter")).isEqualTo("0");
+        assertThat(other.getErrorNumber("SET lock_wait_timeout = 1; " + sql)).isEqualTo(1205);
+
+        holder.execute("UNLOCK TABLES");
+        assertThat(other.getErrorNumber("SET lock_wait_timeout = 60; " + sql)).isZero();
+    }
+
+    @Test
+    void writeFromBeforeGlobalReadLockCannotCommitDuringIt() {
+        other.execute("BEGIN; INSERT INTO price VALUES (1)");
+        holder.execute("FLUSH TABLES WITH READ LOCK");
+        assertThat(other.commitWithoutReplay()).isEqualTo(1213);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SHARED, DELETE FROM price LIMIT 1", "EXCLUSIVE, SELECT * FROM price LIMIT 1"})
+    void statementThatALockClauseExcludesWaitsForTheChange(String level, String sql) {
+        holder.execute("INSERT INTO price VALUES (1);" + "INSERT INTO price SELECT id FROM price;".repeat(15));
+        CompletableFuture<TestResult> change = holder.submit("ALTER TABLE price ADD KEY (id), LOCK = " + level);
+        String progressQuery = "SELECT 1 FROM performance_schema.blipdb_schema_changes WHERE rows_completed > 0";
+        while (!change.isDone() && other.query(progressQuery).isEmpty()) {
+            Thread.onSpinWait();
+        }
+
+        other.execute(sql);
+        assertThat(other.query("SHOW INDEX FROM price")).hasSize(1);
+        assertThat(TestConnection.getErrorNumber(change)).isZero();
     }
 }

@@ -55,7 +55,8 @@ class CollationDifferentialTest {
     @Test
     void everyCollationComparesAndMapsCaseAsMySqlDoes() {
         List<String> differences = Collation.SUPPORTED.parallelStream()
-                .filter(collation -> collation != Collation.BINARY)
+                .filter(collation ->
+                        collation != Collation.BINARY && !collation.name().contains("UCA1400"))
                 .flatMap(collation ->
                         findDifferences(collation).stream().limit(12).map(difference -> collation + ": " + difference))
                 .toList();

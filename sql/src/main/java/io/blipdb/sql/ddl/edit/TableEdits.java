@@ -113,7 +113,7 @@ public final class TableEdits {
         return children;
     }
 
-    /** The names of foreign keys, and those of checks, are unique within a database. */
+    /** The names of foreign keys are unique within a database, and as in MariaDB those of checks within a table. */
     private void checkConstraintNames(Table table) {
         if (table.getForeignKeys().isEmpty() && table.getChecks().isEmpty()) {
             return;
@@ -129,10 +129,6 @@ public final class TableEdits {
                         .toList(),
                 ErrorCode.FK_DUP_NAME);
         Identifiers.checkDistinct(
-                tables.stream()
-                        .flatMap(other -> other.getChecks().stream())
-                        .map(CheckConstraint::name)
-                        .toList(),
-                ErrorCode.CHECK_CONSTRAINT_DUP_NAME);
+                table.getChecks().stream().map(CheckConstraint::name).toList(), ErrorCode.CHECK_CONSTRAINT_DUP_NAME);
     }
 }

@@ -13,6 +13,7 @@ import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.ddl.table.CollationVersions;
+import io.blipdb.sql.ddl.table.OutdatedValues;
 import io.blipdb.sql.type.CollationVersion;
 import java.time.Clock;
 import java.time.Duration;
@@ -144,10 +145,11 @@ final class CollationMigration {
         return table.getDefinition().withCollationVersion(CollationVersion.VERSION_2, indexes);
     }
 
-    /** Rows are copied only if their primary key or a generated value depends on the version. */
+    /** Rows are copied only if their primary key or a generated value can change. */
     private static List<Index> listRebuiltIndexes(Table table) {
         boolean copiesRows = hasVersionedKeys(table, table.getPrimaryIndex())
-                || table.getColumns().stream().anyMatch(column -> CollationVersions.affectsValue(table, column));
+                || table.getColumns().stream()
+                        .anyMatch(column -> OutdatedValues.isRecomputedByMigration(column, table));
         return table.getIndexes().stream()
                 .filter(index -> copiesRows || hasVersionedKeys(table, index))
                 .toList();

@@ -31,8 +31,7 @@ final class PendingForeignKey implements RowChangeListener {
     private final ParentCheck parentCheck;
 
     PendingForeignKey(ResolvedForeignKey foreignKey) {
-        if (foreignKey.parent() == null
-                || !foreignKey.parent().index().getIndex().unique()) {
+        if (foreignKey.parent() == null) {
             throw SqlException.unsupported("adding a foreign key and the key that it references in one statement");
         }
         this.foreignKey = foreignKey;

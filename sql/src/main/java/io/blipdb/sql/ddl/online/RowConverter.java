@@ -14,7 +14,7 @@ import io.blipdb.sql.catalog.HiddenRowId;
 import io.blipdb.sql.catalog.IndexPart;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.ddl.table.CollationVersions;
+import io.blipdb.sql.ddl.table.OutdatedValues;
 import io.blipdb.sql.ddl.table.TableExpressions;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -182,9 +182,8 @@ public final class RowConverter {
         Column column = target.getColumns().get(position);
         int sourcePosition = findSourcePosition(position);
         String text = column.source().expression();
-        // A migration has no session, so it keeps the values that may depend on one's time zone.
         boolean computed = isMigration()
-                ? isRebuild() && CollationVersions.affectsValue(source, column)
+                ? isRebuild() && OutdatedValues.isRecomputedByMigration(column, source)
                 : isRebuild()
                         && (column.isGenerated()
                                 || (sourcePosition < 0 && !column.source().isCurrentTimestamp(column.type())));

@@ -133,7 +133,7 @@ final class ColumnAlteration {
 
     private Column convertCharacterSet(Column column) {
         SqlType type = column.type();
-        if (type.family() != TypeFamily.STRING) {
+        if (type.family() != TypeFamily.STRING || type.collation().belongsToType()) {
             return column;
         }
         Collation collation = draft.getCollation();

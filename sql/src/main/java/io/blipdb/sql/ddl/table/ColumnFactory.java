@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.sql.binder.DataTypes;
 import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.catalog.StoredValues;
 import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.error.ErrorCode;
@@ -13,6 +15,7 @@ import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.StrictEvaluationContext;
 import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.LiteralKind;
 import io.blipdb.sql.parser.tree.StoredExpression;
 import io.blipdb.sql.parser.tree.TableElement.ColumnDefinition;
 import io.blipdb.sql.type.Collation;
@@ -88,6 +91,26 @@ final class ColumnFactory {
         } catch (SqlException invalidValue) {
             throw new SqlException(ErrorCode.INVALID_DEFAULT, column.name()).withCause(invalidValue);
         }
+    }
+
+    /** Makes the default of {@code column} independent of the database of the session that inserts a row. */
+    static Column qualifySequence(Column column, String database) {
+        String text = column.source().expression();
+        List<ExpressionNode> nodes = text == null ? List.of() : TableExpressions.listNodes(text);
+        for (int index = 0; index < nodes.size(); index++) {
+            if (nodes.get(index) instanceof ExpressionNode.FunctionCall(String function, List<ExpressionNode> arguments)
+                    && function.matches("(NEXT|LAST|SET)VAL")
+                    && arguments.getFirst().equals(ExpressionNode.Literal.ofString(""))
+                    && arguments.get(1) instanceof ExpressionNode.Literal(LiteralKind _, String name)) {
+                if (index > 0 || !function.equals("NEXTVAL")) {
+                    throw SqlException.unsupported("a sequence without its database in the expression of a column");
+                }
+                String qualifiedName = SqlQuoting.quoteName(new QualifiedName(database, name), null);
+                return column.withSource(
+                        ValueSource.ofExpression(column.source().kind(), "nextval(" + qualifiedName + ")"));
+            }
+        }
+        return column;
     }
 
     /** Returns the encoded value that existing rows have in the added {@code column}, unless they are rebuilt. */

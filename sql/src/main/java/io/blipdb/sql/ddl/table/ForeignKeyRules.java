@@ -11,6 +11,7 @@ import io.blipdb.sql.catalog.ResolvedForeignKey.Side;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.CollationVersion;
 import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,7 @@ import java.util.Map;
 public final class ForeignKeyRules {
     private ForeignKeyRules() {}
 
-    /** Checks that {@code parent} has a unique key that {@code foreignKey} of {@code child} can refer to. */
+    /** Checks that {@code parent} has an index that {@code foreignKey} of {@code child} can refer to. */
     public static void checkParent(ForeignKey foreignKey, Table child, Table parent) {
         for (int i = 0; i < foreignKey.columnNames().size(); i++) {
             String parentColumnName = foreignKey.parentColumnNames().get(i);
@@ -36,9 +37,11 @@ public final class ForeignKeyRules {
             }
         }
         Side side = Side.find(parent, foreignKey.parentColumnNames());
-        if (side == null
-                || !side.index().getIndex().unique()
-                || side.index().getKeyParts().size() != side.columnPositions().size()) {
+        if (side == null) {
+            throw new SqlException(ErrorCode.FK_NO_UNIQUE_INDEX_PARENT, foreignKey.name(), parent.getName());
+        }
+        // Release 0.1.0 and the migration of its tables look a parent up by its complete key.
+        if (!side.isUniqueKey() && parent.getDefinition().collationVersion() == CollationVersion.VERSION_1) {
             throw new SqlException(ErrorCode.FK_NO_UNIQUE_INDEX_PARENT, foreignKey.name(), parent.getName());
         }
     }

@@ -13,7 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Validates the indexes of a table, within InnoDB's limits, and resolves their columns. */
-final class IndexRules {
+public final class IndexRules {
     private static final int MAX_INDEX_COUNT = 64;
     private static final int MAX_PART_COUNT = 16;
     private static final int MAX_KEY_BYTES = 3072;
@@ -42,6 +42,15 @@ final class IndexRules {
         return indexes;
     }
 
+    /** Returns whether InnoDB could index {@code parts} only through a hash. */
+    public static boolean isLongKey(List<IndexPart> parts, List<Column> columns) {
+        return parts.stream()
+                        .mapToLong(part -> getStringBytes(
+                                part, columns.get(part.columnPosition()).type()))
+                        .sum()
+                > MAX_KEY_BYTES;
+    }
+
     private static int getRank(Index index, List<Column> columns) {
         if (index.isPrimary()) {
             return 0;
@@ -63,14 +72,12 @@ final class IndexRules {
             throw new SqlException(ErrorCode.PK_INDEX_CANT_BE_INVISIBLE);
         }
         Identifiers.checkDistinct(draft.getColumnNames(), ErrorCode.DUP_FIELDNAME);
+        // As in MariaDB, a unique key can be as long as its columns.
+        boolean allowsLongKey = draft.unique() && !draft.isPrimary();
         List<IndexPart> parts = draft.columns().stream()
-                .map(column -> resolvePart(column, columns))
+                .map(column -> resolvePart(column, columns, allowsLongKey))
                 .toList();
-        long keyBytes = parts.stream()
-                .mapToLong(part ->
-                        getStringBytes(part, columns.get(part.columnPosition()).type()))
-                .sum();
-        if (keyBytes > MAX_KEY_BYTES) {
+        if (!allowsLongKey && isLongKey(parts, columns)) {
             throw new SqlException(ErrorCode.TOO_LONG_KEY, MAX_KEY_BYTES);
         }
         return new Index(
@@ -83,7 +90,7 @@ final class IndexRules {
                 draft.comment());
     }
 
-    private static IndexPart resolvePart(IndexedColumn column, List<Column> columns) {
+    private static IndexPart resolvePart(IndexedColumn column, List<Column> columns, boolean allowsLongKey) {
         int position = Identifiers.findByName(columns, Column::name, column.name());
         if (position < 0) {
             throw new SqlException(ErrorCode.KEY_COLUMN_DOES_NOT_EXITS, column.name());
@@ -94,7 +101,7 @@ final class IndexRules {
             throw new SqlException(ErrorCode.JSON_USED_AS_KEY, column.name());
         }
         if (type.isLargeObject()) {
-            if (prefixLength == 0) {
+            if (prefixLength == 0 && !allowsLongKey) {
                 throw new SqlException(ErrorCode.BLOB_KEY_WITHOUT_LENGTH, column.name());
             }
             return new IndexPart(position, prefixLength, column.descending());

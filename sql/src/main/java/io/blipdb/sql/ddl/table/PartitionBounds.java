@@ -1,8 +1,16 @@
 package io.blipdb.sql.ddl.table;
 
+import static io.blipdb.sql.catalog.PartitionScheme.formatRow;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.blipdb.sql.catalog.CheckConstraint;
+import io.blipdb.sql.catalog.PartitionScheme;
+import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.Partitioning;
+import io.blipdb.sql.parser.tree.Partitioning.Partition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -14,32 +22,45 @@ final class PartitionBounds {
 
     private PartitionBounds() {}
 
-    /** Returns the check that replaces {@code previous}, or null if every row has a partition. */
+    /** Returns the check that replaces the one of {@code previous}, or null if the partitions have no bounds. */
     static @Nullable CheckConstraint createCheck(
-            Partitioning partitioning, @Nullable CheckConstraint previous, String tableName) {
-        List<String> key =
-                partitioning.key() != null || previous == null ? partitioning.key() : previous.partitionKey();
-        if (key == null
-                || partitioning.values().isEmpty()
-                || partitioning.values().getFirst().getFirst().equals(Partitioning.MAXVALUE)) {
+            Partitioning partitioning, @Nullable PartitionScheme previous, String tableName) {
+        PartitionScheme scheme = partitioning.method() != null
+                ? new PartitionScheme(partitioning.method(), partitioning.key(), partitioning.partitions())
+                : previous == null ? null : extendScheme(previous, partitioning);
+        if (scheme == null || scheme.partitions().isEmpty()) {
             return null;
         }
-        if (partitioning.isList() && partitioning.reorganizes()) {
-            throw SqlException.unsupported("REORGANIZE PARTITION of LIST partitions");
+        Identifiers.checkDistinct(Lists.transform(scheme.partitions(), Partition::name), ErrorCode.SAME_NAME_PARTITION);
+        String name = tableName + NAME_SUFFIX;
+        if (scheme.isList()) {
+            return new CheckConstraint(name, formatMembership(scheme), true, scheme);
         }
-        String condition = partitioning.isList()
-                ? formatMembership(key, partitioning.values())
-                : formatUpperBound(key, partitioning.values().getFirst());
-        // A new range is the last one, but a reorganized one need not be.
-        if (partitioning.key() == null && previous != null && (partitioning.isList() || partitioning.reorganizes())) {
-            condition = previous.expression() + " OR " + condition;
-        }
-        return new CheckConstraint(tableName + NAME_SUFFIX, condition, true, key);
+        List<String> key = scheme.key();
+        List<String> bound = scheme.partitions().getLast().values().getFirst();
+        // A condition that is not enforced still keeps the columns of the key from being dropped or renamed.
+        return bound.getFirst().equals(Partitioning.MAXVALUE)
+                ? new CheckConstraint(name, formatRow(key) + " <=> " + formatRow(key), false, scheme)
+                : new CheckConstraint(name, formatUpperBound(key, bound), true, scheme);
     }
 
-    private static String formatMembership(List<String> key, List<List<String>> tuples) {
-        return tuples.stream()
-                .map(tuple -> formatRow(key) + " <=> " + formatRow(tuple))
+    private static PartitionScheme extendScheme(PartitionScheme scheme, Partitioning change) {
+        List<Partition> partitions = new ArrayList<>(scheme.partitions());
+        int position = Iterables.indexOf(
+                partitions, partition -> Identifiers.containsName(change.replacedNames(), partition.name()));
+        partitions.removeIf(partition -> Identifiers.containsName(change.replacedNames(), partition.name()));
+        if (partitions.size() + change.replacedNames().size()
+                != scheme.partitions().size()) {
+            throw new SqlException(ErrorCode.DROP_PARTITION_NON_EXISTENT, "REORGANIZE");
+        }
+        partitions.addAll(position < 0 ? partitions.size() : position, change.partitions());
+        return new PartitionScheme(scheme.method(), scheme.key(), partitions);
+    }
+
+    private static String formatMembership(PartitionScheme scheme) {
+        return scheme.partitions().stream()
+                .flatMap(partition -> partition.values().stream())
+                .map(tuple -> formatRow(scheme.key()) + " <=> " + formatRow(tuple))
                 .collect(Collectors.joining(" OR "));
     }
 
@@ -49,9 +70,5 @@ final class PartitionBounds {
         return length < 0 || length > key.size()
                 ? formatRow(key) + " < " + formatRow(bound)
                 : formatRow(key.subList(0, length)) + " <= " + formatRow(bound.subList(0, length));
-    }
-
-    private static String formatRow(List<String> elements) {
-        return "(" + String.join(", ", elements) + ")";
     }
 }

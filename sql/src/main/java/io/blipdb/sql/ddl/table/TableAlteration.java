@@ -46,6 +46,8 @@ public final class TableAlteration {
                 draft.addElement(constraint, context);
             } else if (action instanceof AlterAction.Repartition(Partitioning partitioning)) {
                 draft.applyPartitioning(partitioning, context);
+            } else if (action instanceof SetOptions(TableOptions options)) {
+                draft.reportEngineSubstitution(options, context);
             }
         }
         for (AlterAction action : actions) {
@@ -87,7 +89,7 @@ public final class TableAlteration {
             case SetCheckEnforcement(String name, boolean enforced) -> {
                 CheckConstraint check = constraints.checks.remove(getCheckPosition(name));
                 constraints.checks.add(
-                        new CheckConstraint(check.name(), check.expression(), enforced, check.partitionKey()));
+                        new CheckConstraint(check.name(), check.expression(), enforced, check.partitionScheme()));
             }
             default -> {}
         }

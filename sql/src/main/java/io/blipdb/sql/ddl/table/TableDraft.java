@@ -10,6 +10,7 @@ import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.HiddenRowId;
 import io.blipdb.sql.catalog.Index;
+import io.blipdb.sql.catalog.PartitionScheme;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.StorageEngines;
 import io.blipdb.sql.catalog.Table;
@@ -77,6 +78,7 @@ public final class TableDraft {
             SchemaStatement.CreateTable statement, List<Column> selectedColumns, EvaluationContext context) {
 
         applyOptions(statement.options());
+        reportEngineSubstitution(statement.options(), context);
         statement.elements().forEach(element -> addElement(element, context));
         selectedColumns.forEach(this::addSelectedColumn);
         applyPartitioning(statement.partitioning(), context);
@@ -111,6 +113,15 @@ public final class TableDraft {
         resetsAutoIncrement |= options.autoIncrement() != null;
     }
 
+    /** Warns that a table which was declared with another engine is transactional. */
+    void reportEngineSubstitution(TableOptions options, EvaluationContext context) {
+        if (options.engine() != null && !options.engine().equalsIgnoreCase("InnoDB")) {
+            context.addWarning(
+                    ErrorCode.WARN_USING_OTHER_HANDLER,
+                    ErrorCode.WARN_USING_OTHER_HANDLER.formatMessage("InnoDB", name.name()));
+        }
+    }
+
     public void addElement(TableElement element, EvaluationContext context) {
         switch (element) {
             case ColumnDefinition column -> addColumn(createColumn(column, context));
@@ -138,6 +149,7 @@ public final class TableDraft {
     public Table build(@Nullable Table source, IntSupplier idAllocator) {
         Identifiers.checkName(name.name(), ErrorCode.WRONG_TABLE_NAME);
         checkColumns();
+        columns.replaceAll(column -> ColumnFactory.qualifySequence(column, name.database()));
         FunctionalKeyParts.addColumns(this, source);
         completePrimaryKey(source);
         columns.replaceAll(column -> column.atCollationVersion(collationVersion));
@@ -234,7 +246,8 @@ public final class TableDraft {
     /** Makes the table accept only the rows that {@code partitioning} admits, or with null all rows. */
     void applyPartitioning(@Nullable Partitioning partitioning, EvaluationContext context) {
         int position = Iterables.indexOf(constraints.checks, check -> !check.isDeclared());
-        CheckConstraint previous = position < 0 ? null : constraints.checks.remove(position);
+        PartitionScheme previous =
+                position < 0 ? null : constraints.checks.remove(position).partitionScheme();
         if (partitioning == null) {
             return;
         }

@@ -24,11 +24,13 @@ final class DeletePlanner {
         List<Target> targets = sources.stream()
                 .map(source -> new Target(source, TargetTables.markTarget(source, Privilege.DELETE, planner, context)))
                 .toList();
+        ReturningClause returning = ReturningClause.bind(delete.returning(), sources.getFirst(), planner);
         return new DeleteStatement(
                 planner.plan(delete.where(), delete.orderBy(), delete.limit()),
                 targets,
                 TargetTables.isJoin(delete.tables()),
-                delete.ignore());
+                delete.ignore(),
+                returning);
     }
 
     private static List<SourceTable> resolveTargets(List<TableName> names, List<SourceTable> tables) {

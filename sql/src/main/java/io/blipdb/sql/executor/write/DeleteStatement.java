@@ -1,6 +1,7 @@
 package io.blipdb.sql.executor.write;
 
 import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.write.table.StoredRow;
@@ -13,7 +14,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A planned DELETE. It finds all rows before it deletes one, so that joins and subqueries see none of its changes. */
-record DeleteStatement(PlannedRows rows, List<Target> targets, boolean joined, boolean ignore)
+record DeleteStatement(
+        PlannedRows rows, List<Target> targets, boolean joined, boolean ignore, ReturningClause returning)
         implements ExecutableStatement {
     record Target(SourceTable source, TableWriter writer) {}
 
@@ -36,6 +38,11 @@ record DeleteStatement(PlannedRows rows, List<Target> targets, boolean joined, b
     }
 
     @Override
+    public List<ResultColumn> getResultColumns() {
+        return returning.columns();
+    }
+
+    @Override
     public void execute(StatementContext statement, ResultSink sink) {
         WriteContext context = new WriteContext(statement, ignore);
         for (Target target : targets) {
@@ -47,6 +54,7 @@ record DeleteStatement(PlannedRows rows, List<Target> targets, boolean joined, b
             StoredRow row = readCurrentRow(deletion, context);
             if (row != null && context.tryWrite(() -> writer.deleteRow(row, context))) {
                 deletedCount++;
+                returning.addRow(row.values(), rows.frameSize(), statement, sink);
             }
         }
         sink.setUpdateResult(deletedCount, deletedCount, 0, "");

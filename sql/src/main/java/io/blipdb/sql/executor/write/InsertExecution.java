@@ -22,6 +22,7 @@ final class InsertExecution {
     private final TableWriter writer;
     private final @Nullable IdGenerator ids;
     private final WriteContext context;
+    private final ResultSink sink;
     private final @Nullable Object[] frame;
     private long insertedCount;
     private long deletedCount;
@@ -30,15 +31,16 @@ final class InsertExecution {
     private long firstGeneratedId;
     private long lastWrittenId;
 
-    InsertExecution(InsertStatement plan, @Nullable IdGenerator ids, StatementContext statement) {
+    InsertExecution(InsertStatement plan, @Nullable IdGenerator ids, StatementContext statement, ResultSink sink) {
         this.plan = plan;
+        this.sink = sink;
         this.writer = plan.writer();
         this.ids = ids;
         this.context = new WriteContext(statement, plan.duplicateHandling() == DuplicateHandling.IGNORE);
         this.frame = AttachedRow.createFrame(plan.frameSize());
     }
 
-    void insertRows(ResultSink sink) {
+    void insertRows() {
         StatementContext statement = context.getStatement();
 
         writer.requireCurrentSchema(context);
@@ -93,6 +95,7 @@ final class InsertExecution {
         insertedCount++;
         firstGeneratedId = firstGeneratedId == 0 ? generatedId : firstGeneratedId;
         recordId(row);
+        plan.returning().addRow(row, plan.frameSize(), context.getStatement(), sink);
     }
 
     /**
@@ -126,7 +129,9 @@ final class InsertExecution {
         if (update.writeRow(existing, newRow, context)) {
             updatedCount++;
             recordId(newRow);
+            plan.returning().addRow(newRow, plan.frameSize(), context.getStatement(), sink);
         } else {
+            plan.returning().addRow(existing.values(), plan.frameSize(), context.getStatement(), sink);
             unchangedCount++;
         }
     }

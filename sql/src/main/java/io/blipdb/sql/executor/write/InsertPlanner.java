@@ -41,6 +41,7 @@ final class InsertPlanner {
     private final AssignmentBinder binder;
     private final SourceTable target;
     private final int frameOffset;
+    private ReturningClause returning = ReturningClause.NONE;
 
     InsertPlanner(TableName tableName, DuplicateHandling duplicateHandling, PlanningContext context) {
         this.context = context;
@@ -64,6 +65,7 @@ final class InsertPlanner {
     }
 
     InsertStatement planInsert(Insert insert) {
+        returning = ReturningClause.bind(insert.returning(), target, planner);
         Query query = insert.query();
         boolean onlyDefaults = query == null
                 && insert.columns().isEmpty()
@@ -140,6 +142,7 @@ final class InsertPlanner {
                 view == null || view.columnPositions().contains(table.findAutoIncrementPosition()),
                 duplicateHandling,
                 duplicateUpdate,
+                returning,
                 planner.plan(null, List.of(), null).frameSize());
     }
 

@@ -1,10 +1,12 @@
 package io.blipdb.sql.executor.write;
 
 import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.parser.tree.WriteStatement.DuplicateHandling;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A planned INSERT, REPLACE or LOAD DATA. */
@@ -16,6 +18,7 @@ record InsertStatement(
         boolean setsLastInsertId,
         DuplicateHandling duplicateHandling,
         @Nullable RowUpdate duplicateUpdate,
+        ReturningClause returning,
         int frameSize)
         implements ExecutableStatement {
     @Override
@@ -30,8 +33,13 @@ record InsertStatement(
     }
 
     @Override
+    public List<ResultColumn> getResultColumns() {
+        return returning.columns();
+    }
+
+    @Override
     public void execute(StatementContext context, ResultSink sink) {
         IdGenerator ids = autoIncrement == null ? null : new IdGenerator(autoIncrement, context);
-        new InsertExecution(this, ids, context).insertRows(sink);
+        new InsertExecution(this, ids, context, sink).insertRows();
     }
 }

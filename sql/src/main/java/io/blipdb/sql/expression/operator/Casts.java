@@ -12,6 +12,7 @@ import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.JsonOperands;
 import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.type.BinaryFormat;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.CommonTypes;
@@ -41,6 +42,17 @@ public final class Casts {
         Derivation derivation = Derivation.of(target)
                 .withCoercibility(Coercibility.IMPLICIT)
                 .withNullable(operand.nullable() || !target.isNumeric() || target.kind() == TypeKind.YEAR);
+        BinaryFormat format = target.collation().findBinaryFormat();
+        if (format != null) {
+            return derivation.apply(Operand.asValue(operand), (value, context) -> {
+                String text = Conversions.toUnquotedText(value, operand.type(), context);
+                String canonicalText = format.findCanonicalText(value, text);
+                if (canonicalText == null) {
+                    context.reportInvalidData(ErrorCode.TRUNCATED_WRONG_VALUE, target.getName(), text);
+                }
+                return canonicalText;
+            });
+        }
         return switch (target.family()) {
             case NULL, INTEGER ->
                 target.kind() == TypeKind.YEAR

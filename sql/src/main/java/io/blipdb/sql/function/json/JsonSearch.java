@@ -1,5 +1,6 @@
 package io.blipdb.sql.function.json;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Derivation;
@@ -82,10 +83,17 @@ public final class JsonSearch {
                                 text, escape.isEmpty() ? LikePattern.DEFAULT_ESCAPE : escape.codePointAt(0)));
         Operand<Map<String, String>> candidates = JsonArguments.asDocument(call, 0)
                 .combineWith(asPaths(call, 4), (document, paths) -> {
-                    Set<JsonValue> roots = Sets.newIdentityHashSet();
-                    paths.forEach(path -> roots.addAll(path.selectWithoutWrapping(document)));
                     Map<String, String> stringsByPath = new LinkedHashMap<>();
+                    Set<JsonValue> roots = Sets.newIdentityHashSet();
+                    paths.stream()
+                            .filter(path -> !path.countsFromEnd())
+                            .forEach(path -> roots.addAll(path.selectWithoutWrapping(document)));
                     collectStrings(document, "$", roots::contains, stringsByPath);
+                    // MySQL repeats such a path as it is written.
+                    for (JsonPath path : Iterables.filter(paths, JsonPath::countsFromEnd)) {
+                        path.selectWithoutWrapping(document)
+                                .forEach(root -> collectStrings(root, formatPath(path), _ -> true, stringsByPath));
+                    }
                     return stringsByPath;
                 });
         Collation collation = call.get(2).coercibility() == Coercibility.EXPLICIT
@@ -106,6 +114,18 @@ public final class JsonSearch {
                             }
                             return findsAll && paths.size() > 1 ? new JsonValue.Array(paths) : paths.getFirst();
                         });
+    }
+
+    private static String formatPath(JsonPath path) {
+        StringBuilder text = new StringBuilder("$");
+        for (JsonPath.Step step : path.steps()) {
+            if (step instanceof JsonPath.Element(int index)) {
+                text.append(index >= 0 ? "[" + index + "]" : index == -1 ? "[last]" : "[last" + (index + 1) + "]");
+            } else if (step instanceof JsonPath.Member(String key) && key != null) {
+                text.append('.').append(JsonPathParser.formatKey(key));
+            }
+        }
+        return text.toString();
     }
 
     /** Collects the strings at or below the values that {@code isSelected} accepts. */

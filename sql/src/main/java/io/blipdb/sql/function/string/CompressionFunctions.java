@@ -35,7 +35,7 @@ public final class CompressionFunctions {
                                 call.asBytes(0),
                                 (bytes, context) -> bytes.length == 0
                                         ? bytes
-                                        : call.checkResultLength(readLength(bytes), context)
+                                        : call.checkPacketLimit(readLength(bytes), context)
                                                 ? decompressBytes(bytes, context)
                                                 : null));
         registry.define(

@@ -38,6 +38,8 @@ public final class EncodingFunctions {
     private static final Base64.Encoder BASE64_ENCODER = Base64.getMimeEncoder(76, new byte[] {'\n'});
     private static final int MAX_RADIX_DIGITS = Long.SIZE + 1;
 
+    private static final CharMatcher ESCAPED_BY_QUOTE = CharMatcher.anyOf("\\'\0\032");
+
     private EncodingFunctions() {}
 
     public static void registerAll(FunctionRegistry registry) {
@@ -53,7 +55,7 @@ public final class EncodingFunctions {
                 call -> call.deriveText(getMaxBytes(call) * 2 + 4)
                         .apply(
                                 call.asBytes(0),
-                                (bytes, context) -> call.checkResultLength(bytes.length * 4L / 3, context)
+                                (bytes, context) -> call.checkPacketLimit(countBase64Bytes(bytes.length), context)
                                         ? BASE64_ENCODER.encodeToString(bytes)
                                         : null));
         registry.define(
@@ -80,6 +82,12 @@ public final class EncodingFunctions {
         registry.define("char using utf32", 1, call -> bindDecoding(call, StandardCharsets.UTF_32BE, Integer.BYTES));
         registry.define("quote", 1, EncodingFunctions::bindQuote);
         registry.define("format", 2, 3, EncodingFunctions::bindFormat);
+    }
+
+    /** A line break follows every 76 characters. */
+    private static long countBase64Bytes(long byteCount) {
+        long characterCount = Math.ceilDiv(byteCount, 3) * 4;
+        return characterCount + (characterCount - 1) / 76;
     }
 
     private static byte @Nullable [] parseHexadecimal(String text) {
@@ -185,7 +193,11 @@ public final class EncodingFunctions {
                         isBinary && collation != Collation.BINARY
                                 ? asValidText(call, collation.getCharacterSet())
                                 : call.asString(0, collation),
-                        (text, context) -> call.checkResultLength(text.length() * 2L, context)
+                        (text, context) -> call.checkPacketLimit(
+                                        collation.getCharacterSet().countBytes(text)
+                                                + ESCAPED_BY_QUOTE.countIn(text)
+                                                + 2,
+                                        context)
                                 ? "'"
                                         + text.replace("\\", "\\\\")
                                                 .replace("'", "\\'")

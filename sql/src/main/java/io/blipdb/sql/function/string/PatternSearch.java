@@ -24,6 +24,9 @@ final class PatternSearch {
     private final Matcher matcher;
 
     PatternSearch(Pattern pattern, String text) {
+        if (PatternTranslation.needsFoldedBackReference(pattern, text)) {
+            throw SqlException.unsupported("a case-insensitive back reference in text with a letter such as ß");
+        }
         this.text = text;
         this.matcher = pattern.matcher(new MeteredText(text));
     }
@@ -52,9 +55,7 @@ final class PatternSearch {
         }
         try {
             return Pattern.compile(
-                    PatternTranslation.translatePattern(
-                            pattern, (flags & Pattern.CASE_INSENSITIVE) != 0 && !pattern.contains("(?-i")),
-                    flags);
+                    PatternTranslation.translatePattern(pattern, (flags & Pattern.CASE_INSENSITIVE) != 0), flags);
         } catch (PatternSyntaxException e) {
             throw createSyntaxError(e).withCause(e);
         }

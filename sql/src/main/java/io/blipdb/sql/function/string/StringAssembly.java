@@ -7,6 +7,7 @@ import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
+import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Values;
@@ -42,7 +43,7 @@ public final class StringAssembly {
         return deriveString(sumLengths(call), collation)
                 .apply(
                         Operand.ofAll(call.asStringsFrom(0, collation)),
-                        (parts, context) -> joinParts(call, "", parts, context));
+                        (parts, context) -> joinParts(call, collation, "", parts, context));
     }
 
     private static Expression bindConcatWithSeparator(Call call) {
@@ -51,7 +52,7 @@ public final class StringAssembly {
                 .apply(
                         call.asString(0, collation),
                         Operand.ofNonNull(call.asStringsFrom(1, collation)),
-                        (separator, parts, context) -> joinParts(call, separator, parts, context));
+                        (separator, parts, context) -> joinParts(call, collation, separator, parts, context));
     }
 
     private static Expression bindRepeat(Call call, int textIndex, int countIndex) {
@@ -59,7 +60,7 @@ public final class StringAssembly {
         return deriveString(call.getDisplayLength(textIndex) * getMaxCount(call, countIndex), collation)
                 .apply(call.asString(textIndex, collation), call.asLong(countIndex), (text, count, context) -> {
                     int boundedCount = Math.clamp(count, 0, Integer.MAX_VALUE);
-                    return call.checkResultLength((long) text.length() * boundedCount, context)
+                    return call.checkPacketLimit(collation.getCharacterSet().countBytes(text) * boundedCount, context)
                             ? text.repeat(boundedCount)
                             : null;
                 });
@@ -73,7 +74,10 @@ public final class StringAssembly {
                         call.asLong(1),
                         call.asString(2, collation),
                         (text, length, filler, context) -> {
-                            if (length < 0 || !call.checkResultLength(length, context)) {
+                            // Like MySQL, it allows for the longest encoding of each character.
+                            long maxBytes = LongMath.saturatedMultiply(
+                                    length, collation.getCharacterSet().getMaxBytesPerCharacter());
+                            if (length < 0 || !call.checkPacketLimit(maxBytes, context)) {
                                 return null;
                             }
                             int missingCount = length.intValue() - Values.countCharacters(text);
@@ -97,17 +101,20 @@ public final class StringAssembly {
                         call.asString(0, collation),
                         call.asString(1, collation),
                         call.asString(2, collation),
-                        (text, target, replacement, context) ->
-                                target.isEmpty() ? text : replaceAll(call, text, target, replacement, context));
+                        (text, target, replacement, context) -> target.isEmpty()
+                                ? text
+                                : replaceAll(call, collation, text, target, replacement, context));
     }
 
     private static @Nullable String replaceAll(
-            Call call, String text, String target, String replacement, EvaluationContext context) {
-        long length = text.length();
+            Call call, Collation collation, String text, String target, String replacement, EvaluationContext context) {
+        CharacterSet characterSet = collation.getCharacterSet();
+        long length = characterSet.countBytes(text);
+        long growthBytes = characterSet.countBytes(replacement) - characterSet.countBytes(target);
         for (int index = text.indexOf(target); index >= 0; index = text.indexOf(target, index + target.length())) {
-            length += replacement.length() - target.length();
+            length += growthBytes;
         }
-        return call.checkResultLength(length, context) ? text.replace(target, replacement) : null;
+        return call.checkPacketLimit(length, context) ? text.replace(target, replacement) : null;
     }
 
     private static Expression bindInsert(Call call) {
@@ -130,6 +137,7 @@ public final class StringAssembly {
                                             text, LongMath.saturatedAdd(position - 1, length), Long.MAX_VALUE);
                             return joinParts(
                                     call,
+                                    collation,
                                     replacement,
                                     List.of(StringSlicing.sliceCharacters(text, 0, position - 1), suffix),
                                     context);
@@ -164,7 +172,9 @@ public final class StringAssembly {
                     members.add(member);
                 }
             }
-            return joinParts(call, ",", members, context);
+            return call.checkResultLength(countJoinedBytes(collation, ",", members), context)
+                    ? String.join(",", members)
+                    : null;
         });
     }
 
@@ -180,17 +190,23 @@ public final class StringAssembly {
                                             0, count < 0 || count > Long.SIZE ? Long.SIZE : count.intValue())
                                     .mapToObj(bit -> onOffSeparator.get((bits & (1L << bit)) == 0 ? 1 : 0))
                                     .toList();
-                            return joinParts(call, onOffSeparator.getLast(), parts, context);
+                            return joinParts(call, collation, onOffSeparator.getLast(), parts, context);
                         });
     }
 
     private static @Nullable String joinParts(
-            Call call, String separator, List<String> parts, EvaluationContext context) {
-        long length = (long) separator.length() * (parts.size() - 1);
+            Call call, Collation collation, String separator, List<String> parts, EvaluationContext context) {
+        return call.checkPacketLimit(countJoinedBytes(collation, separator, parts), context)
+                ? String.join(separator, parts)
+                : null;
+    }
+
+    private static long countJoinedBytes(Collation collation, String separator, List<String> parts) {
+        long byteCount = collation.getCharacterSet().countBytes(separator) * Math.max(0, parts.size() - 1);
         for (String part : parts) {
-            length += part.length();
+            byteCount += collation.getCharacterSet().countBytes(part);
         }
-        return call.checkResultLength(length, context) ? String.join(separator, parts) : null;
+        return byteCount;
     }
 
     private static long sumLengths(Call call) {

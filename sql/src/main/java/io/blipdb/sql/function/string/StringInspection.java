@@ -13,6 +13,7 @@ import io.blipdb.sql.expression.operator.Conditionals;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.parser.tree.ComparisonOperator;
+import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.Members;
@@ -127,23 +128,14 @@ public final class StringInspection {
     }
 
     private static boolean matchesBytesAt(String text, int start, String target, Collation collation) {
-        int remainingBytes = countUtf8Bytes(target);
+        long remainingBytes = collation.getCharacterSet().countBytes(target);
         int end = start;
         while (remainingBytes > 0 && end < text.length()) {
-            remainingBytes -= countUtf8Bytes(text.charAt(end++));
+            remainingBytes -= CharacterSet.countUtf8Bytes(text.charAt(end++));
         }
         return remainingBytes == 0
                 && !Character.isHighSurrogate(text.charAt(end - 1))
                 && collation.compare(text.substring(start, end), target) == 0;
-    }
-
-    private static int countUtf8Bytes(String text) {
-        return text.chars().map(unit -> countUtf8Bytes((char) unit)).sum();
-    }
-
-    /** Each half of a surrogate pair counts two bytes. */
-    private static int countUtf8Bytes(char unit) {
-        return unit < 0x80 ? 1 : unit < 0x800 || Character.isSurrogate(unit) ? 2 : 3;
     }
 
     private static Expression bindCompare(Call call) {

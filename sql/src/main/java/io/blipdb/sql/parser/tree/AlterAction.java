@@ -1,6 +1,7 @@
 package io.blipdb.sql.parser.tree;
 
 import io.blipdb.sql.parser.tree.TableElement.ColumnDefinition;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One change of ALTER TABLE. */
@@ -54,6 +55,21 @@ public sealed interface AlterAction {
 
     /** A change of the partitions, or REMOVE PARTITIONING if {@code partitioning} is null. */
     record Repartition(@Nullable Partitioning partitioning) implements AlterAction {}
+
+    /** What IF EXISTS or IF NOT EXISTS looks for. */
+    enum ObjectKind {
+        COLUMN,
+        INDEX,
+        FOREIGN_KEY,
+        CONSTRAINT
+    }
+
+    /** Applies {@code actions} only if the existence of the object {@code name} equals {@code mustExist}. */
+    record Conditional(ObjectKind kind, String name, boolean mustExist, List<AlterAction> actions)
+            implements AlterAction {}
+
+    /** LOCK=SHARED or LOCK=EXCLUSIVE. */
+    record RequireLock(boolean exclusive) implements AlterAction {}
 
     /** The ALGORITHM clause; {@code name} is in upper case. */
     record RequireAlgorithm(String name) implements AlterAction {}

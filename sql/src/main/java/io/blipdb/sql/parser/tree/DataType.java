@@ -49,7 +49,10 @@ public record DataType(
         DATETIME,
         TIMESTAMP,
         YEAR,
-        JSON
+        JSON,
+        UUID,
+        INET4,
+        INET6
     }
 
     public static DataType of(Name name, @Nullable Long length) {

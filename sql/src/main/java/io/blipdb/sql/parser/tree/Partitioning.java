@@ -4,11 +4,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The values that a list of partition definitions admits. Expressions are stored SQL text.
+ * A PARTITION BY clause, or partitions that ALTER TABLE adds. Expressions are stored SQL text.
  *
- * @param key the expression or the columns of PARTITION BY; null if the definitions extend existing ones
- * @param values the elements of each VALUES IN tuple, or of the last VALUES LESS THAN; empty for HASH and KEY
+ * @param method such as {@code HASH} or {@code RANGE COLUMNS}; null if {@code partitions} extend existing ones
+ * @param key the expression or the columns of PARTITION BY
+ * @param replacedNames the partitions that REORGANIZE PARTITION names
+ * @param partitions those that have a VALUES clause
  */
-public record Partitioning(@Nullable List<String> key, boolean isList, boolean reorganizes, List<List<String>> values) {
+public record Partitioning(
+        @Nullable String method, List<String> key, List<String> replacedNames, List<Partition> partitions) {
     public static final String MAXVALUE = "MAXVALUE";
+
+    /** {@code values} has the elements of each VALUES IN tuple, or of the one of VALUES LESS THAN. */
+    public record Partition(String name, List<List<String>> values) {}
 }

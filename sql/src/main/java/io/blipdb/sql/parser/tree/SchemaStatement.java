@@ -11,11 +11,18 @@ public sealed interface SchemaStatement extends Statement {
 
     record DropDatabase(String name, boolean ifExists) implements SchemaStatement {}
 
+    /** What CREATE does if the name is taken: by default, with IF NOT EXISTS, and with OR REPLACE. */
+    enum ExistingTableAction {
+        FAIL,
+        KEEP,
+        REPLACE
+    }
+
     /** {@code query} is that of CREATE TABLE ... AS SELECT. */
     record CreateTable(
             TableName name,
             boolean temporary,
-            boolean ifNotExists,
+            ExistingTableAction ifExists,
             List<TableElement> elements,
             TableOptions options,
             @Nullable Partitioning partitioning,
@@ -23,16 +30,30 @@ public sealed interface SchemaStatement extends Statement {
             @Nullable Query query)
             implements SchemaStatement {}
 
-    record CreateTableLike(TableName name, boolean temporary, boolean ifNotExists, TableName source)
+    record CreateTableLike(TableName name, boolean temporary, ExistingTableAction ifExists, TableName source)
             implements SchemaStatement {}
 
     /**
-     * ALTER TABLE, CREATE INDEX or DROP INDEX. LOCK, FORCE and ENABLE or DISABLE KEYS choose a method rather
+     * ALTER TABLE, CREATE INDEX or DROP INDEX. LOCK=NONE, FORCE and ENABLE or DISABLE KEYS choose a method rather
      * than a result and leave no action, so {@code actions} can be empty.
      */
     record AlterTable(TableName name, List<AlterAction> actions) implements SchemaStatement {}
 
     record DropTable(List<TableName> names, boolean temporary, boolean ifExists) implements SchemaStatement {}
+
+    /** The options that are null have defaults that depend on the others. */
+    record CreateSequence(
+            TableName name,
+            ExistingTableAction ifExists,
+            long increment,
+            @Nullable Long minimum,
+            @Nullable Long maximum,
+            @Nullable Long start,
+            long cacheSize,
+            boolean cycles)
+            implements SchemaStatement {}
+
+    record DropSequence(List<TableName> names, boolean ifExists) implements SchemaStatement {}
 
     record TruncateTable(TableName name) implements SchemaStatement {}
 

@@ -63,6 +63,8 @@ public sealed interface SessionStatement extends Statement {
         LOGS
     }
 
+    record FlushWithReadLock() implements SessionStatement {}
+
     record Flush(List<FlushTarget> targets) implements SessionStatement {}
 
     /** {@code source} is a STRING literal or a user variable. */

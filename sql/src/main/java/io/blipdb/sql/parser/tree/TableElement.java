@@ -13,7 +13,7 @@ public sealed interface TableElement {
      *
      * @param nullable null if neither NULL nor NOT NULL is written
      * @param defaultValue a literal, a negated literal or a call of NOW, unless {@code expressionDefault}
-     * @param expressionDefault whether the default is a parenthesized expression
+     * @param expressionDefault whether the default is evaluated for each row
      * @param onUpdate a call of NOW, with an optional INTEGER literal as its argument
      */
     record ColumnDefinition(

@@ -26,7 +26,8 @@ public sealed interface WriteStatement extends Statement {
             List<List<ExpressionNode>> rows,
             @Nullable Query query,
             @Nullable RowAlias rowAlias,
-            List<Assignment> onDuplicateKeyUpdate)
+            List<Assignment> onDuplicateKeyUpdate,
+            List<SelectItem> returning)
             implements WriteStatement {}
 
     record Update(
@@ -47,7 +48,8 @@ public sealed interface WriteStatement extends Statement {
             List<TableReference> tables,
             @Nullable ExpressionNode where,
             List<OrderItem> orderBy,
-            @Nullable Limit limit)
+            @Nullable Limit limit,
+            List<SelectItem> returning)
             implements WriteStatement {}
 
     /** LOAD DATA LOCAL INFILE. Each of {@code fieldTargets} is a column reference or a user variable. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.ddl.table.OutdatedValues;
 import io.blipdb.sql.ddl.table.SessionDependencies;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.ExpressionNode;
@@ -11,15 +12,10 @@ import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.planner.optimizer.SourceTable;
 import io.blipdb.sql.planner.optimizer.TableColumn;
 import io.blipdb.sql.type.SqlType;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Matches the expressions of a condition with the functional key parts of the tables in {@code scope}. */
 record IndexedExpressions(BlockScope scope) {
-    /** The functions for which an index of release 0.1.0 can hold other values than they return today. */
-    private static final Pattern CHANGED_FUNCTIONS =
-            Pattern.compile("instr|locate|regexp_.*|json_(search|keys|remove|array_insert)", Pattern.CASE_INSENSITIVE);
-
     /** Returns the hidden column that holds exactly the value of {@code node}, or null. */
     @Nullable
     TableColumn findColumn(ExpressionNode node) {
@@ -50,9 +46,8 @@ record IndexedExpressions(BlockScope scope) {
                 && new NodeEquivalence(scope).areEquivalent(node, SqlParser.parseExpression(text))
                 && !ExpressionNodes.containsMatch(
                         node,
-                        operand -> operand instanceof ExpressionNode.ColumnReference
-                                ? !isColumnOf(operand, source)
-                                : hasChangedResults(operand))
+                        operand -> operand instanceof ExpressionNode.ColumnReference && !isColumnOf(operand, source))
+                && !OutdatedValues.mayBeOutdated(column, requireNonNull(source.getTable()))
                 && !SessionDependencies.dependsOnTimeZone(column, requireNonNull(source.getTable()))
                 && SessionDependencies.findSettings(column).isEmpty()
                 && hasSameOrder(scope.bindExpression(node).type(), column.type());
@@ -61,11 +56,6 @@ record IndexedExpressions(BlockScope scope) {
     private boolean isColumnOf(ExpressionNode node, SourceTable source) {
         TableColumn column = scope.findColumn(node);
         return column != null && column.table().equals(source);
-    }
-
-    private static boolean hasChangedResults(ExpressionNode node) {
-        return node instanceof ExpressionNode.FunctionCall call
-                && CHANGED_FUNCTIONS.matcher(call.name()).matches();
     }
 
     private static boolean hasSameOrder(SqlType left, SqlType right) {

@@ -18,12 +18,14 @@ import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.Limit;
 import io.blipdb.sql.parser.tree.OrderItem;
+import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableReference;
 import io.blipdb.sql.parser.tree.With;
 import io.blipdb.sql.planner.optimizer.Conjunct;
 import io.blipdb.sql.planner.optimizer.Dependencies;
 import io.blipdb.sql.planner.optimizer.Explanation;
+import io.blipdb.sql.planner.optimizer.OutputColumn;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.planner.optimizer.PlanningState;
 import io.blipdb.sql.planner.optimizer.QueryBlock;
@@ -191,6 +193,15 @@ public final class RowSourcePlanner {
     public Expression bindExpression(ExpressionNode node) {
         scope.setClause(Clause.VALUES);
         return scope.bindExpression(node);
+    }
+
+    /** Binds the items of RETURNING. */
+    public List<OutputColumn> bindSelectItems(List<SelectItem> items) {
+        scope.setClause(Clause.VALUES);
+        SelectList selectList = new SelectList(scope);
+        items.forEach(selectList::addItem);
+        selectList.getNodes().forEach(node -> selectList.addOutput(scope.bindOperand(node), Set.of(), true));
+        return selectList.getOutputs();
     }
 
     public PlannedRows plan(@Nullable ExpressionNode where, List<OrderItem> orderBy, @Nullable Limit limit) {

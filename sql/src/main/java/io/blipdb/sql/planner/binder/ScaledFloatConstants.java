@@ -20,6 +20,9 @@ final class ScaledFloatConstants {
     private final BlockScope scope;
     private final IdentityHashMap<ExpressionNode, SqlType> columnTypesByOperand = new IdentityHashMap<>();
 
+    /** The opposite limit of each limit of BETWEEN. MySQL converts them only if they are equal. */
+    private final IdentityHashMap<ExpressionNode, ExpressionNode> otherLimits = new IdentityHashMap<>();
+
     ScaledFloatConstants(BlockScope scope) {
         this.scope = scope;
     }
@@ -30,25 +33,41 @@ final class ScaledFloatConstants {
         if (scope.getClause() == Clause.WHERE || scope.getClause() == Clause.ON || scope.getClause() == Clause.HAVING) {
             recordOperands(node);
         }
-        SqlType columnType = columnTypesByOperand.remove(node);
+        SqlType columnType = columnTypesByOperand.get(node);
         if (columnType == null) {
             return null;
         }
-        Expression operand = scope.bindExpression(node);
-        columnTypesByOperand.put(node, columnType);
-        if (!operand.variability().isFixedInStatement()
-                || !(operand.type().isNumeric() || operand.type().isString())) {
+        Expression operand = bindPlainly(node);
+        ExpressionNode otherNode = otherLimits.get(node);
+        Expression otherLimit = otherNode == null ? operand : bindPlainly(otherNode);
+        if (!isConvertible(operand) || !isConvertible(otherLimit)) {
             return operand;
         }
         return Derivation.of(SqlType.DOUBLE)
                 .withInheritedNullability()
                 .apply(
                         Operand.asDouble(operand),
-                        (value, _) ->
-                                BigDecimal.valueOf(value).stripTrailingZeros().scale() <= columnType.scale()
-                                                && Math.abs(value) <= Float.MAX_VALUE
-                                        ? (double) value.floatValue()
-                                        : value);
+                        Operand.asDouble(otherLimit).orElse(Double.NaN),
+                        (value, other, _) -> value.equals(other)
+                                        && BigDecimal.valueOf(value)
+                                                        .stripTrailingZeros()
+                                                        .scale()
+                                                <= columnType.scale()
+                                        && Math.abs(value) <= Float.MAX_VALUE
+                                ? (double) value.floatValue()
+                                : value);
+    }
+
+    private Expression bindPlainly(ExpressionNode node) {
+        SqlType columnType = columnTypesByOperand.remove(node);
+        Expression operand = scope.bindExpression(node);
+        columnTypesByOperand.put(node, columnType);
+        return operand;
+    }
+
+    private static boolean isConvertible(Expression operand) {
+        return operand.variability().isFixedInStatement()
+                && (operand.type().isNumeric() || operand.type().isString());
     }
 
     private void recordOperands(ExpressionNode node) {
@@ -61,6 +80,13 @@ final class ScaledFloatConstants {
             case ExpressionNode.InList in
             when in.values().size() == 1 ->
                 recordOperand(in.operand(), in.values().getFirst());
+            case ExpressionNode.Between between
+            when !between.negated() -> {
+                recordOperand(between.operand(), between.low());
+                recordOperand(between.operand(), between.high());
+                otherLimits.put(between.low(), between.high());
+                otherLimits.put(between.high(), between.low());
+            }
             default -> {}
         }
     }

@@ -7,6 +7,7 @@ import io.blipdb.sql.binder.Scope;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.ValueSource;
+import io.blipdb.sql.ddl.table.OutdatedValues;
 import io.blipdb.sql.ddl.table.SessionDependencies;
 import io.blipdb.sql.ddl.table.SessionlessBindingContext;
 import io.blipdb.sql.expression.Coercibility;
@@ -19,7 +20,10 @@ import io.blipdb.sql.type.convert.ColumnAssigner;
 import java.util.List;
 import java.util.function.Function;
 
-/** Virtual columns are stored. One whose value depends on the reader's time zone is computed again when it is read. */
+/**
+ * Virtual columns are stored. One is computed again when it is read if its value depends on the reader's time zone, or
+ * if an earlier release may have stored another.
+ */
 final class VirtualColumns {
     private VirtualColumns() {}
 
@@ -30,7 +34,8 @@ final class VirtualColumns {
         }
         Column definition = table.getColumns().get(column.position());
         return definition.source().kind() == ValueSource.Kind.GENERATED_VIRTUAL
-                && SessionDependencies.dependsOnTimeZone(definition, table);
+                && (SessionDependencies.dependsOnTimeZone(definition, table)
+                        || OutdatedValues.mayBeOutdated(definition, table));
     }
 
     /** Binds the expression of {@code column}, with {@code columnBinder} for the columns that it reads. */

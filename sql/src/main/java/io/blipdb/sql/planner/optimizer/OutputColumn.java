@@ -33,6 +33,10 @@ public final class OutputColumn {
         return column;
     }
 
+    public Expression getExpression() {
+        return expression;
+    }
+
     boolean isDeterminedBy(Set<TableColumn> columns) {
         return inputColumns != null && columns.containsAll(inputColumns);
     }

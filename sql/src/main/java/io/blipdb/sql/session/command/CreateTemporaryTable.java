@@ -10,6 +10,7 @@ import io.blipdb.sql.executor.ExecutableStatement.Kind;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.expression.EvaluationContext;
+import io.blipdb.sql.parser.tree.SchemaStatement.ExistingTableAction;
 import io.blipdb.sql.parser.tree.TableOptions;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.temporary.TemporaryTables;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 record CreateTemporaryTable(
         QualifiedName name,
-        boolean ifNotExists,
+        ExistingTableAction ifExists,
         Function<EvaluationContext, TableDraft> draftFactory,
         TableOptions options,
         @Nullable WriteStatement insert)
@@ -36,14 +37,18 @@ record CreateTemporaryTable(
         context.requireWorkerThread();
         CommandContext command = (CommandContext) context;
         TemporaryTables tables = command.getState().getTemporaryTables();
-        if (tables.getSchema().findTable(name) != null) {
-            if (!ifNotExists) {
+        Table existing = tables.getSchema().findTable(name);
+        if (existing != null && ifExists != ExistingTableAction.REPLACE) {
+            if (ifExists == ExistingTableAction.FAIL) {
                 throw new SqlException(ErrorCode.TABLE_EXISTS_ERROR, name.name());
             }
             context.addNote(ErrorCode.TABLE_EXISTS_ERROR, ErrorCode.TABLE_EXISTS_ERROR.formatMessage(name.name()));
             return;
         }
         Table table = draftFactory.apply(context).build(null, tables::allocateId);
+        if (existing != null) {
+            tables.dropTable(existing);
+        }
         tables.addTable(table, TemporaryTables.createSequence(options.autoIncrement()));
         if (insert != null) {
             try {

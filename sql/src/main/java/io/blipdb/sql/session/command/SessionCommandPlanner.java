@@ -64,6 +64,7 @@ public final class SessionCommandPlanner {
             case LockTables lock -> TableLockCommands.planLock(lock.locks(), planning);
             case UnlockTables _ -> SessionCommand.ofLocal(TableLockCommands::unlockTables);
             case SessionStatement.DropProgram drop -> planDropProgram(drop, planning);
+            case SessionStatement.FlushWithReadLock _ -> TableLockCommands.planGlobalReadLock(planning);
             case Flush _ -> planFlush(planning);
             case Prepare prepare -> planPrepare(prepare, planning);
             case Deallocate(String name) -> SessionCommand.ofLocal(context -> context.closeNamedStatement(name));

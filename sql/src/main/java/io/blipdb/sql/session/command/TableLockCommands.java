@@ -22,10 +22,9 @@ import io.blipdb.sql.session.state.SessionTransaction;
 import io.blipdb.sql.session.state.SessionTransaction.Characteristics;
 import io.blipdb.sql.session.variable.SystemVariable;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 
-/** LOCK TABLES and UNLOCK TABLES. */
+/** LOCK TABLES, FLUSH TABLES WITH READ LOCK and UNLOCK TABLES. */
 final class TableLockCommands {
     private static final Duration SNAPSHOT_RETRY_INTERVAL = Duration.ofMillis(25);
 
@@ -50,7 +49,24 @@ final class TableLockCommands {
         return SessionCommand.afterCommit(context -> acquireLocks(uses, context));
     }
 
+    static SessionCommand planGlobalReadLock(PlanningContext planning) {
+        planning.requirePrivilege(RequiredPrivilege.ofGlobal(Privilege.RELOAD));
+        return SessionCommand.afterCommit(context -> {
+            if (!context.getTransactionManager().hasReachedVersion3()) {
+                throw SqlException.unsupported("FLUSH TABLES WITH READ LOCK before cluster version 3");
+            }
+            if (context.getTableLocks().hasLocks()) {
+                throw new SqlException(ErrorCode.LOCK_OR_ACTIVE_TRANSACTION);
+            }
+            context.requireWorkerThread();
+            if (!context.getTableLocks().acquireGlobalReadLock(getTimeout(context), context::sleepInterruptibly)) {
+                throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
+            }
+        });
+    }
+
     static void unlockTables(CommandContext context) {
+        context.getTableLocks().abandonGlobalReadLock();
         SessionState state = context.getState();
         if (state.isInTableLockSnapshot()) {
             state.getTransaction().rollback();
@@ -108,17 +124,10 @@ final class TableLockCommands {
 
     /** Returns the replicated tables that a query of the table or view {@code name} reads. */
     private static List<QualifiedName> findBaseTables(QualifiedName name, PlanningContext planning) {
-        List<QualifiedName> tables = new ArrayList<>();
-        if (planning.getCatalog().findTemporaryTable(name) == null) {
-            new ViewDescriber(
-                    planning.getCatalog(), planning.getTransactionManager(), null, planning::requirePrivilege) {
-                @Override
-                public void recordTableUse(QualifiedName table, boolean exclusive) {
-                    tables.add(table);
-                }
-            }.describeQuery(SqlParser.parseQuery("SELECT 1 FROM " + SqlQuoting.quoteName(name, null)));
-        }
-        return tables;
+        return planning.getCatalog().findTemporaryTable(name) != null
+                ? List.of()
+                : ViewDescriber.listBaseTables(
+                        SqlParser.parseQuery("SELECT 1 FROM " + SqlQuoting.quoteName(name, null)), planning);
     }
 
     private static QualifiedName resolveTable(TableName table, PlanningContext planning) {

@@ -9,6 +9,7 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableLayout;
 import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.ddl.online.RowConverter;
+import io.blipdb.sql.ddl.table.ConditionalActions;
 import io.blipdb.sql.ddl.table.TableAlteration;
 import io.blipdb.sql.ddl.table.TableDraft;
 import io.blipdb.sql.error.ErrorCode;
@@ -30,7 +31,8 @@ record TemporaryTableAlteration(Table source, List<AlterAction> actions, NameRes
     void execute(CommandContext context) {
         context.requireWorkerThread();
         TemporaryTables tables = context.getState().getTemporaryTables();
-        TableDraft draft = TableAlteration.applyActions(source, actions, context);
+        TableDraft draft = TableAlteration.applyActions(
+                source, ConditionalActions.selectActions(actions, source, context), context);
         AutoIncrementSequence sequence = tables.getSequence(source);
         for (AlterAction action : actions) {
             if (action instanceof AlterAction.RenameTo(TableName newName)) {

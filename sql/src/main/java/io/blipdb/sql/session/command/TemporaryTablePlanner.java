@@ -62,6 +62,11 @@ public final class TemporaryTablePlanner {
             draft.addDefinition(create, selection == null ? List.of() : selection.columns(), context);
             return draft;
         };
+        if (selection != null
+                && create.ifExists() == SchemaStatement.ExistingTableAction.REPLACE
+                && isTemporary(create.name())) {
+            throw SqlException.unsupported("CREATE OR REPLACE ... SELECT of an existing temporary table");
+        }
         // The new table would hide the other one from its own query.
         if (selection != null
                 && !isTemporary(create.name())
@@ -70,7 +75,7 @@ public final class TemporaryTablePlanner {
         }
         return new CreateTemporaryTable(
                 name,
-                create.ifNotExists(),
+                create.ifExists(),
                 draftFactory,
                 create.options(),
                 selection == null ? null : selection.createInsert(create));
@@ -81,7 +86,7 @@ public final class TemporaryTablePlanner {
         planning.requireTablePrivilege(Privilege.SELECT, names.resolveTable(create.source()), List.of());
         Table source = getTable(create.source());
         return new CreateTemporaryTable(
-                name, create.ifNotExists(), _ -> TableDraft.copyOf(source, name), TableOptions.NONE, null);
+                name, create.ifExists(), _ -> TableDraft.copyOf(source, name), TableOptions.NONE, null);
     }
 
     private ExecutableStatement planDrop(SchemaStatement.DropTable drop) {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session.lock;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.LockMode;
@@ -7,6 +8,7 @@ import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.TableLock;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.error.ErrorCode;
@@ -16,6 +18,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,15 +31,24 @@ public final class TableLocks {
     /** The caller checks for KILL and its own timeout between attempts. */
     private static final Duration ROW_LOCK_TIMEOUT = Duration.ofSeconds(1);
 
+    /** Stands for all tables. FLUSH TABLES WITH READ LOCK holds its shared lock, and no table can have its name. */
+    public static final QualifiedName ALL_TABLES = new QualifiedName("", "");
+
     private final NamedLockService service;
     private final CatalogTransactions catalogs;
+    private final Supplier<SessionLocks> ownerFactory;
     private final SessionLocks rows;
+
+    /** Separate from {@link #rows}, because BEGIN and LOCK TABLES do not release it. */
+    private final SessionLocks globalRow;
 
     public TableLocks(
             NamedLockService service, CatalogTransactions catalogs, long connectionId, Runnable lockLossHandler) {
         this.service = service;
         this.catalogs = catalogs;
-        rows = new SessionLocks(service, connectionId, lockLossHandler);
+        ownerFactory = () -> new SessionLocks(service, connectionId, lockLossHandler);
+        rows = ownerFactory.get();
+        globalRow = ownerFactory.get();
     }
 
     /** Acquires all of {@code uses} in one transaction, which rules out deadlocks. Returns false after {@code timeout}. */
@@ -42,17 +56,76 @@ public final class TableLocks {
         List<String> rowNames = uses.stream().map(this::getRowName).distinct().toList();
         return rows.acquireLocks(
                 rowNames,
-                () -> service.tryAcquireLocks(rowNames, rows, rowWriter -> commitLocksAfterRowLocks(uses, rowWriter)),
+                () -> service.tryAcquireLocks(
+                        rowNames, rows, rowWriter -> commitLocksAfterRowLocks(_ -> uses, rowWriter)),
                 () -> areAvailable(uses, catalogs.cache().getLocalCatalog()),
                 timeout,
                 sleeper);
+    }
+
+    /** Stops the writes and schema changes of all sessions. Returns false after {@code timeout}. */
+    public boolean acquireGlobalReadLock(Duration timeout, Consumer<Duration> sleeper) {
+        List<String> rowNames = List.of(getRowName(new TableUse(ALL_TABLES, false)));
+        return globalRow.hasLocks()
+                || globalRow.acquireLocks(
+                        rowNames,
+                        () -> service.tryAcquireLocks(
+                                rowNames,
+                                globalRow,
+                                rowWriter -> commitLocksAfterRowLocks(TableLocks::listReads, rowWriter)),
+                        () -> {
+                            Catalog catalog = catalogs.cache().getLocalCatalog();
+                            return areAvailable(listReads(catalog), catalog);
+                        },
+                        timeout,
+                        sleeper);
+    }
+
+    public boolean hasGlobalReadLock() {
+        return globalRow.hasLocks();
+    }
+
+    public void abandonGlobalReadLock() {
+        globalRow.abandonLocks();
+    }
+
+    /**
+     * Runs {@code action} under a lock on a table whose pending change this session has started. That change keeps other
+     * sessions from locking the table, so two statements cannot wait for each other's shared lock.
+     */
+    public void runWithLock(TableUse use, Runnable action) {
+        SessionLocks owner = ownerFactory.get();
+        List<String> rowNames = List.of(getRowName(use));
+        try {
+            if (!rows.holdsLock(getRowName(new TableUse(use.table(), true)))) {
+                owner.acquireLocks(
+                        rowNames,
+                        () -> service.tryAcquireLocks(
+                                rowNames,
+                                owner,
+                                rowWriter -> catalogs.executeEdit(editor -> {
+                                    editor.getTables().stream()
+                                            .filter(table ->
+                                                    table.getQualifiedName().equals(use.table()))
+                                            .forEach(editor::fenceWriters);
+                                    rowWriter.accept(editor.getTransaction());
+                                    return true;
+                                })),
+                        () -> true,
+                        Duration.ofSeconds(-1),
+                        Uninterruptibles::sleepUninterruptibly);
+            }
+            action.run();
+        } finally {
+            owner.abandonLocks();
+        }
     }
 
     public boolean hasLocks() {
         return rows.hasLocks();
     }
 
-    /** Releases all locks in the background. */
+    /** Releases the locks of LOCK TABLES in the background. */
     public void abandonLocks() {
         rows.abandonLocks();
     }
@@ -60,6 +133,7 @@ public final class TableLocks {
     /** See {@link SessionLocks#checkLocksHeld}. */
     public void checkLocksHeld() {
         rows.checkLocksHeld();
+        globalRow.checkLocksHeld();
     }
 
     /**
@@ -73,7 +147,10 @@ public final class TableLocks {
             throw new SqlException(
                     ErrorCode.TABLE_NOT_LOCKED_FOR_WRITE, use.table().name());
         }
-        return catalog.getTableLocks(use.table()).stream()
+        if (use.exclusive() && globalRow.hasLocks()) {
+            throw new SqlException(ErrorCode.CANT_UPDATE_WITH_READLOCK);
+        }
+        return Stream.concat(catalog.getTableLocks(use.table()).stream(), catalog.getTableLocks(ALL_TABLES).stream())
                 .filter(lock -> (lock.exclusive() || use.exclusive())
                         && catalogs.manager().isMemberInView(lock.holder().memberId())
                         && !lock.holder().equals(service.createRecord(rows)))
@@ -102,8 +179,10 @@ public final class TableLocks {
     }
 
     /** A transaction that has locked a row may have acted on it outside the database, so it has to finish first. */
-    private boolean commitLocksAfterRowLocks(List<TableUse> uses, Consumer<Transaction> rowWriter) {
+    private boolean commitLocksAfterRowLocks(
+            Function<Catalog, List<TableUse>> useSelector, Consumer<Transaction> rowWriter) {
         Catalog catalog = catalogs.cache().getLocalCatalog();
+        List<TableUse> uses = useSelector.apply(catalog);
         if (!areAvailable(uses, catalog)) {
             return false;
         }
@@ -117,7 +196,7 @@ public final class TableLocks {
                 }
                 return true;
             });
-            return commitLocks(uses, rowWriter);
+            return commitLocks(useSelector, rowWriter);
         } catch (TransactionException failure) {
             return switch (failure.getReason()) {
                 case LOCK_WAIT_TIMEOUT, DEADLOCK, LOCK_LOST, CONFLICT -> false;
@@ -126,9 +205,10 @@ public final class TableLocks {
         }
     }
 
-    private boolean commitLocks(List<TableUse> uses, Consumer<Transaction> rowWriter) {
+    private boolean commitLocks(Function<Catalog, List<TableUse>> useSelector, Consumer<Transaction> rowWriter) {
         return catalogs.executeEdit(editor -> {
             Catalog catalog = editor.getOriginalCatalog();
+            List<TableUse> uses = useSelector.apply(catalog);
             if (!areAvailable(uses, catalog)) {
                 return false;
             }
@@ -136,6 +216,12 @@ public final class TableLocks {
             rowWriter.accept(editor.getTransaction());
             return true;
         });
+    }
+
+    private static List<TableUse> listReads(Catalog catalog) {
+        return catalog.getTables().stream()
+                .map(table -> new TableUse(table.getQualifiedName(), false))
+                .toList();
     }
 
     /** A schema change in progress would replace its table under the lock. */

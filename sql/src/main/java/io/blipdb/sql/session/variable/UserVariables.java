@@ -23,6 +23,9 @@ import java.util.Map;
  * {@code SELECT @n := @n + 1 FROM t} several times before it answers.
  */
 public final class UserVariables {
+    /** Starts the names of the variables that hold other state of the session. */
+    public static final String HIDDEN_PREFIX = "\0";
+
     private static final int MAX_NAME_LENGTH = 64;
     private static final int ENTRY_OVERHEAD_BYTES = 256;
     private static final long MAX_TOTAL_BYTES = Math.min(128L << 20, SessionMemory.PROCESS_LIMIT_BYTES / 2);
@@ -53,7 +56,8 @@ public final class UserVariables {
     /** Returns the text of each variable that is not NULL. */
     public Map<String, String> listValues(ZoneId timeZone) {
         return Maps.transformValues(
-                values, value -> TextFormat.formatValue(value.type(), requireNonNull(value.value()), timeZone));
+                Maps.filterKeys(values, name -> !name.startsWith(HIDDEN_PREFIX)),
+                value -> TextFormat.formatValue(value.type(), requireNonNull(value.value()), timeZone));
     }
 
     public void commitAssignments() {

@@ -43,7 +43,9 @@ public final class KeyWriter {
         if (value == null) {
             output.writeByte(NULL_TAG);
         } else if (PackedValues.isPackable(type)) {
-            long packed = PackedValues.packValue(type, value);
+            // Adding zero gives negative zero the key of zero.
+            long packed =
+                    PackedValues.packValue(type, value instanceof Double number ? (Object) (number + 0.0) : value);
             writeNumber(packed, packed < 0 && !PackedValues.isUnsigned(type));
         } else if (value instanceof BigDecimal decimal) {
             writeWideNumber(decimal.scaleByPowerOfTen(type.scale()).toBigIntegerExact());

@@ -37,7 +37,7 @@ final class PackedValues {
         return switch (type.family()) {
             case INTEGER -> (Long) value;
             case DECIMAL -> ((BigDecimal) value).scaleByPowerOfTen(type.scale()).longValueExact();
-            case DOUBLE -> flipNegativeMagnitude(Double.doubleToRawLongBits((Double) value + 0.0));
+            case DOUBLE -> flipNegativeMagnitude(Double.doubleToRawLongBits((Double) value));
             case STRING -> Members.toNumber(type, (String) value);
             case DATE -> packDate((LocalDate) value);
             case TIME -> Temporals.toMicros((Duration) value);

@@ -1,5 +1,6 @@
 package io.blipdb.sql.type.convert;
 
+import io.blipdb.sql.type.BinaryFormat;
 import io.blipdb.sql.type.ConversionContext;
 import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.NumericRange;
@@ -27,7 +28,12 @@ public record ColumnAssigner(String columnName, SqlType type) {
             case BIT -> NumericAssignment.toBits(assigned);
             case DECIMAL -> NumericAssignment.toDecimal(assigned);
             case FLOAT, DOUBLE -> NumericAssignment.toFloatingPoint(assigned);
-            case CHAR, VARCHAR, TEXT -> StringAssignment.toCharacters(assigned);
+            case CHAR, VARCHAR, TEXT -> {
+                BinaryFormat format = type.collation().findBinaryFormat();
+                yield format == null
+                        ? StringAssignment.toCharacters(assigned)
+                        : StringAssignment.toCanonicalText(assigned, format);
+            }
             case BINARY, VARBINARY, BLOB -> StringAssignment.toBytes(assigned);
             case ENUM -> StringAssignment.toEnumMember(assigned);
             case SET -> StringAssignment.toSetMembers(assigned);

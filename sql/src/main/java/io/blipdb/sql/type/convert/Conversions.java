@@ -1,6 +1,7 @@
 package io.blipdb.sql.type.convert;
 
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.BinaryFormat;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.ConversionContext;
 import io.blipdb.sql.type.JsonValue;
@@ -10,6 +11,7 @@ import io.blipdb.sql.type.TypeFamily;
 import io.blipdb.sql.type.TypeKind;
 import java.time.LocalDateTime;
 import java.util.Base64;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Implicit conversion. Invalid input is reported through {@link ConversionContext#reportInvalidData}. */
@@ -29,7 +31,7 @@ public final class Conversions {
             case DOUBLE -> NumericConversions.toDouble(value, source, context);
             case STRING ->
                 isByteString(source)
-                        ? target.collation().getCharacterSet().decode(toBytes(value, source, context))
+                        ? decodeText(toBytes(value, source, context), target.collation())
                         : TextFormat.formatValue(source, value, context.getTimeZone());
             case BINARY -> toBytes(value, source, context);
             case TIME -> TemporalConversions.toTime(value, source, context);
@@ -39,6 +41,12 @@ public final class Conversions {
             }
             case JSON -> toJsonScalar(value, source, context);
         };
+    }
+
+    private static String decodeText(byte[] bytes, Collation collation) {
+        String text = collation.getCharacterSet().decode(bytes);
+        BinaryFormat format = collation.findBinaryFormat();
+        return format == null ? text : Objects.requireNonNullElse(format.findCanonicalText(bytes, text), text);
     }
 
     /** Converts {@code dateTime} to the representation of DATE, DATETIME or TIMESTAMP. */
@@ -66,6 +74,11 @@ public final class Conversions {
     public static byte[] toBytes(Object value, SqlType source, ConversionContext context) {
         if (source.collation() == Collation.WIDE_GENERAL_CI) {
             throw SqlException.unsupported("the bytes of a ucs2, utf16 or utf32 string");
+        }
+        BinaryFormat format = source.collation().findBinaryFormat();
+        byte[] bytes = format == null ? null : format.parseText((String) value);
+        if (bytes != null) {
+            return bytes;
         }
         return TextFormat.formatBytes(
                 source, value, context.getTimeZone(), source.collation().getCharacterSet());

@@ -101,6 +101,11 @@ final class NumericAssignment {
         double number = assigned.value() instanceof Double given
                 ? given
                 : readNumber(assigned, "double").doubleValue();
+        if (number == 0
+                && assigned.source().isString()
+                && assigned.getText().stripLeading().startsWith("-")) {
+            number = -0.0;
+        }
         double maximum = target.kind() == TypeKind.FLOAT ? Float.MAX_VALUE : Double.MAX_VALUE;
         if (target.scale() < SqlType.FLOATING_SCALE) {
             double factor = Math.pow(10, target.scale());
@@ -111,7 +116,9 @@ final class NumericAssignment {
         if (clamped != number) {
             assigned.reportCondition(ErrorCode.WARN_DATA_OUT_OF_RANGE);
         }
-        return (target.kind() == TypeKind.FLOAT ? (float) clamped : clamped) + 0.0;
+        // As in MySQL, negative zero is kept unless the value is rounded to a scale.
+        double stored = number == 0 && !target.isScaledFloat() ? number : clamped + 0.0;
+        return target.kind() == TypeKind.FLOAT ? (float) stored : stored;
     }
 
     private static long checkYear(AssignedValue assigned, long year) {

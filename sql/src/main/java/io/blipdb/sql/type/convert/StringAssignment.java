@@ -6,6 +6,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Longs;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.BinaryFormat;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.DoubleFormat;
 import io.blipdb.sql.type.JsonValue;
@@ -55,6 +56,16 @@ final class StringAssignment {
             text = text.substring(0, end);
         }
         return target.kind() == TypeKind.CHAR ? Values.trimTrailingSpaces(text) : text;
+    }
+
+    /** An invalid value is an error in every SQL mode. */
+    static String toCanonicalText(AssignedValue assigned, BinaryFormat format) {
+        String text = format.findCanonicalText(assigned.value(), assigned.getText());
+        if (text == null) {
+            throw new SqlException(
+                    ErrorCode.TRUNCATED_WRONG_VALUE, assigned.target().getName(), assigned.getText());
+        }
+        return text;
     }
 
     static byte[] toBytes(AssignedValue assigned) {

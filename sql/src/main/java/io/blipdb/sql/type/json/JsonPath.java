@@ -37,6 +37,11 @@ public record JsonPath(List<Step> steps) {
                 steps, step -> step instanceof Element || (step instanceof Member member && member.key() != null));
     }
 
+    /** Returns whether the path selects at most one value, and uses {@code last} for that. */
+    public boolean countsFromEnd() {
+        return !hasWildcard() && Iterables.any(steps, step -> step instanceof Element(int index) && index < 0);
+    }
+
     public JsonPath getParent() {
         return new JsonPath(steps.subList(0, steps.size() - 1));
     }

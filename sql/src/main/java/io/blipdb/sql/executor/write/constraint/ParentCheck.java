@@ -2,9 +2,10 @@ package io.blipdb.sql.executor.write.constraint;
 
 import com.google.common.collect.Iterables;
 import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.Cursor;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
-import io.blipdb.sql.catalog.IndexLayout;
 import io.blipdb.sql.catalog.ResolvedForeignKey;
 import io.blipdb.sql.catalog.ResolvedForeignKey.Side;
 import io.blipdb.sql.error.ErrorCode;
@@ -37,8 +38,7 @@ public final class ParentCheck {
     public void requireParent(@Nullable Object[] childRow, Transaction transaction) {
         @Nullable Object[] values = extractKey(foreignKey.child(), childRow);
         Side parent = foreignKey.parent();
-        if (!Arrays.asList(values).contains(null)
-                && (parent == null || !referenceEntry(parent.index(), values, transaction))) {
+        if (!Arrays.asList(values).contains(null) && (parent == null || !referenceEntry(parent, values, transaction))) {
             throw new SqlException(ErrorCode.NO_REFERENCED_ROW_2, foreignKey.formatForError());
         }
     }
@@ -61,8 +61,19 @@ public final class ParentCheck {
         return values;
     }
 
-    private static boolean referenceEntry(IndexLayout index, @Nullable Object[] values, Transaction transaction) {
-        byte[] key = index.encodePrefix(values, values.length);
+    private static boolean referenceEntry(Side parent, @Nullable Object[] values, Transaction transaction) {
+        byte[] key = parent.index().encodePrefix(values, values.length);
+        if (!parent.isUniqueKey()) {
+            // As in InnoDB, any row with the values is a parent. Deleting one acts on the children even if others
+            // remain.
+            try (Cursor entries =
+                    transaction.scan(key, Keys.getPrefixEnd(key), false, ColumnMask.EXISTENCE, LockMode.PLAIN)) {
+                if (!entries.next()) {
+                    return false;
+                }
+                key = entries.getKey();
+            }
+        }
         return transaction.get(key, ColumnMask.EXISTENCE, LockMode.REFERENCED) != null;
     }
 }

@@ -45,7 +45,7 @@ public final class RowRules {
                 .map(check -> bindCheck(check, table))
                 .collect(Collectors.toCollection(ArrayList::new));
         partitionCheck = table.getChecks().stream()
-                .filter(check -> !check.isDeclared())
+                .filter(check -> !check.isDeclared() && check.enforced())
                 .map(check -> bindCheck(check, table))
                 .findFirst()
                 .orElse(null);

@@ -1,0 +1,41 @@
+package io.blipdb.sql.executor.write;
+
+import io.blipdb.sql.executor.ResultColumn;
+import io.blipdb.sql.executor.ResultSink;
+import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.parser.tree.SelectItem;
+import io.blipdb.sql.planner.binder.RowSourcePlanner;
+import io.blipdb.sql.planner.optimizer.OutputColumn;
+import io.blipdb.sql.planner.optimizer.SourceTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** MariaDB's RETURNING: one result row for each row that is written or deleted. Without the clause it has no columns. */
+record ReturningClause(List<ResultColumn> columns, List<Expression> values, int frameOffset) {
+    static final ReturningClause NONE = new ReturningClause(List.of(), List.of(), 0);
+
+    static ReturningClause bind(List<SelectItem> items, SourceTable target, RowSourcePlanner planner) {
+        if (items.isEmpty()) {
+            return NONE;
+        }
+        List<OutputColumn> outputs = planner.bindSelectItems(items);
+        return new ReturningClause(
+                outputs.stream().map(output -> output.getColumn().description()).toList(),
+                outputs.stream().map(OutputColumn::getExpression).toList(),
+                target.getOffset());
+    }
+
+    void addRow(@Nullable Object[] tableRow, int frameSize, StatementContext context, ResultSink sink) {
+        if (values.isEmpty()) {
+            return;
+        }
+        @Nullable Object[] frame = new Object[frameSize];
+        System.arraycopy(tableRow, 0, frame, frameOffset, tableRow.length);
+        @Nullable Object[] resultRow = new Object[values.size()];
+        for (int index = 0; index < resultRow.length; index++) {
+            resultRow[index] = values.get(index).evaluate(frame, context);
+        }
+        sink.addRow(resultRow);
+    }
+}
