@@ -40,10 +40,8 @@ final class ExecutionControl {
 
     void startPhase(boolean isOnWorker) {
         canBlock = isOnWorker;
-        // In a burst of long statements, the first 20,000 rows of each would delay the short ones in the pool's queue.
-        int rowBudget = isOnWorker && (isExpectedToBeShort || !workers.isCrowdedByLongTasks())
-                ? SHORT_STATEMENT_ROW_BUDGET
-                : EVENT_LOOP_ROW_BUDGET;
+        // In a burst of long statements, the first 20,000 rows of each would fill the heap and the pool's queue.
+        int rowBudget = isOnWorker && isExpectedToBeShort ? SHORT_STATEMENT_ROW_BUDGET : EVENT_LOOP_ROW_BUDGET;
         grantedWeight = (long) rowBudget * RowWork.KEYED.getWeight();
         remainingWeight = grantedWeight;
     }
@@ -121,9 +119,9 @@ final class ExecutionControl {
     private void extendBudget() {
         if (longTask == null) {
             requireWorkerThread();
-            isLongRunning = true;
             longTask = workers.beginLongTask();
         }
+        isLongRunning |= !isWithinShortBudget();
         CompletableFuture<?> slot = longTask.acquireSlot();
         if (!slot.isDone()) {
             awaitUnlessInterrupted(slot);

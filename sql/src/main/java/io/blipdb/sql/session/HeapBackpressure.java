@@ -16,13 +16,18 @@ final class HeapBackpressure {
     /** Bounds one wait, because the statement itself may hold the memory. */
     private static final int MAX_POLL_COUNT = 20;
 
+    /** From here on, a wait may be ten times as long. */
+    private static final long CRITICAL_USED_BYTES = Runtime.getRuntime().maxMemory() / 10 * 9;
+
     private HeapBackpressure() {}
 
     static void awaitHeadroom() {
         Runtime runtime = Runtime.getRuntime();
-        for (int pollCount = 0;
-                pollCount < MAX_POLL_COUNT && runtime.totalMemory() - runtime.freeMemory() > MAX_USED_BYTES;
-                pollCount++) {
+        for (int pollCount = 0; pollCount < 10 * MAX_POLL_COUNT; pollCount++) {
+            long usedBytes = runtime.totalMemory() - runtime.freeMemory();
+            if (usedBytes <= (pollCount < MAX_POLL_COUNT ? MAX_USED_BYTES : CRITICAL_USED_BYTES)) {
+                return;
+            }
             LockSupport.parkNanos(POLL_INTERVAL_NANOS);
         }
     }

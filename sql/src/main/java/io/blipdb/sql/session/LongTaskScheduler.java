@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +40,9 @@ final class LongTaskScheduler {
         this.leaseTimer = leaseTimer;
     }
 
-    synchronized Task createTask() {
-        return new Task(++lastQueueNumber);
+    /** A task keeps an expired lease unless {@code isBlocked}, or a stalled collector would let the whole queue start. */
+    synchronized Task createTask(BooleanSupplier isBlocked) {
+        return new Task(++lastQueueNumber, isBlocked);
     }
 
     private synchronized void onLeaseTimer() {
@@ -51,7 +53,7 @@ final class LongTaskScheduler {
     private void grantSlots() {
         long nowNanos = ticker.read();
         if (!queuedTasks.isEmpty()) {
-            runningTasks.removeIf(task -> nowNanos - task.renewalNanos > LEASE_NANOS);
+            runningTasks.removeIf(task -> nowNanos - task.renewalNanos > LEASE_NANOS && task.isBlocked.getAsBoolean());
         }
         while (runningTasks.size() < slotCount && !queuedTasks.isEmpty()) {
             Task task = queuedTasks.remove();
@@ -66,12 +68,14 @@ final class LongTaskScheduler {
     }
 
     final class Task {
+        private final BooleanSupplier isBlocked;
         private long queueNumber;
         private long renewalNanos;
         private long usedSliceNanos;
         private CompletableFuture<@Nullable Void> grant = GRANTED;
 
-        private Task(long queueNumber) {
+        private Task(long queueNumber, BooleanSupplier isBlocked) {
+            this.isBlocked = isBlocked;
             this.queueNumber = queueNumber;
         }
 

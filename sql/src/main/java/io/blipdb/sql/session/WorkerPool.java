@@ -23,12 +23,10 @@ final class WorkerPool implements AutoCloseable {
 
     private final LongTaskScheduler longTasks;
 
-    private final int baseParallelism;
-    private volatile int requestedParallelism;
+    private int requestedParallelism;
 
     WorkerPool(int parallelism) {
         pool = new ForkJoinPool(parallelism, WorkerPool::createThread, null, true);
-        baseParallelism = parallelism;
         requestedParallelism = parallelism;
         int coreCount = Math.min(Runtime.getRuntime().availableProcessors(), parallelism / THREADS_PER_CORE);
         longTasks = new LongTaskScheduler(
@@ -45,11 +43,8 @@ final class WorkerPool implements AutoCloseable {
         adjustParallelism(1);
         // The pool starts threads only on a submission, and tasks may already be queued.
         pool.execute(Runnables.doNothing());
-        return longTasks.createTask();
-    }
-
-    boolean isCrowdedByLongTasks() {
-        return requestedParallelism >= 2 * baseParallelism;
+        Thread thread = Thread.currentThread();
+        return longTasks.createTask(() -> thread.getState() != Thread.State.RUNNABLE);
     }
 
     void endLongTask(LongTaskScheduler.Task task) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 class LongTaskSchedulerTest {
     private final Queue<Runnable> timers = new ArrayDeque<>();
     private long nowNanos;
+    private boolean areTasksBlocked;
     private final Ticker ticker = new Ticker() {
         @Override
         public long read() {
@@ -18,9 +19,9 @@ class LongTaskSchedulerTest {
         }
     };
     private final LongTaskScheduler scheduler = new LongTaskScheduler(1, ticker, timers::add);
-    private final Task first = scheduler.createTask();
-    private final Task second = scheduler.createTask();
-    private final Task third = scheduler.createTask();
+    private final Task first = scheduler.createTask(() -> areTasksBlocked);
+    private final Task second = scheduler.createTask(() -> areTasksBlocked);
+    private final Task third = scheduler.createTask(() -> areTasksBlocked);
 
     @Test
     void taskThatReturnsFromAWaitPrecedesYoungerOnes() {
@@ -44,6 +45,9 @@ class LongTaskSchedulerTest {
         var secondGrant = second.acquireSlot();
 
         nowNanos += LongTaskScheduler.LEASE_NANOS + 1;
+        timers.remove().run();
+        assertThat(secondGrant).isNotDone();
+        areTasksBlocked = true;
         timers.remove().run();
 
         assertThat(secondGrant).isDone();
