@@ -67,7 +67,7 @@ final class HolderMonitor {
         return seqno <= lateSeqno;
     }
 
-    void onTick(long nowNanos, long appliedSeqno, boolean hasLocks) {
+    void recordProgress(long nowNanos, long appliedSeqno) {
         localProgress.add(new Progress(nowNanos, appliedSeqno));
         while (nowNanos - localProgress.element().timeNanos() >= TIMEOUT_NANOS) {
             overdueSeqno = localProgress.remove().seqno();
@@ -80,6 +80,10 @@ final class HolderMonitor {
             // This node may be the one that was paused or cut off, so the silence says nothing about the others.
             lastIsolationNanos = nowNanos;
         }
+    }
+
+    /** Only the control executor calls it, and needs no monitor for that. */
+    void sendHeartbeats(long nowNanos, long appliedSeqno, boolean hasLocks) {
         lastUseNanos = hasLocks ? nowNanos : lastUseNanos;
         if (nowNanos - lastUseNanos < HEARTBEAT_LINGER_NANOS
                 && nowNanos - lastHeartbeatNanos >= HEARTBEAT_INTERVAL_NANOS) {
@@ -88,18 +92,20 @@ final class HolderMonitor {
                     .writeByte(FORMAT_VERSION)
                     .writeVarint(appliedSeqno)
                     .toByteArray();
-            memberIds.stream()
+            group.getStatus().view().memberIds().stream()
                     .filter(id -> id != group.getLocalMemberId())
                     .forEach(id -> group.send(id, Channel.LOCKS, payload));
         }
     }
 
+    /** Returns whether {@link #listRevocations} applies. */
+    boolean suspectsMember(long nowNanos) {
+        return nowNanos - lastIsolationNanos >= TIMEOUT_NANOS
+                && group.getStatus().view().memberIds().stream().anyMatch(id -> mayHaveFailed(id, nowNanos));
+    }
+
     /** Also cancels the waits of a failed holder's node, each of which would otherwise cost another timeout. */
     List<LockCommand> listRevocations(LockTable table, long nowNanos) {
-        if (nowNanos - lastIsolationNanos < TIMEOUT_NANOS
-                || group.getStatus().view().memberIds().stream().noneMatch(id -> mayHaveFailed(id, nowNanos))) {
-            return List.of();
-        }
         List<LockCommand> revocations = new ArrayList<>();
         Set<Integer> failedMemberIds = new HashSet<>();
         for (LockHolder holder : table.getHolders()) {

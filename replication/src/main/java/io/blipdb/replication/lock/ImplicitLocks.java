@@ -10,7 +10,7 @@ import java.util.Map;
 
 /**
  * The keys that this node's open transactions have written without a lock in the {@link LockTable}. Nobody waits here:
- * on a conflict the holder's lock is made explicit, so that all queues and all deadlocks are in that table.
+ * on a conflict the holder's lock is made explicit, so that all queues and all deadlocks are in that table. Thread-safe.
  */
 final class ImplicitLocks {
     static final class Entry {
@@ -36,23 +36,45 @@ final class ImplicitLocks {
 
     private final Map<RowKey, Entry> entries = new HashMap<>();
 
-    boolean hasConflict(LockOwner owner, RowKey key, RowLockMode mode) {
-        Entry entry = entries.get(key);
-        return entry != null && entry.conflictsWith(owner, mode);
-    }
-
-    /** Passes the locks that conflict with {@code access} to {@code converter}, unless they were passed before. */
-    void convertConflicting(LockOwner owner, Access access, Converter converter) {
-        Entry entry = entries.isEmpty() ? null : entries.get(new RowKey(access.key()));
-        if (entry != null && !entry.isExplicit && entry.conflictsWith(owner, RowLockMode.of(access))) {
-            entry.isExplicit = true;
-            Access lock = Access.ofKey(entry.mode.getKind(), access.key(), ColumnMask.ALL);
-            entry.holders.forEach(holder -> converter.convertLock(holder, lock));
+    /** Returns false if another transaction has locked one of {@code keys}, and otherwise locks them with {@code locksKeys}. */
+    boolean tryLockKeys(LockOwner owner, List<Access> keys, boolean locksKeys) {
+        List<RowKey> rowKeys = hashKeys(keys);
+        synchronized (this) {
+            for (int index = 0; index < keys.size(); index++) {
+                Entry entry = entries.get(rowKeys.get(index));
+                if (entry != null && entry.conflictsWith(owner, RowLockMode.of(keys.get(index)))) {
+                    return false;
+                }
+            }
+            int lockCount = locksKeys ? Math.min(keys.size(), LockSets.MAX_LOCK_COUNT - owner.implicitLocks.size()) : 0;
+            for (int index = 0; index < lockCount; index++) {
+                addLock(owner, rowKeys.get(index), RowLockMode.of(keys.get(index)));
+            }
+            return true;
         }
     }
 
+    /** Passes the locks that conflict with {@code keys} to {@code converter}, unless they were passed before. */
+    synchronized void convertConflicting(LockOwner owner, List<Access> keys, Converter converter) {
+        for (int index = 0; index < keys.size() && !entries.isEmpty(); index++) {
+            Access key = keys.get(index);
+            Entry entry = entries.get(new RowKey(key.key()));
+            if (entry != null && !entry.isExplicit && entry.conflictsWith(owner, RowLockMode.of(key))) {
+                entry.isExplicit = true;
+                Access lock = Access.ofKey(entry.mode.getKind(), key.key(), ColumnMask.ALL);
+                entry.holders.forEach(holder -> converter.convertLock(holder, lock));
+            }
+        }
+    }
+
+    private static List<RowKey> hashKeys(List<Access> keys) {
+        List<RowKey> rowKeys = new ArrayList<>(keys.size());
+        keys.forEach(key -> rowKeys.add(new RowKey(key.key())));
+        return rowKeys;
+    }
+
     /** The caller has ruled out a conflict. */
-    void addLock(LockOwner owner, RowKey key, RowLockMode mode) {
+    private void addLock(LockOwner owner, RowKey key, RowLockMode mode) {
         Entry entry = entries.computeIfAbsent(key, _ -> new Entry(key, mode));
         entry.isExplicit = false;
         if (!entry.holders.contains(owner)) {
@@ -63,7 +85,7 @@ final class ImplicitLocks {
         }
     }
 
-    void releaseAll(LockOwner owner) {
+    synchronized void releaseAll(LockOwner owner) {
         for (Entry entry : owner.implicitLocks) {
             entry.holders.remove(owner);
             if (entry.holders.isEmpty()) {

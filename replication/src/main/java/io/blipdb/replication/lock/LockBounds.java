@@ -110,12 +110,6 @@ final class LockBounds {
     /** Precedes every key, so that each has a floor. */
     private final Bound head;
 
-    // The result of the latest search.
-    private int leafIndex;
-    private int boundIndex;
-    private long high;
-    private long low;
-
     LockBounds(int keyspaceId) {
         this.keyspaceId = keyspaceId;
         var first = new Leaf(new byte[0]);
@@ -132,34 +126,33 @@ final class LockBounds {
         return head.next == null;
     }
 
-    /** Returns the last bound at or before {@code key}. {@link #isExactMatch} then tells which. */
-    Bound findFloor(byte[] key) {
-        // The end of the keyspace is the start of the next one.
-        boolean isEnd = Keys.getKeyspaceId(key) != keyspaceId;
-        high = isEnd ? -1 : SearchKey.readPaddedLong(key, Keys.KEYSPACE_ID_BYTES);
-        low = isEnd ? -1 : SearchKey.readPaddedLong(key, Keys.KEYSPACE_ID_BYTES + Long.BYTES);
-        leafIndex = root.findIndex(key, high, low);
-        leafIndex = leafIndex >= 0 ? leafIndex : ~leafIndex - 1;
-        boundIndex = root.leaves[leafIndex].findIndex(key, high, low);
-        return boundIndex >= 0 ? root.leaves[leafIndex].bounds[boundIndex] : getPredecessor(leafIndex, ~boundIndex);
+    /** Where a key is or belongs: {@code boundIndex} is as {@link Node#findIndex} returns it. */
+    private record Position(int leafIndex, int boundIndex, long high, long low) {}
+
+    /** Returns the queue of {@code key}. */
+    Lock[] findQueue(byte[] key) {
+        Position position = findPosition(key);
+        return position.boundIndex >= 0 ? getFloor(position).keyQueue : getFloor(position).gapQueue;
     }
 
-    boolean isExactMatch() {
-        return boundIndex >= 0;
+    /** Returns the last bound at or before {@code key}. */
+    Bound findFloor(byte[] key) {
+        return getFloor(findPosition(key));
     }
 
     /** Returns the bound at {@code key}, which exists until each call is followed by {@link #releaseBound}. */
     Bound retainBound(byte[] key) {
-        Bound bound = findFloor(key);
-        if (!isExactMatch()) {
+        Position position = findPosition(key);
+        Bound bound = getFloor(position);
+        if (position.boundIndex < 0) {
             Bound floor = bound;
-            Leaf leaf = root.leaves[leafIndex];
+            Leaf leaf = root.leaves[position.leafIndex];
             bound = new Bound(key, floor.gapQueue, leaf);
             bound.next = floor.next;
             floor.next = bound;
-            leaf.insertEntry(leaf.bounds, ~boundIndex, bound, high, low);
+            leaf.insertEntry(leaf.bounds, ~position.boundIndex, bound, position.high, position.low);
             if (leaf.size == LEAF_CAPACITY) {
-                splitLeaf(leaf);
+                splitLeaf(position.leafIndex);
             }
         }
         bound.useCount++;
@@ -178,13 +171,29 @@ final class LockBounds {
         if (index > 0) {
             leaf.bounds[index - 1].next = bound.next;
         } else {
-            findFloor(bound.key);
+            int leafIndex = findPosition(bound.key).leafIndex;
             getPredecessor(leafIndex, 0).next = bound.next;
+            if (leaf.size == 1) {
+                root.removeEntry(root.leaves, leafIndex);
+            }
         }
         leaf.removeEntry(leaf.bounds, index);
-        if (leaf.size == 0) {
-            root.removeEntry(root.leaves, leafIndex);
-        }
+    }
+
+    private Position findPosition(byte[] key) {
+        // The end of the keyspace is the start of the next one.
+        boolean isEnd = Keys.getKeyspaceId(key) != keyspaceId;
+        long high = isEnd ? -1 : SearchKey.readPaddedLong(key, Keys.KEYSPACE_ID_BYTES);
+        long low = isEnd ? -1 : SearchKey.readPaddedLong(key, Keys.KEYSPACE_ID_BYTES + Long.BYTES);
+        int rootIndex = root.findIndex(key, high, low);
+        int leafIndex = rootIndex >= 0 ? rootIndex : ~rootIndex - 1;
+        return new Position(leafIndex, root.leaves[leafIndex].findIndex(key, high, low), high, low);
+    }
+
+    private Bound getFloor(Position position) {
+        return position.boundIndex >= 0
+                ? root.leaves[position.leafIndex].bounds[position.boundIndex]
+                : getPredecessor(position.leafIndex, ~position.boundIndex);
     }
 
     private Bound getPredecessor(int indexOfLeaf, int indexInLeaf) {
@@ -192,8 +201,8 @@ final class LockBounds {
         return requireNonNull(leaf.bounds[(indexInLeaf > 0 ? indexInLeaf : leaf.size) - 1]);
     }
 
-    /** {@code leaf} is that of the latest search. */
-    private void splitLeaf(Leaf leaf) {
+    private void splitLeaf(int leafIndex) {
+        Leaf leaf = root.leaves[leafIndex];
         int half = LEAF_CAPACITY / 2;
         var upper = new Leaf(leaf.getKey(half));
         System.arraycopy(leaf.bounds, half, upper.bounds, 0, half);

@@ -12,8 +12,7 @@ import java.util.List;
 
 /**
  * Broadcasts this node's lock commands in order. Under load, the commands of one interval share an entry. A node that
- * lags stops requesting locks, which it would hold against everyone until it has caught up. The monitor of the
- * {@link LockManager} guards it.
+ * lags stops requesting locks, which it would hold against everyone until it has caught up. Thread-safe.
  */
 public final class LockOutbox {
     /** With fewer entries in flight, a command is sent at once. */
@@ -33,48 +32,62 @@ public final class LockOutbox {
     }
 
     private final Group group;
-    private final List<LockCommand> queuedCommands = new ArrayList<>();
     private final Ticker ticker;
 
     /** When each entry in flight was sent. */
     private final Deque<Long> sendTimesNanos = new ArrayDeque<>();
+
+    private List<LockCommand> queuedCommands = new ArrayList<>();
+    private boolean isSending;
 
     LockOutbox(Group group, Ticker ticker) {
         this.group = group;
         this.ticker = ticker;
     }
 
-    void sendCommand(LockCommand command) {
+    synchronized void addCommand(LockCommand command) {
         queuedCommands.add(command);
-        flushCommands();
     }
 
-    void onEntryEnded() {
+    synchronized void onEntryEnded() {
         sendTimesNanos.remove();
     }
 
     /** Keeps the commands of an entry that the group had no room for. */
-    void onEntryDeferred(Entry entry) {
+    synchronized void onEntryDeferred(Entry entry) {
         onEntryEnded();
         queuedCommands.addAll(0, entry.commands);
     }
 
-    /** Sends what is due. It is also called after each applied batch, and at each tick. */
+    /** Sends what is due. The caller holds no monitor, since waking the group's thread is a system call. */
     void flushCommands() {
-        if (queuedCommands.isEmpty()) {
-            return;
+        for (List<LockCommand> due = takeDueCommands(false); !due.isEmpty(); due = takeDueCommands(true)) {
+            for (List<LockCommand> commands : Lists.partition(due, MAX_COMMANDS_PER_ENTRY)) {
+                group.broadcast(LockEntryFormat.encodeEntry(commands), new Entry(commands));
+            }
         }
-        long nowNanos = ticker.read();
-        if (sendTimesNanos.size() >= MIN_BATCHING_ENTRY_COUNT
-                && (nowNanos - sendTimesNanos.getLast() < BATCH_INTERVAL_NANOS
-                        || nowNanos - sendTimesNanos.getFirst() > MAX_FLIGHT_NANOS)) {
-            return;
+    }
+
+    /** One thread sends at a time: from when this returns commands until it returns none to that {@code isSender}. */
+    private synchronized List<LockCommand> takeDueCommands(boolean isSender) {
+        if (isSending && !isSender) {
+            return List.of();
         }
-        for (List<LockCommand> commands : Lists.partition(queuedCommands, MAX_COMMANDS_PER_ENTRY)) {
-            var entry = new Entry(List.copyOf(commands));
-            sendTimesNanos.add(nowNanos);
-            group.broadcast(LockEntryFormat.encodeEntry(entry.commands), entry);
+        isSending = !queuedCommands.isEmpty() && isDue(ticker.read());
+        if (!isSending) {
+            return List.of();
         }
-        queuedCommands.clear();
+        List<LockCommand> due = queuedCommands;
+        queuedCommands = new ArrayList<>();
+        for (int index = 0; index < due.size(); index += MAX_COMMANDS_PER_ENTRY) {
+            sendTimesNanos.add(ticker.read());
+        }
+        return due;
+    }
+
+    private boolean isDue(long nowNanos) {
+        return sendTimesNanos.size() < MIN_BATCHING_ENTRY_COUNT
+                || (nowNanos - sendTimesNanos.getLast() >= BATCH_INTERVAL_NANOS
+                        && nowNanos - sendTimesNanos.getFirst() <= MAX_FLIGHT_NANOS);
     }
 }

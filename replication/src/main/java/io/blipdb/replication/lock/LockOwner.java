@@ -5,6 +5,7 @@ import io.blipdb.replication.snapshot.Waiter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,9 @@ public final class LockOwner {
         long requestId;
         long remainingNanos;
         boolean isAnswered;
-        boolean isRepeated;
+
+        /** Whether a late grant is requested again. */
+        boolean isRepeatable;
 
         @Nullable
         TransactionException failure;
@@ -33,17 +36,19 @@ public final class LockOwner {
 
     final long id;
     final Executor executor;
+
+    /** The monitor of the {@link ImplicitLocks} guards it. */
     final List<ImplicitLocks.Entry> implicitLocks = new ArrayList<>();
+
     OwnerIdentity identity = OwnerIdentity.NONE;
 
-    @Nullable
-    Wait wait;
+    volatile @Nullable Wait wait;
 
     /** The commands that were sent and are not yet applied. */
     int pendingCommandCount;
 
     /** Of those, the releases, before which the table shows locks that the transaction no longer has. */
-    int pendingReleaseCount;
+    final AtomicInteger pendingReleaseCount = new AtomicInteger();
 
     /** When its update lock was granted, while that is its only explicit lock; otherwise null. */
     @Nullable

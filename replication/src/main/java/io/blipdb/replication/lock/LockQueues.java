@@ -100,21 +100,22 @@ final class LockQueues {
         }
     }
 
-    /** Tests at least one queue. {@code predicate} must not search. */
+    /** Tests at least one queue. */
     private boolean hasQueue(Access access, Predicate<Lock[]> predicate) {
         LockBounds bounds = findBounds(access);
         if (bounds == null) {
             return predicate.test(LockBounds.NO_LOCKS);
         }
-        Bound floor = bounds.findFloor(access.key());
         byte[] end = access.end();
-        if (bounds.isExactMatch() && predicate.test(floor.keyQueue)) {
+        if (end == null) {
+            return predicate.test(bounds.findQueue(access.key()));
+        }
+        Bound floor = bounds.findFloor(access.key());
+        if ((Arrays.equals(floor.key, access.key()) && predicate.test(floor.keyQueue))
+                || predicate.test(floor.gapQueue)) {
             return true;
         }
-        if ((end != null || !bounds.isExactMatch()) && predicate.test(floor.gapQueue)) {
-            return true;
-        }
-        for (Bound bound = end == null ? null : floor.next;
+        for (Bound bound = floor.next;
                 bound != null && Arrays.compareUnsigned(bound.key, end) < 0;
                 bound = bound.next) {
             if (predicate.test(bound.keyQueue) || predicate.test(bound.gapQueue)) {

@@ -32,18 +32,7 @@ final class LockTable {
 
     /** Receives the events of every node's transactions. It must not change the table. */
     interface Listener {
-        void onQueued(LockHolder holder, Access lock);
-
-        /** Only a {@link LockCommand.TakeOver} is ever refused. */
-        void onAnswered(long transactionId, long requestId, boolean isGranted);
-
-        void onDeadlock(long transactionId, long requestId, Access lock);
-
-        /** Another node has cancelled the transaction's wait. */
-        void onWaitRevoked(long transactionId);
-
-        /** The transaction has lost its locks, because of {@code awaitedLock} if that is known. */
-        void onLocksLost(long transactionId, @Nullable Access awaitedLock);
+        void onEvent(int memberId, LockEvent event);
     }
 
     private final Listener listener;
@@ -62,6 +51,10 @@ final class LockTable {
 
     LockTable(Listener listener) {
         this.listener = listener;
+    }
+
+    boolean isEmpty() {
+        return holders.isEmpty();
     }
 
     Collection<LockHolder> getHolders() {
@@ -138,13 +131,14 @@ final class LockTable {
                         changedSince);
             case LockCommand.TakeOver request -> {
                 boolean isTaken = tryTakeOverLocks(request.transactionId(), memberId, request.identity());
-                listener.onAnswered(request.transactionId(), request.requestId(), isTaken);
+                listener.onEvent(
+                        memberId, new LockEvent.Answered(request.transactionId(), request.requestId(), isTaken));
             }
             case LockCommand.Release request -> {
                 if (holder != null) {
                     removeHolder(holder);
                 }
-                listener.onAnswered(request.transactionId(), request.requestId(), true);
+                listener.onEvent(memberId, new LockEvent.Answered(request.transactionId(), request.requestId(), true));
             }
             case LockCommand.CancelWait _ -> {
                 if (holder != null) {
@@ -175,21 +169,28 @@ final class LockTable {
         for (LockHolder holder : List.copyOf(holders.values())) {
             if (!memberIds.contains(holder.memberId)) {
                 removeHolder(holder);
-                listener.onLocksLost(holder.transactionId, null);
+                listener.onEvent(holder.memberId, new LockEvent.LocksLost(holder.transactionId, null));
             }
         }
         grantWaiters();
     }
 
-    void writeTo(BinaryWriter writer) {
+    byte[] encode() {
+        var writer = new BinaryWriter(64);
         writer.writeVarint(arrivalCount).writeList(holders.values(), holder -> {
             holder.writeTo(writer);
             writer.writeBoolean(holder.equals(holdersByOwnerId.get(holder.identity.ownerId())));
         });
+        return writer.toByteArray();
     }
 
-    static LockTable readFrom(BinaryReader reader, Listener listener) {
+    /** An empty {@code encodedTable} stands for an empty table. */
+    static LockTable decode(byte[] encodedTable, Listener listener) {
         var table = new LockTable(listener);
+        if (encodedTable.length == 0) {
+            return table;
+        }
+        var reader = new BinaryReader(encodedTable);
         table.arrivalCount = reader.readVarint();
         for (int remainingCount = reader.readVarintAsInt(); remainingCount > 0; remainingCount--) {
             LockHolder holder = LockHolder.readFrom(reader);
@@ -237,9 +238,13 @@ final class LockTable {
                 holder.remainingLocks = locks.subList(index + 1, locks.size());
                 if (isDeadlocked(holder)) {
                     cancelWait(holder);
-                    listener.onDeadlock(holder.transactionId, holder.requestId, locks.get(index));
+                    listener.onEvent(
+                            holder.memberId,
+                            new LockEvent.Deadlocked(holder.transactionId, holder.requestId, locks.get(index)));
                 } else {
-                    listener.onQueued(holder, locks.get(index));
+                    listener.onEvent(
+                            holder.memberId,
+                            new LockEvent.Queued(holder.transactionId, locks.get(index), holder.isInstant));
                 }
                 return;
             }
@@ -249,7 +254,7 @@ final class LockTable {
         if (holder.isInstant) {
             removeHolder(holder);
         }
-        listener.onAnswered(holder.transactionId, holder.requestId, true);
+        listener.onEvent(holder.memberId, new LockEvent.Answered(holder.transactionId, holder.requestId, true));
     }
 
     private boolean tryAcquireLock(LockHolder holder, Access access) {
@@ -308,7 +313,7 @@ final class LockTable {
                 grantedCount++;
             }
         }
-        listener.onAnswered(holder.transactionId, request.requestId(), true);
+        listener.onEvent(holder.memberId, new LockEvent.Answered(holder.transactionId, request.requestId(), true));
     }
 
     private boolean tryAcquireUnchanged(
@@ -337,7 +342,7 @@ final class LockTable {
         holder.identity = identity;
         holder.grantSeqno = seqno;
         holders.put(transactionId, holder);
-        listener.onLocksLost(predecessor.transactionId, null);
+        listener.onEvent(predecessor.memberId, new LockEvent.LocksLost(predecessor.transactionId, null));
         return true;
     }
 
@@ -345,10 +350,10 @@ final class LockTable {
         if (blockingLock != null) {
             removeLocks(holder);
             holder.isRevoked = true;
-            listener.onLocksLost(holder.transactionId, blockingLock);
+            listener.onEvent(holder.memberId, new LockEvent.LocksLost(holder.transactionId, blockingLock));
         } else if (holder.awaitedLock != null) {
             cancelWait(holder);
-            listener.onWaitRevoked(holder.transactionId);
+            listener.onEvent(holder.memberId, new LockEvent.WaitRevoked(holder.transactionId));
         }
     }
 

@@ -5,22 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
-import com.google.common.reflect.Reflection;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
-import io.blipdb.replication.codec.BinaryReader;
-import io.blipdb.replication.codec.BinaryWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LockTableTest {
-    private static final LockTable.Listener NO_LISTENER =
-            Reflection.newProxy(LockTable.Listener.class, (_, _, _) -> null);
+    private static final LockTable.Listener NO_LISTENER = (_, _) -> {};
     private static final List<AccessKind> KINDS = List.of(AccessKind.SHARED, AccessKind.DELTA, AccessKind.EXCLUSIVE);
 
     @Test
@@ -31,12 +29,12 @@ class LockTableTest {
             var restarted = new LockTable(NO_LISTENER);
             for (int seqno = 1; seqno <= 30; seqno++) {
                 LockCommand command = createRandomCommand(random, seqno);
-                restarted = LockTable.readFrom(new BinaryReader(encodeTable(restarted)), NO_LISTENER);
+                restarted = LockTable.decode(restarted.encode(), NO_LISTENER);
                 applyCommand(table, command);
                 applyCommand(restarted, command);
                 assertThat(hasConflictingGrants(table)).as("round %s", round).isFalse();
             }
-            assertThat(encodeTable(restarted)).isEqualTo(encodeTable(table));
+            assertThat(restarted.encode()).isEqualTo(table.encode());
 
             releaseRunningHolders(table);
             assertThat(table.getHolders()).as("stuck in round %s", round).isEmpty();
@@ -68,6 +66,41 @@ class LockTableTest {
                             ? new LockCommand.TryAcquire(id, step, OwnerIdentity.NONE, 1, 0, List.of(access))
                             : new LockCommand.Release(id, step));
         }
+    }
+
+    @Test
+    void concurrentReaderAlwaysSeesALockThatStaysHeld() {
+        var table = new SharedLockTable(new LockTable(NO_LISTENER));
+        IntFunction<Access> createLock = id -> Access.ofKey(AccessKind.EXCLUSIVE, createKey(id), ColumnMask.ALL);
+        table.applyCommand(
+                new LockCommand.Acquire(-1, 1, OwnerIdentity.NONE, false, List.of(createLock.apply(500))),
+                0,
+                1,
+                (_, _) -> false);
+        var random = new Random(1);
+        CompletableFuture<?> writer = CompletableFuture.runAsync(() -> {
+            for (int step = 0; step < 300_000; step++) {
+                long id = random.nextInt(400);
+                table.applyCommand(
+                        random.nextBoolean()
+                                ? new LockCommand.Release(id, step)
+                                : new LockCommand.Acquire(
+                                        id,
+                                        step,
+                                        OwnerIdentity.NONE,
+                                        false,
+                                        List.of(createLock.apply(2 * random.nextInt(500) + 1))),
+                        0,
+                        1,
+                        (_, _) -> false);
+            }
+        });
+
+        do {
+            assertThat(table.isHeld(-1, createLock.apply(500))).isTrue();
+            assertThat(table.hasConflict(-1, createLock.apply(502))).isFalse();
+        } while (!writer.isDone());
+        writer.join();
     }
 
     @Test
@@ -123,11 +156,5 @@ class LockTableTest {
                     applyCommand(table, new LockCommand.Release(holder.transactionId, 0));
                     releaseRunningHolders(table);
                 });
-    }
-
-    private static byte[] encodeTable(LockTable table) {
-        var writer = new BinaryWriter(256);
-        table.writeTo(writer);
-        return writer.toByteArray();
     }
 }

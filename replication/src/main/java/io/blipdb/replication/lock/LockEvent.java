@@ -1,0 +1,22 @@
+package io.blipdb.replication.lock;
+
+import io.blipdb.replication.certification.Access;
+import org.jspecify.annotations.Nullable;
+
+/** What a change of the {@link LockTable} means for one transaction. */
+sealed interface LockEvent {
+    long transactionId();
+
+    record Queued(long transactionId, Access lock, boolean isInstant) implements LockEvent {}
+
+    /** Only a {@link LockCommand.TakeOver} is ever refused. */
+    record Answered(long transactionId, long requestId, boolean isGranted) implements LockEvent {}
+
+    record Deadlocked(long transactionId, long requestId, Access lock) implements LockEvent {}
+
+    /** Another node has cancelled its wait. */
+    record WaitRevoked(long transactionId) implements LockEvent {}
+
+    /** It has lost its locks, because of {@code awaitedLock} if that is known. */
+    record LocksLost(long transactionId, @Nullable Access awaitedLock) implements LockEvent {}
+}

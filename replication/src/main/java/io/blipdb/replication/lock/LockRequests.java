@@ -1,0 +1,322 @@
+package io.blipdb.replication.lock;
+
+import com.google.common.base.Ticker;
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.TransactionException.Reason;
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.lock.LockOwner.Wait;
+import io.blipdb.replication.metrics.Counter;
+import io.blipdb.replication.metrics.Counters;
+import io.blipdb.replication.snapshot.AppliedState;
+import io.blipdb.replication.snapshot.CompletionBatch;
+import io.blipdb.replication.snapshot.Waiter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commands and waits of this node's transactions, from their sending to their answer or timeout. The monitor of the
+ * {@link LockManager} guards it.
+ */
+final class LockRequests {
+    /** A transaction that has only read a key, and may never write it, keeps it from the writers for this long. */
+    private static final long MAX_UPDATE_LOCK_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final Consumer<LockCommand> sender;
+    private final Counters counters;
+    private final Ticker ticker;
+
+    /** The transactions that have sent a command, by id, until they have ended and their commands are applied. */
+    private final Map<Long, LockOwner> owners = new LinkedHashMap<>();
+
+    /** Includes those that are in a queue or hold an update lock. */
+    private final Set<LockOwner> timedOwners = new LinkedHashSet<>();
+
+    private final List<LockOwner> answeredOwners = new ArrayList<>();
+    private long lastRequestId;
+    private long lastTickNanos;
+
+    /** The commands in flight that belong to none of {@code owners}. */
+    private int pendingMaintenanceCount;
+
+    LockRequests(Consumer<LockCommand> sender, Counters counters, Ticker ticker) {
+        this.sender = sender;
+        this.counters = counters;
+        this.ticker = ticker;
+        this.lastTickNanos = ticker.read();
+    }
+
+    boolean hasOwner(long transactionId) {
+        return owners.containsKey(transactionId);
+    }
+
+    boolean hasPendingMaintenance() {
+        return pendingMaintenanceCount > 0;
+    }
+
+    void sendMaintenanceCommand(LockCommand command) {
+        pendingMaintenanceCount++;
+        sender.accept(command);
+    }
+
+    CompletableFuture<@Nullable Void> sendRequest(
+            LockOwner owner, LongFunction<LockCommand.Request> requestFactory, LockPurpose purpose, long timeoutNanos) {
+        TransactionException lockLoss = owner.lockLoss;
+        if (lockLoss != null) {
+            return CompletableFuture.<@Nullable Void>failedFuture(lockLoss);
+        }
+        counters.increment(Counter.CLUSTER_LOCK_REQUESTS);
+        var wait = new Wait(requestFactory, new Waiter(owner.executor), purpose, timeoutNanos);
+        owner.wait = wait;
+        sendAwaitedRequest(owner, wait);
+        return wait.waiter.future();
+    }
+
+    /** Makes locks explicit that the transaction already has on this node. It is not told whether that succeeds. */
+    void publishLocks(LockOwner owner, List<Access> locks) {
+        if (!owner.isEnded) {
+            owner.updateLockNanos = null;
+            sendCommand(
+                    owner,
+                    new LockCommand.TryAcquire(owner.id, 0, owner.identity, locks.size(), Long.MAX_VALUE, locks));
+        }
+    }
+
+    void publishLocks(LockHolder holder) {
+        LockOwner owner = owners.get(holder.transactionId);
+        if (owner != null) {
+            publishLocks(
+                    owner, holder.grantedLocks.stream().map(lock -> lock.access).toList());
+        }
+    }
+
+    void recordGrant(LockOwner owner, LockPurpose purpose) {
+        owner.updateLockNanos = null;
+        if (purpose == LockPurpose.EXCLUSION) {
+            owner.holdsPromisedLocks = true;
+        } else if (purpose == LockPurpose.UPDATE_LOCK) {
+            owner.updateLockNanos = ticker.read();
+            timedOwners.add(owner);
+        }
+    }
+
+    void cancelWait(LockOwner owner, CompletionBatch completions) {
+        failWait(owner, new TransactionException(Reason.LOCK_WAIT_TIMEOUT, "The lock wait was cancelled"), completions);
+    }
+
+    /** {@code isInTable} was determined after the commands that have ended. */
+    void endTransaction(LockOwner owner, boolean isInTable, CompletionBatch completions) {
+        if (owner.wait != null) {
+            cancelWait(owner, completions);
+        }
+        if (owner.pendingCommandCount > 0 || isInTable) {
+            sendCommand(owner, new LockCommand.Release(owner.id, 0));
+        } else {
+            owners.remove(owner.id);
+        }
+        owner.isEnded = true;
+        owner.updateLockNanos = null;
+    }
+
+    /** {@code command} of this node was applied, or its broadcast has failed. */
+    void recordCommandEnd(LockCommand command) {
+        LockOwner owner = owners.get(command.transactionId());
+        if (owner == null) {
+            pendingMaintenanceCount--;
+            return;
+        }
+        if (command instanceof LockCommand.Release) {
+            owner.pendingReleaseCount.decrementAndGet();
+        }
+        if (--owner.pendingCommandCount == 0 && owner.isEnded) {
+            owners.remove(owner.id);
+        }
+    }
+
+    /** {@code command} may or may not be in the log. */
+    void failCommand(LockCommand command, CompletionBatch completions) {
+        recordCommandEnd(command);
+        LockOwner owner = owners.get(command.transactionId());
+        if (owner != null && command instanceof LockCommand.Request) {
+            endWait(owner, AppliedState.createNotPrimaryException(), completions);
+        }
+    }
+
+    void handleEvent(LockEvent event) {
+        LockOwner owner = owners.get(event.transactionId());
+        if (owner == null || owner.isEnded) {
+            return;
+        }
+        switch (event) {
+            case LockEvent.Queued _ -> {
+                counters.increment(Counter.ROW_LOCK_WAITS);
+                timedOwners.add(owner);
+            }
+            case LockEvent.Answered answer ->
+                answerRequest(owner, answer.requestId(), answer.isGranted() ? null : createLockLostException(null));
+            case LockEvent.Deadlocked deadlock -> {
+                counters.increment(Counter.DEADLOCKS);
+                int keyspaceId = Keys.getKeyspaceId(deadlock.lock().key());
+                answerRequest(
+                        owner,
+                        deadlock.requestId(),
+                        new TransactionException(
+                                Reason.DEADLOCK, "Waiting for the row lock would deadlock", keyspaceId));
+            }
+            case LockEvent.WaitRevoked _ -> repeatRequest(owner);
+            case LockEvent.LocksLost loss -> handleLockLoss(owner, loss.awaitedLock());
+        }
+    }
+
+    /** The table was replaced, so every wait has to be queued again. */
+    void handleNewTable(boolean losesLocks) {
+        for (long id : List.copyOf(owners.keySet())) {
+            handleEvent(losesLocks ? new LockEvent.LocksLost(id, null) : new LockEvent.WaitRevoked(id));
+        }
+    }
+
+    /** {@code mayBeRevoked} tells whether another node may be revoking the first grant of a transaction. */
+    void dispatchAnswers(Predicate<LockOwner> mayBeRevoked, CompletionBatch completions) {
+        for (LockOwner owner : answeredOwners) {
+            Wait wait = owner.wait;
+            if (wait == null || !wait.isAnswered) {
+                continue;
+            }
+            if (wait.failure == null && wait.isRepeatable && !owner.holdsPromisedLocks && mayBeRevoked.test(owner)) {
+                // Either the revocation precedes the repeated request, or that makes it void.
+                sendAwaitedRequest(owner, wait);
+                wait.isRepeatable = false;
+                continue;
+            }
+            if (wait.failure == null) {
+                recordGrant(owner, wait.purpose);
+            }
+            endWait(owner, wait.failure, completions);
+        }
+        answeredOwners.clear();
+    }
+
+    /** Applies the timeouts, and returns whether a transaction is in a queue. */
+    boolean expireWaits(long nowNanos, CompletionBatch completions) {
+        boolean hasQueuedOwner = false;
+        timedOwners.removeIf(owner -> owner.wait == null && owner.updateLockNanos == null);
+        for (LockOwner owner : timedOwners) {
+            Wait wait = owner.wait;
+            if (wait == null) {
+                if (owner.updateLockNanos != null && nowNanos - owner.updateLockNanos > MAX_UPDATE_LOCK_HOLD_NANOS) {
+                    owner.updateLockNanos = null;
+                    sendCommand(owner, new LockCommand.Release(owner.id, 0));
+                }
+            } else if (!wait.isAnswered && owner.pendingCommandCount == 0) {
+                // The time in transit does not count, since a blip must not cause an error.
+                hasQueuedOwner = true;
+                wait.remainingNanos -= nowNanos - lastTickNanos;
+                if (wait.remainingNanos <= 0) {
+                    failWait(
+                            owner,
+                            new TransactionException(Reason.LOCK_WAIT_TIMEOUT, "Lock wait timeout exceeded"),
+                            completions);
+                }
+            }
+        }
+        lastTickNanos = nowNanos;
+        return hasQueuedOwner;
+    }
+
+    /** The node is outside the primary component. It may leave the view, and serve again before it has applied that. */
+    void failAll(boolean losesLocks, CompletionBatch completions) {
+        for (LockOwner owner : owners.values()) {
+            if (losesLocks && owner.holdsPromisedLocks && owner.lockLoss == null) {
+                owner.lockLoss = createLockLostException(null);
+            }
+            if (owner.wait != null) {
+                failWait(owner, AppliedState.createNotPrimaryException(), completions);
+            }
+        }
+    }
+
+    /** A transaction whose client was promised nothing asks again. */
+    private void handleLockLoss(LockOwner owner, @Nullable Access awaitedLock) {
+        counters.increment(Counter.REVOKED_LOCK_HOLDERS);
+        if (!owner.holdsPromisedLocks) {
+            sendCommand(owner, new LockCommand.Release(owner.id, 0));
+            repeatRequest(owner);
+            return;
+        }
+        owner.lockLoss = createLockLostException(awaitedLock);
+        Wait wait = owner.wait;
+        if (wait != null) {
+            wait.isAnswered = false;
+            answerRequest(owner, wait.requestId, owner.lockLoss);
+        }
+    }
+
+    private void answerRequest(LockOwner owner, long requestId, @Nullable TransactionException failure) {
+        Wait wait = owner.wait;
+        if (wait != null && wait.requestId == requestId && !wait.isAnswered) {
+            wait.isAnswered = true;
+            wait.failure = failure;
+            answeredOwners.add(owner);
+        }
+    }
+
+    private void repeatRequest(LockOwner owner) {
+        Wait wait = owner.wait;
+        if (wait != null) {
+            sendAwaitedRequest(owner, wait);
+        }
+    }
+
+    private void sendAwaitedRequest(LockOwner owner, Wait wait) {
+        wait.requestId = ++lastRequestId;
+        LockCommand.Request request = wait.requestFactory.apply(wait.requestId);
+        wait.isRepeatable = request instanceof LockCommand.Acquire;
+        wait.isAnswered = false;
+        wait.failure = null;
+        sendCommand(owner, request);
+    }
+
+    private void sendCommand(LockOwner owner, LockCommand command) {
+        if (!owner.hasSentCommand) {
+            owner.hasSentCommand = true;
+            owners.put(owner.id, owner);
+        }
+        owner.pendingCommandCount++;
+        if (command instanceof LockCommand.Release) {
+            owner.pendingReleaseCount.incrementAndGet();
+        }
+        sender.accept(command);
+    }
+
+    private void failWait(LockOwner owner, TransactionException failure, CompletionBatch completions) {
+        if (owner.wait != null) {
+            endWait(owner, failure, completions);
+            sendCommand(owner, new LockCommand.CancelWait(owner.id));
+        }
+    }
+
+    private static void endWait(LockOwner owner, @Nullable TransactionException failure, CompletionBatch completions) {
+        Wait wait = owner.wait;
+        if (wait != null) {
+            owner.wait = null;
+            completions.addCompletion(wait.waiter, failure);
+        }
+    }
+
+    private static TransactionException createLockLostException(@Nullable Access lock) {
+        return new TransactionException(
+                Reason.LOCK_LOST,
+                "A row lock of the transaction was revoked while its node was unreachable",
+                lock == null ? TransactionException.UNKNOWN_KEYSPACE_ID : Keys.getKeyspaceId(lock.key()));
+    }
+}

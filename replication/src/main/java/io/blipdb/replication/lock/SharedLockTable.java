@@ -1,0 +1,113 @@
+package io.blipdb.replication.lock;
+
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.Writeset;
+import java.util.List;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares the {@link LockTable} between one writer at a time and the threads of transactions. Those read optimistically,
+ * because the writer is the apply thread, for which every commit and read waits, and a reader can be preempted.
+ */
+final class SharedLockTable {
+    private static final int MAX_OPTIMISTIC_READ_COUNT = 256;
+
+    private final StampedLock guard = new StampedLock();
+    private LockTable table;
+
+    SharedLockTable(LockTable table) {
+        this.table = table;
+    }
+
+    boolean isHeld(long transactionId, Access access) {
+        return readOptimistically(current -> current.isHeld(transactionId, access));
+    }
+
+    /** Returns whether another transaction holds or awaits a conflicting lock. */
+    boolean hasConflict(long transactionId, Access access) {
+        return readOptimistically(current -> current.hasConflict(transactionId, access, true));
+    }
+
+    boolean hasHolder(long transactionId, Predicate<LockHolder> predicate) {
+        return readOptimistically(current -> {
+            LockHolder holder = current.findHolder(transactionId);
+            return holder != null && predicate.test(holder);
+        });
+    }
+
+    boolean isEmpty() {
+        return readOptimistically(LockTable::isEmpty);
+    }
+
+    /** Runs {@code query}, which may be long, and blocks the writer meanwhile. */
+    <T> T readTable(Function<LockTable, T> query) {
+        long stamp = guard.readLock();
+        try {
+            return query.apply(table);
+        } finally {
+            guard.unlockRead(stamp);
+        }
+    }
+
+    /** Only the writer may call it. */
+    @Nullable
+    Access findLockedAccess(Writeset writeset) {
+        if (table.isEmpty()) {
+            return null;
+        }
+        List<Access> spans = writeset.findSpans();
+        boolean mayBeLocked = spans == null || table.findLockedAccess(writeset.withAccesses(spans)) != null;
+        return mayBeLocked ? table.findLockedAccess(writeset) : null;
+    }
+
+    void applyCommand(LockCommand command, int memberId, long seqno, BiPredicate<Access, Long> changedSince) {
+        changeTable(current -> current.applyCommand(command, memberId, seqno, changedSince));
+    }
+
+    void releaseCommitted(long transactionId, long seqno) {
+        if (table.findHolder(transactionId) != null) {
+            changeTable(current -> current.releaseCommitted(transactionId, seqno));
+        }
+    }
+
+    void retainMembers(List<Integer> memberIds, long seqno) {
+        changeTable(current -> current.retainMembers(memberIds, seqno));
+    }
+
+    void replaceTable(LockTable replacement) {
+        changeTable(_ -> table = replacement);
+    }
+
+    private void changeTable(Consumer<LockTable> change) {
+        long stamp = guard.writeLock();
+        try {
+            change.accept(table);
+        } finally {
+            guard.unlockWrite(stamp);
+        }
+    }
+
+    /** {@code query} changes nothing and terminates in any state of the table. */
+    private boolean readOptimistically(Predicate<LockTable> query) {
+        for (int readCount = 0; readCount < MAX_OPTIMISTIC_READ_COUNT; readCount++) {
+            long stamp = guard.tryOptimisticRead();
+            try {
+                boolean result = stamp != 0 && query.test(table);
+                if (guard.validate(stamp)) {
+                    return result;
+                }
+            } catch (RuntimeException failure) {
+                if (guard.validate(stamp)) {
+                    throw failure;
+                }
+            }
+            Thread.onSpinWait();
+        }
+        return readTable(query::test);
+    }
+}
