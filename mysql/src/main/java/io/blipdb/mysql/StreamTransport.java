@@ -208,7 +208,8 @@ final class StreamTransport implements Transport {
 
     @Override
     public CompletableFuture<@Nullable CommitTag> prepareCommit(PendingCommit commit) {
-        byte[] outcome = pin != null || hasSentOutput || !exporter.isMovable() ? null : encodeOutcome(commit);
+        // An ended stream has released part of its session, which an outcome would pass on to the router.
+        byte[] outcome = isEnded || pin != null || hasSentOutput || !exporter.isMovable() ? null : encodeOutcome(commit);
         return outcome == null
                 ? pinSession().<@Nullable CommitTag>thenApply(_ -> null)
                 : CompletableFuture.<@Nullable CommitTag>completedFuture(new CommitTag(endpoint.getId(), id, outcome));

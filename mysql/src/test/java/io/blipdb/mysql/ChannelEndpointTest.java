@@ -41,6 +41,9 @@ class ChannelEndpointTest {
     private static final int COM_QUERY = 0x03;
     private static final int COM_STMT_PREPARE = 0x16;
 
+    /** A statement of this size runs on a worker thread. */
+    private static final String WORKER_PADDING = " ".repeat(100_000);
+
     private final StandaloneReplica replica = StandaloneReplica.open(new RowDeltaEvaluator());
     private final EventLoop eventLoop = new DefaultEventLoop();
     private final SqlEngine engine;
@@ -99,7 +102,7 @@ class ChannelEndpointTest {
             channel.logIn(streamId);
             channel.executeRequest(streamId, RawClient.encodeCommand(COM_STMT_PREPARE, "DO 1"));
             channel.deliverPayload(
-                    streamId, RawClient.encodeCommand(COM_QUERY, "INSERT INTO t SELECT COUNT(*) FROM t"));
+                    streamId, RawClient.encodeCommand(COM_QUERY, "INSERT INTO t VALUES (" + streamId + WORKER_PADDING + ")"));
             for (long endNanos = System.nanoTime() + random.nextInt(500_000); System.nanoTime() < endNanos; ) {
                 Thread.onSpinWait();
             }
