@@ -132,8 +132,7 @@ final class ChannelEndpoint implements FrameListener {
             sink.sendFrame(FrameType.CLOSE, streamId);
         } else {
             RoutedSettings settings = resumed.settings();
-            addStream(streamId, settings.address(), resumption.isProbe() ? 0 : settings.connectionId())
-                    .resumeSession(resumed);
+            addStream(streamId, settings.address(), settings.connectionId()).resumeSession(resumed);
         }
     }
 

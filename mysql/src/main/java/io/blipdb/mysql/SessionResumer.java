@@ -35,6 +35,7 @@ final class SessionResumer {
     private final ResumedSession resumed;
     private final Iterator<RecordedRequest> requests;
     private final Consumer<Result> resultHandler;
+    private boolean isProbe;
     private boolean isReplayingStatements;
 
     SessionResumer(Connection connection, ResumedSession resumed, Consumer<Result> resultHandler) {
@@ -43,7 +44,12 @@ final class SessionResumer {
         this.resultHandler = resultHandler;
         session = connection.getOutput().getSession();
         statements = connection.getDispatcher().getStatements();
+        isProbe = resumed.resumption().isProbe();
         requests = resumed.resumption().record().iterator();
+    }
+
+    boolean isProbe() {
+        return isProbe;
     }
 
     void start() {
@@ -52,11 +58,20 @@ final class SessionResumer {
             connection.expectCommand();
             if (!requests.hasNext()) {
                 session.importStatus(decodeStatus().session());
-            } else if (!resumed.resumption().isProbe()) {
+            } else if (!isProbe) {
                 session.expectRowLocks(decodeStatus().session());
             }
             replayNextRequest();
         });
+    }
+
+    /** Makes a probe whose replay was the same the connection's session. The result handler is then called again. */
+    void promoteProbe() {
+        isProbe = false;
+        session.promoteCopy(
+                resumed.settings().session(),
+                () -> connection.runGuarded(() -> resultHandler.accept(Result.RESUMED)),
+                this::handleImportError);
     }
 
     /** Continues after a replayed request has ended. */
@@ -113,11 +128,14 @@ final class SessionResumer {
     }
 
     private void importSettings(byte[] signedSettings, Runnable nextStep) {
-        session.importSettings(
-                RoutedSettings.decode(signedSettings).session(),
-                resumed.resumption().isProbe() ? 0 : resumed.resumption().moveCount(),
-                () -> connection.runGuarded(nextStep),
-                this::handleImportError);
+        byte[] settings = RoutedSettings.decode(signedSettings).session();
+        int moveCount = resumed.resumption().moveCount();
+        Runnable guardedStep = () -> connection.runGuarded(nextStep);
+        if (isProbe) {
+            session.importCopy(settings, moveCount, guardedStep, this::handleImportError);
+        } else {
+            session.importSettings(settings, moveCount, guardedStep, this::handleImportError);
+        }
     }
 
     private void handleImportError(SqlException error) {

@@ -1,6 +1,7 @@
 package io.blipdb.mysql;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Bytes;
 import io.blipdb.mysql.packet.PacketWriter;
@@ -46,6 +47,7 @@ final class StreamTransport implements Transport {
     private @Nullable CompletableFuture<Boolean> pin;
     private int responseCount;
     private boolean hasSentOutput;
+    private boolean isPromotable;
     private boolean isEnded;
     private boolean isMoving;
 
@@ -87,6 +89,11 @@ final class StreamTransport implements Transport {
             case CREDIT -> {
                 output.addCredit(body.readInt());
                 continueOutput();
+            }
+            case PROMOTE -> {
+                checkArgument(isPromotable, "a router promoted stream %s, which is no successful probe", id);
+                isPromotable = false;
+                connection.runGuarded(requireNonNull(resumer)::promoteProbe);
             }
             case ABANDON -> onAbandoned();
             case CLOSE -> endStream();
@@ -209,7 +216,8 @@ final class StreamTransport implements Transport {
     @Override
     public CompletableFuture<@Nullable CommitTag> prepareCommit(PendingCommit commit) {
         // An ended stream has released part of its session, which an outcome would pass on to the router.
-        byte[] outcome = isEnded || pin != null || hasSentOutput || !exporter.isMovable() ? null : encodeOutcome(commit);
+        byte[] outcome =
+                isEnded || pin != null || hasSentOutput || !exporter.isMovable() ? null : encodeOutcome(commit);
         return outcome == null
                 ? pinSession().<@Nullable CommitTag>thenApply(_ -> null)
                 : CompletableFuture.<@Nullable CommitTag>completedFuture(new CommitTag(endpoint.getId(), id, outcome));
@@ -262,9 +270,9 @@ final class StreamTransport implements Transport {
     private void finishResumption(ResumedSession resumed, SessionResumer.Result result) {
         if (result == SessionResumer.Result.NODE_UNAVAILABLE) {
             abandon();
-        } else if (resumed.resumption().isProbe()) {
-            output.sendFrame(FrameType.PROBED, body -> body.writeBoolean(result == SessionResumer.Result.RESUMED));
-            endStream();
+        } else if (requireNonNull(resumer).isProbe()) {
+            isPromotable = result == SessionResumer.Result.RESUMED;
+            output.sendFrame(FrameType.PROBED, body -> body.writeBoolean(isPromotable));
         } else if (result == SessionResumer.Result.REFUSED) {
             close();
         } else if (!isEnded) {

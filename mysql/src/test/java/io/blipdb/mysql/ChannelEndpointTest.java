@@ -102,7 +102,8 @@ class ChannelEndpointTest {
             channel.logIn(streamId);
             channel.executeRequest(streamId, RawClient.encodeCommand(COM_STMT_PREPARE, "DO 1"));
             channel.deliverPayload(
-                    streamId, RawClient.encodeCommand(COM_QUERY, "INSERT INTO t VALUES (" + streamId + WORKER_PADDING + ")"));
+                    streamId,
+                    RawClient.encodeCommand(COM_QUERY, "INSERT INTO t VALUES (" + streamId + WORKER_PADDING + ")"));
             for (long endNanos = System.nanoTime() + random.nextInt(500_000); System.nanoTime() < endNanos; ) {
                 Thread.onSpinWait();
             }

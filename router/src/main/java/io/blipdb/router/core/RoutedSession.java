@@ -49,7 +49,10 @@ public final class RoutedSession {
     private long waitStartNanos;
     private boolean isAwaitingFence;
 
-    /** Tests on another node whether a read-only transaction would see the same. */
+    /**
+     * Tests on another node whether a read-only transaction would see the same. If so, it becomes the next stream, since
+     * a second replay would have a later snapshot.
+     */
     private @Nullable Stream probe;
 
     private boolean hasProbed;
@@ -127,7 +130,10 @@ public final class RoutedSession {
     /** Called at each tick while the channel of {@code source} is unhealthy and another one is healthy. */
     void onChannelFailing(Stream source) {
         if (source.equals(probe)) {
-            endProbe();
+            // Once the session has left its stream, only the probe has a snapshot that matches.
+            if (stream != null) {
+                endProbe();
+            }
         } else if (canMove() && !image.hasOnlyRead()) {
             leaveStream(RouterCounter.FAILOVER_MOVES);
         } else if (phase == Phase.REPEATABLE && canMove() && probe == null && !hasProbed) {
@@ -150,6 +156,7 @@ public final class RoutedSession {
         }
         if (outcome != null && outcome.requestIndex() == responseCount) {
             router.countEvent(RouterCounter.RECOVERED_COMMITS);
+            endProbe();
             applyProgress(outcome.progress(), Unpooled.wrappedBuffer(outcome.output()));
         }
         attachOrWait();
@@ -209,17 +216,22 @@ public final class RoutedSession {
     }
 
     void attachOrWait() {
-        NodeChannel channel = router.chooseChannel(phase == Phase.UNGREETED);
+        Stream promoted = probe;
+        probe = null;
+        NodeChannel channel = promoted == null ? router.chooseChannel(phase == Phase.UNGREETED) : promoted.channel();
         router.setWaiting(this, channel == null);
         if (channel == null) {
             return;
         }
-        Stream opened = channel.openStream(this);
+        Stream opened = promoted == null ? channel.openStream(this) : promoted;
         stream = opened;
         responseCount = 0;
         uncreditedBytes = 0;
         if (phase == Phase.UNGREETED) {
             opened.sendFrame(FrameType.OPEN, body -> Fields.writeAddress(body, client.getAddress()));
+        } else if (promoted != null) {
+            opened.sendFrame(FrameType.PROMOTE);
+            sendRequest(opened);
         } else {
             opened.sendFrame(FrameType.RESUME, image.createResumption(false)::writeTo);
             sendRequest(opened);
@@ -322,6 +334,12 @@ public final class RoutedSession {
     }
 
     private void leaveStream(RouterCounter reason) {
+        endProbe();
+        leaveStreamForProbe(reason);
+    }
+
+    /** Like {@link #leaveStream}, but a probe stays open, and the session continues there. */
+    private void leaveStreamForProbe(RouterCounter reason) {
         if (stream == null) {
             return;
         }
@@ -337,7 +355,6 @@ public final class RoutedSession {
     }
 
     private void detachStream(Stream current, FrameType notice, boolean needsOutcome) {
-        endProbe();
         stream = null;
         waitStartNanos = router.getNowNanos();
         current.sendFrame(notice);
@@ -353,12 +370,12 @@ public final class RoutedSession {
     }
 
     private void onProbeFrame(FrameType type, ByteBuf body) {
-        endProbe();
-        // After LOST the next tick tries again. A differing replay would become error 1213, so the session waits.
-        hasProbed = type != FrameType.LOST;
         if (type == FrameType.PROBED && body.readBoolean()) {
-            hasProbed = false;
-            leaveStream(RouterCounter.FAILOVER_MOVES);
+            leaveStreamForProbe(RouterCounter.FAILOVER_MOVES);
+        } else {
+            endProbe();
+            // After LOST the next tick tries again. A differing replay would become error 1213, so the session waits.
+            hasProbed = stream != null && type != FrameType.LOST;
         }
     }
 
@@ -392,6 +409,7 @@ public final class RoutedSession {
             return;
         }
         phase = Phase.CLOSED;
+        endProbe();
         if (stream != null) {
             detachStream(stream, FrameType.CLOSE, false);
         }

@@ -17,6 +17,8 @@ public enum FrameType {
     CREDIT,
     /** To the node: the session has left for another stream. */
     ABANDON,
+    /** To the node: the session continues on this probe, with the snapshot of its replay. */
+    PROMOTE,
     /** To the node: asks for a {@link #PONG}. */
     PING,
     /** To the node: asks it to order a {@link FenceRequest}, usually for the channel of another node. */
@@ -43,7 +45,7 @@ public enum FrameType {
     PIN,
     /** To the router: the node has dropped the stream without an answer. A commit may still be in flight. */
     LOST,
-    /** To the router: ends a probing {@link Resumption}, with whether every response was the same. */
+    /** To the router: whether every response of a probing {@link Resumption} was the same. */
     PROBED,
     /** To the router: see {@link Heartbeat}. */
     PONG,

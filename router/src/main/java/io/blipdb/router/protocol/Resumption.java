@@ -7,7 +7,7 @@ import java.util.List;
  * Everything that a node needs to continue a session. It replays {@code record} and discards that output; if a response
  * differs, the session's next statement gets error 1213.
  *
- * @param isProbe whether the node only reports if the replay is the same, and leaves the session where it is
+ * @param isProbe whether the node reports if the replay is the same, and takes nothing over before {@link FrameType#PROMOTE}
  * @param moveCount increases with each resumption, so that the latest one owns the session's locks
  */
 public record Resumption(

@@ -34,6 +34,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -172,16 +173,61 @@ public final class Session implements AutoCloseable {
      * named locks of this connection id, or fails with error 1317 if one was lost.
      *
      * @param newMoveCount increases with each move of the connection, so that a delayed move takes nothing from a later
-     *     one. With 0 the session is a copy, which takes over no lock.
+     *     one
      */
     public void importSettings(
             byte[] encodedSettings, int newMoveCount, Runnable resultHandler, Consumer<SqlException> errorHandler) {
         moveCount = newMoveCount;
-        userLocks.setMoveCount(newMoveCount);
-        if (!engine.getSessions().tryReplaceEarlierSession(this)) {
-            errorHandler.accept(SqlException.withMessage(ErrorCode.QUERY_INTERRUPTED, "The session has moved again"));
-            return;
+        if (tryReplaceEarlierSession(errorHandler)) {
+            loadSettings(encodedSettings, this::takeOverNamedLocks, resultHandler, errorHandler);
         }
+    }
+
+    /** Like {@link #importSettings}, but the connection's earlier session is unaffected until {@link #promoteCopy}. */
+    public void importCopy(
+            byte[] encodedSettings, int newMoveCount, Runnable resultHandler, Consumer<SqlException> errorHandler) {
+        moveCount = newMoveCount;
+        loadSettings(encodedSettings, CompletableFuture::completedFuture, resultHandler, errorHandler);
+    }
+
+    /** Completes the move of an {@link #importCopy}, and keeps the transaction that has been replayed since. */
+    public void promoteCopy(byte[] latestSettings, Runnable resultHandler, Consumer<SqlException> errorHandler) {
+        if (tryReplaceEarlierSession(errorHandler)) {
+            finishImport(
+                    takeOverNamedLocks(SessionSettings.decode(latestSettings)), _ -> resultHandler.run(), errorHandler);
+        }
+    }
+
+    private boolean tryReplaceEarlierSession(Consumer<SqlException> errorHandler) {
+        userLocks.setMoveCount(moveCount);
+        boolean isLatest = engine.getSessions().tryReplaceEarlierSession(this);
+        if (!isLatest) {
+            errorHandler.accept(SqlException.withMessage(ErrorCode.QUERY_INTERRUPTED, "The session has moved again"));
+        }
+        return isLatest;
+    }
+
+    private void finishImport(
+            CompletableFuture<SessionSettings> takeover,
+            Consumer<SessionSettings> resultHandler,
+            Consumer<SqlException> errorHandler) {
+        deliverOutcome(
+                takeover,
+                settings -> {
+                    if (isClosed) {
+                        userLocks.abandonLocks();
+                    } else {
+                        resultHandler.accept(settings);
+                    }
+                },
+                errorHandler);
+    }
+
+    private void loadSettings(
+            byte[] encodedSettings,
+            Function<SessionSettings, CompletableFuture<SessionSettings>> lockTakeover,
+            Runnable resultHandler,
+            Consumer<SqlException> errorHandler) {
         ScheduledExecutorService eventLoop = client.getEventLoop();
         CatalogTask<SessionSettings> verification = new CatalogTask<>(engine, eventLoop, (catalog, _) -> {
             SessionSettings settings = SessionSettings.decode(encodedSettings);
@@ -194,18 +240,14 @@ public final class Session implements AutoCloseable {
             }
             return settings;
         });
-        deliverOutcome(
+        finishImport(
                 engine.getLocalCatalog()
                         .refresh(eventLoop)
                         .thenCompose(_ -> verification.start())
-                        .thenCompose(this::takeOverNamedLocks),
+                        .thenCompose(lockTakeover),
                 settings -> {
-                    if (isClosed) {
-                        userLocks.abandonLocks();
-                    } else {
-                        acceptSettings(settings);
-                        resultHandler.run();
-                    }
+                    acceptSettings(settings);
+                    resultHandler.run();
                 },
                 errorHandler);
     }

@@ -24,8 +24,8 @@ final class Application {
     /** Statement 1, no cursor, one iteration. */
     private static final byte[] EXECUTION_ARGUMENT = {1, 0, 0, 0, 0, 1, 0, 0, 0};
 
-    /** What the applications of one simulation share. With {@code keepsQuorum}, the only valid error is 1213. */
-    record Context(Scheduler scheduler, Trace trace, Program program, EffectLedger ledger, boolean keepsQuorum) {}
+    /** What the applications of one simulation share. */
+    record Context(Scheduler scheduler, Trace trace, Program program, EffectLedger ledger, Severity severity) {}
 
     private final String name;
     private final Context context;
@@ -135,7 +135,7 @@ final class Application {
             case PING -> client.sendCommand(SimulatedClient.COM_PING, new byte[0], this::onResponse);
             case PREPARED_EXECUTION ->
                 client.sendCommand(SimulatedClient.COM_STMT_EXECUTE, EXECUTION_ARGUMENT, this::onResponse);
-            case QUERY, COUNTER_QUERY ->
+            case QUERY, COUNTER_QUERY, SNAPSHOT_QUERY ->
                 client.sendCommand(
                         SimulatedClient.COM_QUERY,
                         request.stream()
@@ -189,15 +189,18 @@ final class Application {
 
     private void checkError(Response response) {
         boolean isExpected = switch (response.errorNumber()) {
-            case 0, CONFLICT -> true;
-            case NOT_PRIMARY -> !context.keepsQuorum();
-            case Response.CONNECTION_CLOSED -> !context.keepsQuorum() || router.isKilled();
+            case 0 -> true;
+            case CONFLICT ->
+                context.severity() != Severity.BLIPS
+                        || request.get(response.successCount()).kind() != Kind.SNAPSHOT_QUERY;
+            case NOT_PRIMARY -> context.severity() == Severity.OUTAGES;
+            case Response.CONNECTION_CLOSED -> context.severity() == Severity.OUTAGES || router.isKilled();
             default -> false;
         };
         checkState(isExpected, "InvisibleFailover: %s got %s", this, response);
     }
 
     private static boolean isText(Step step) {
-        return step.kind() == Kind.QUERY || step.kind() == Kind.COUNTER_QUERY;
+        return step.kind() != Kind.PING && step.kind() != Kind.PREPARED_EXECUTION;
     }
 }

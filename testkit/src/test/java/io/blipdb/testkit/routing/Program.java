@@ -23,7 +23,9 @@ final class Program {
         COUNTER_QUERY,
         /** Sent as a request of its own, like {@link #PING}. */
         PREPARED_EXECUTION,
-        PING
+        PING,
+        /** A statement of a transaction that writes nothing, which must not fail while its node keeps its snapshot. */
+        SNAPSHOT_QUERY
     }
 
     /** What one transaction writes: a row of {@code effect} for each id, and 1 to the balances for each deposit. */
@@ -44,14 +46,23 @@ final class Program {
     List<Step> generateSteps() {
         List<Step> steps = new ArrayList<>();
         for (int count = random.nextInt(1, 4); count > 0; count--) {
-            switch (random.nextInt(6)) {
+            switch (random.nextInt(7)) {
                 case 0 -> steps.add(createInsert(steps, true));
                 case 1 -> steps.add(new Step(Kind.QUERY, formatDeposit(chooseAccount()), new Effect(List.of(), 1)));
                 case 2 -> steps.add(createCounterQuery());
+                case 3 -> addReadOnlyTransaction(steps);
                 default -> addTransaction(steps);
             }
         }
         return steps;
+    }
+
+    private void addReadOnlyTransaction(List<Step> steps) {
+        addQuery(steps, "BEGIN");
+        for (int count = random.nextInt(2, 6); count > 0; count--) {
+            steps.add(new Step(Kind.SNAPSHOT_QUERY, "SELECT balance FROM account WHERE id = 0", Effect.NONE));
+        }
+        steps.add(new Step(Kind.SNAPSHOT_QUERY, "COMMIT", Effect.NONE));
     }
 
     private void addTransaction(List<Step> steps) {

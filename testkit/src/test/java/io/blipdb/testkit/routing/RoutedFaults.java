@@ -27,13 +27,16 @@ final class RoutedFaults {
     private record Fault(String name, Supplier<Runnable> injector) {}
 
     private final RoutedCluster cluster;
+    private final Severity severity;
     private final SimulatedCluster nodes;
     private final Scheduler scheduler;
     private final Gate gate = new Gate();
     private final List<Runnable> repairs = new ArrayList<>();
 
-    RoutedFaults(RoutedCluster cluster, List<SimulatedRouter> routers, IntConsumer routerRestart, boolean keepsQuorum) {
+    RoutedFaults(RoutedCluster cluster, List<SimulatedRouter> routers, IntConsumer routerRestart, Severity severity) {
         this.cluster = cluster;
+        this.severity = severity;
+        boolean keepsQuorum = severity != Severity.OUTAGES;
         nodes = cluster.getNodes();
         scheduler = cluster.getScheduler();
         startSequence(listNodeFaults(), 2000, keepsQuorum ? nodes::areAllPrimary : () -> true);
@@ -67,7 +70,7 @@ final class RoutedFaults {
 
     private List<Fault> listNodeFaults() {
         NetworkFaults network = new NetworkFaults(nodes);
-        return List.of(
+        List<Fault> faults = new ArrayList<>(List.of(
                 new Fault("pause", () -> ProcessFaults.pauseNode(chooseNode())),
                 new Fault("isolation", () -> network.isolateNode(chooseNode())),
                 new Fault("outbound cut", () -> {
@@ -79,9 +82,12 @@ final class RoutedFaults {
                         () -> ProcessFaults.stallDevice(chooseNode().getLogDevice())),
                 new Fault(
                         "store stall",
-                        () -> ProcessFaults.stallDevice(chooseNode().getStoreDevice())),
-                new Fault("kill", () -> stopNodes(List.of(chooseNode()), SimulatedNode::kill)),
-                new Fault("power loss", () -> stopNodes(List.of(chooseNode()), SimulatedNode::losePower)));
+                        () -> ProcessFaults.stallDevice(chooseNode().getStoreDevice()))));
+        if (severity != Severity.BLIPS) {
+            faults.add(new Fault("kill", () -> stopNodes(List.of(chooseNode()), SimulatedNode::kill)));
+            faults.add(new Fault("power loss", () -> stopNodes(List.of(chooseNode()), SimulatedNode::losePower)));
+        }
+        return faults;
     }
 
     /** The node stays healthy, so each suspicion is false. */
@@ -97,7 +103,7 @@ final class RoutedFaults {
                                 cluster.getRoute(chooseNode().getId()).responses())),
                 new Fault("channel reset", () -> {
                     scheduler.drawElement(routers).getChannels().stream()
-                            .filter(channel -> !channel.isClosedAtRouter())
+                            .filter(channel -> severity != Severity.BLIPS && !channel.isClosedAtRouter())
                             .findFirst()
                             .ifPresent(SimulatedChannel::resetAtRouter);
                     return NO_REPAIR;

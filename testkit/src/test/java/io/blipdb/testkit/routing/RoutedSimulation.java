@@ -3,6 +3,7 @@ package io.blipdb.testkit.routing;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.blipdb.group.GroupConfig;
 import io.blipdb.group.log.LogOptions;
 import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.router.core.RouterStatus;
@@ -29,14 +30,16 @@ final class RoutedSimulation implements AutoCloseable {
     private static final int SEGMENT_BYTES = 8 << 10;
 
     private final Scheduler scheduler;
+    private final Severity severity;
     private final RoutedCluster cluster;
     private final UnaryOperator<FrameSink> sinkDecorator;
     private final List<SimulatedRouter> routers = new ArrayList<>();
     private final List<Application> applications = new ArrayList<>();
     private final EffectLedger ledger = new EffectLedger();
 
-    RoutedSimulation(Scheduler scheduler, Trace trace, UnaryOperator<FrameSink> sinkDecorator) {
+    RoutedSimulation(Scheduler scheduler, Trace trace, Severity severity, UnaryOperator<FrameSink> sinkDecorator) {
         this.scheduler = scheduler;
+        this.severity = severity;
         this.sinkDecorator = sinkDecorator;
         cluster = new RoutedCluster(scheduler, drawProfile(), trace);
         for (int index = 0; index < ROUTER_COUNT; index++) {
@@ -44,15 +47,14 @@ final class RoutedSimulation implements AutoCloseable {
         }
     }
 
-    /** With {@code keepsQuorum}, the routers always reach a quorum, so that clients may notice nothing but 1213. */
-    void runFaults(boolean keepsQuorum) {
+    void runFaults() {
         executeSql(Program.SCHEMA);
         var context = new Application.Context(
-                scheduler, cluster.getTrace(), new Program(scheduler.getRandom()), ledger, keepsQuorum);
+                scheduler, cluster.getTrace(), new Program(scheduler.getRandom()), ledger, severity);
         for (int index = 0; index < APPLICATION_COUNT; index++) {
             applications.add(new Application("client" + index, context, () -> scheduler.drawElement(routers)));
         }
-        var faults = new RoutedFaults(cluster, routers, this::restartRouter, keepsQuorum);
+        var faults = new RoutedFaults(cluster, routers, this::restartRouter, severity);
         cluster.runFor(FAULT_PHASE);
         faults.stop();
         cluster.waitUntil(cluster.getNodes()::areAllPrimary, () -> "all nodes are primary");
@@ -149,8 +151,11 @@ final class RoutedSimulation implements AutoCloseable {
                 new NetworkProfile(latencyNanos, NetworkProfile.RELIABLE.bytesPerSecond(), 0),
                 false,
                 scheduler.drawNanos(0.2, 5),
-                new LogOptions(SEGMENT_BYTES, scheduler.drawElement(List.of(0L, Long.MAX_VALUE)), 0),
-                Duration.ofMillis(scheduler.drawElement(List.of(600, 3000))),
+                new LogOptions(
+                        SEGMENT_BYTES, severity != Severity.BLIPS && scheduler.drawChance(0.5) ? 0 : Long.MAX_VALUE, 0),
+                severity == Severity.BLIPS
+                        ? GroupConfig.DEFAULT_EVICTION_TIMEOUT
+                        : Duration.ofMillis(scheduler.drawElement(List.of(600, 3000))),
                 1 << 20,
                 false);
     }

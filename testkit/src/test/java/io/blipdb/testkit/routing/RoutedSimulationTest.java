@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
  */
 class RoutedSimulationTest {
     private static final long FIRST_SEED = Long.getLong("blipdb.firstSeed", 0);
-    private static final int SEED_COUNT = Integer.getInteger("blipdb.seedCount", 12);
+    private static final int SEED_COUNT = Integer.getInteger("blipdb.seedCount", 9);
 
     private final Multiset<String> counts = TreeMultiset.create();
 
@@ -51,12 +51,13 @@ class RoutedSimulationTest {
                 .isPresent();
     }
 
-    /** Returns the failure, if any. Even seeds keep a quorum. */
+    /** Returns the failure, if any. */
     private List<String> runSeed(long seed, UnaryOperator<FrameSink> sinkDecorator) {
         Scheduler scheduler = new Scheduler(seed);
         Trace trace = new Trace(scheduler, SEED_COUNT == 1 ? System.out::println : null);
-        try (var simulation = new RoutedSimulation(scheduler, trace, sinkDecorator)) {
-            simulation.runFaults(seed % 2 == 0);
+        Severity severity = Severity.values()[(int) (seed % Severity.values().length)];
+        try (var simulation = new RoutedSimulation(scheduler, trace, severity, sinkDecorator)) {
+            simulation.runFaults();
             return List.of();
         } catch (RuntimeException failure) {
             String description = "seed " + seed + ": " + Throwables.getStackTraceAsString(failure);
