@@ -34,6 +34,8 @@ Only the last was built, so the others are arguments and not measurements.
 
 - **Lag as a reason to revoke.** The first rule took all locks of a holder whose node had not applied its latest grant for 150 ms. The interleaving
   test lost a promised lock that way with no fault but lag. Now only a first grant that the node has not seen is taken, and a node that sees one late asks again.
+- **Silence before the lock existed.** Nodes send heartbeats only while locks are in use, and sample that at their ticks. A node that had missed a
+  short lock looked silent to the others, and lost its next lock within one tick. This, and perhaps not lag, was also the cause of the failure above.
 - **Real locks for autocommit losers.** Fifty buyers of a sold seat took its lock in turn, and each release is a commit round: 1,476/s against 11,473.
   They now only wait for the holder, all at once, and then lock only if they write: 23,010/s against 28,976 (on a less busy machine).
 - **No certification of ranges at `READ COMMITTED`**, as in MySQL, broke the documented absence of write skew among locking reads. They are certified without a lock.

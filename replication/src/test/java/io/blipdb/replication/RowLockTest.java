@@ -369,6 +369,23 @@ class RowLockTest extends ClusterFixture {
     }
 
     @Test
+    void nodeThatHadNoReasonToSendHeartbeatsKeepsANewLock() {
+        Transaction brief = executeOn(1, incrementRow(2));
+        cluster.getScheduler().runUntilIdle();
+        List.of(1, 2).forEach(nodeId -> cluster.getNode(nodeId).getCore().onTick());
+        assertCommits(brief);
+        cluster.advanceTime(Duration.ofMillis(500));
+
+        Transaction holder = executeOn(0, incrementRow(1));
+        CompletableFuture<Void> waiter = startIncrement(1);
+        cluster.getScheduler().runUntilIdle();
+        cluster.advanceTime(Duration.ofSeconds(1));
+
+        assertThat(waiter).isNotDone();
+        assertCommits(holder);
+    }
+
+    @Test
     void nodeThatIsCutOffRevokesNothing() {
         Transaction holder = executeOn(0, incrementRow(1));
         CompletableFuture<Void> commit = startIncrement(1);

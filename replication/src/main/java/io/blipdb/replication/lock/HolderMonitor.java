@@ -128,12 +128,12 @@ final class HolderMonitor {
         return isSilent(memberId, nowNanos) || (heartbeat != null && heartbeat.seqno() < overdueSeqno);
     }
 
+    /** Only an old grant counts, since a node need not have sent heartbeats before it had seen a lock. */
     private boolean hasFailed(LockHolder holder, long nowNanos) {
         Progress heartbeat = heartbeats.get(holder.memberId);
-        return isSilent(holder.memberId, nowNanos)
-                || (heartbeat != null
-                        && heartbeat.seqno() < holder.firstGrantSeqno
-                        && holder.firstGrantSeqno <= overdueSeqno);
+        return holder.firstGrantSeqno <= overdueSeqno
+                && (isSilent(holder.memberId, nowNanos)
+                        || (heartbeat != null && heartbeat.seqno() < holder.firstGrantSeqno));
     }
 
     private boolean isSilent(int memberId, long nowNanos) {
