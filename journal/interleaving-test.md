@@ -41,7 +41,7 @@ Wrong guesses:
 - That error numbers are enough. The check for false conflicts reported commits that had rightly failed, because the duplicate key in the *message* had changed.
 - That the text of a warning is part of a response. Replay rightly commits when only that has changed, since the client got just the count. A form now asks with `SHOW WARNINGS`.
 - That a lock is free once its holder's `ROLLBACK` is answered. The release reaches the sequencer a moment later, and a `SKIP LOCKED` read on another node skipped the row
-  meanwhile. Waiting for the release would cost every rollback a round trip, so the oracle allows this.
+  meanwhile. The oracle allowed this until `ROLLBACK` waited for the release; now only an overlapping transaction excuses a skipped row.
 
 ## The simulator's workload
 

@@ -57,13 +57,7 @@ public final class Simulation implements AutoCloseable {
     /** Stops the workload, lets the running members converge, and checks the history against their stores. */
     public void verifyHistory() {
         workload.stop();
-        // The queue of a hot row drains one transaction at a time. A stuck one exceeds the timeout before its own.
-        while (!workload.findUnanswered().isEmpty()) {
-            int unansweredCount = workload.findUnanswered().size();
-            awaitCondition(
-                    "another transaction is answered",
-                    () -> workload.findUnanswered().size() < unansweredCount);
-        }
+        Progress.awaitAnswers(scheduler, workload::findUnanswered, cluster);
         awaitCondition(
                 "every running member has applied everything",
                 () -> findRunningMembers().stream()

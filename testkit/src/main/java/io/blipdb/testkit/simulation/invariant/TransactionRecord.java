@@ -32,6 +32,7 @@ public final class TransactionRecord {
     private final List<Observation> observations = new ArrayList<>();
     private final List<RowLock> rowLocks = new ArrayList<>();
     private long commitStartNanos;
+    private long pauseEndNanos;
     private boolean writer;
     private Outcome outcome = Outcome.PENDING;
     private long endNanos;
@@ -90,6 +91,15 @@ public final class TransactionRecord {
 
     public void recordCommitStart(long nowNanos) {
         commitStartNanos = nowNanos;
+    }
+
+    /** The client sends its next request at {@code resumeNanos}. */
+    public void recordPause(long resumeNanos) {
+        pauseEndNanos = resumeNanos;
+    }
+
+    boolean isPausedAt(long nowNanos) {
+        return nowNanos < pauseEndNanos;
     }
 
     public void markWriter() {

@@ -172,6 +172,7 @@ final class ClientTransaction {
     }
 
     private void continueAfterDelay(long delayNanos, Runnable step) {
+        record.recordPause(context.scheduler().getNowNanos() + delayNanos);
         context.scheduler().scheduleAfter(delayNanos, () -> continueAfter(CompletableFuture.allOf(), step));
     }
 
