@@ -1,7 +1,8 @@
 package io.blipdb.distribution;
 
+import java.util.Set;
+
 import com.google.common.base.Throwables;
-import io.blipdb.bench.BenchCommand;
 import io.blipdb.server.command.BackupCommand;
 import io.blipdb.server.command.CertificateCommand;
 import io.blipdb.server.command.ClusterCommand;
@@ -12,11 +13,6 @@ import io.blipdb.server.command.NodeCommand;
 import io.blipdb.server.command.RouterCommand;
 import io.blipdb.server.command.VerifyCommand;
 import io.blipdb.server.node.HeapSizer;
-import io.blipdb.testkit.comparison.CompareCommand;
-import io.blipdb.testkit.demo.DemoCommand;
-import io.blipdb.testkit.fault.command.FaultsCommand;
-import io.blipdb.testkit.history.CheckCommand;
-import io.blipdb.testkit.simulation.SimulateCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.util.concurrent.CompletionException;
@@ -40,19 +36,18 @@ import picocli.CommandLine.Command;
             BackupCommand.class,
             VerifyCommand.class,
             MigrateCommand.class,
-            DemoCommand.class,
-            BenchCommand.class,
-            FaultsCommand.class,
-            CheckCommand.class,
-            CompareCommand.class,
-            SimulateCommand.class,
         })
 public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
         HeapSizer.setTargetBytes(Runtime.getRuntime().maxMemory());
-        System.exit(new CommandLine(new Main())
+        CommandLine rootCommand = new CommandLine(new Main());
+        // The launcher leaves the tools off the class path of these two commands.
+        if (arguments.length == 0 || !Set.of("node", "router").contains(arguments[0])) {
+            ToolCommands.addSubcommands(rootCommand);
+        }
+        System.exit(rootCommand
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler((failure, commandLine, _) -> reportFailure(failure, commandLine))
