@@ -264,6 +264,9 @@ public interface Transaction extends AutoCloseable {
     /** Returns whether a statement has confirmed locks that exclude across nodes. Their loss fails the transaction. */
     boolean holdsLocks();
 
+    /** Returns the id in a {@link LockWait}, or 0 before the first lock or write. On another thread it may be outdated. */
+    long getLockId();
+
     /** Takes the locks of an earlier attempt, or fails with LOCK_LOST. It precedes the first statement. */
     CompletableFuture<@Nullable Void> takeOverLocks();
 

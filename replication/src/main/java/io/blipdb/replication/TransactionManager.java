@@ -77,6 +77,9 @@ public interface TransactionManager {
     /** Returns the keys with the most conflicts seen by this node, in descending order of conflict count. */
     List<HotKey> getHotKeys();
 
+    /** Returns at most {@code maxCount} of the cluster's lock waits, as of this node's applied seqno. */
+    List<LockWait> listLockWaits(int maxCount);
+
     /**
      * Executes {@code body} as a one-statement SERIALIZABLE transaction and commits it, blocking the calling thread.
      * The body is executed again after a restart, a conflict or a deadlock.

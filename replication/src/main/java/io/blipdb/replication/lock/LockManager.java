@@ -1,5 +1,9 @@
 package io.blipdb.replication.lock;
 
+import io.blipdb.replication.LockWait;
+
+import java.util.function.IntFunction;
+
 import com.google.common.base.Ticker;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Delivery;
@@ -158,6 +162,10 @@ public final class LockManager {
                 id -> new LockCommand.TakeOver(owner.id, id, owner.identity),
                 LockPurpose.EXCLUSION,
                 Long.MAX_VALUE);
+    }
+
+    public List<LockWait> listWaits(int maxCount, IntFunction<String> memberNames) {
+        return table.readTable(current -> current.listWaits(maxCount, memberNames));
     }
 
     public boolean hasExplicitLocks(LockOwner owner) {

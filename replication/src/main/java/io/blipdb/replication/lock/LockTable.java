@@ -1,5 +1,15 @@
 package io.blipdb.replication.lock;
 
+import java.util.ArrayList;
+
+import java.util.function.IntFunction;
+
+import io.blipdb.replication.LockWait;
+
+import io.blipdb.replication.Keys;
+
+import java.util.function.Predicate;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.Writeset;
@@ -255,6 +265,34 @@ final class LockTable {
             removeHolder(holder);
         }
         listener.onEvent(holder.memberId, new LockEvent.Answered(holder.transactionId, holder.requestId, true));
+    }
+
+    List<LockWait> listWaits(int maxCount, IntFunction<String> memberNames) {
+        List<LockWait> waits = new ArrayList<>();
+        for (LockHolder holder : getHolders()) {
+            Lock awaited = holder.awaitedLock;
+            LockHolder blocker = awaited == null || waits.size() >= maxCount ? null : findFirstBlocker(awaited);
+            if (awaited != null && blocker != null) {
+                waits.add(new LockWait(
+                        new LockWait.Participant(holder.transactionId, memberNames.apply(holder.memberId)),
+                        new LockWait.Participant(blocker.transactionId, memberNames.apply(blocker.memberId)),
+                        Keys.getKeyspaceId(awaited.access.key())));
+            }
+        }
+        return waits;
+    }
+
+    /** Prefers a holder to an earlier waiter, since the holder is the one that an operator has to find. */
+    private @Nullable LockHolder findFirstBlocker(Lock awaited) {
+        Lock[] blocker = new Lock[1];
+        Predicate<Lock> isBlocker = lock -> {
+            blocker[0] = lock;
+            return awaited.waitsFor(lock);
+        };
+        return queues.hasLock(awaited.access, lock -> lock.isGranted && isBlocker.test(lock))
+                        || queues.hasLock(awaited.access, isBlocker)
+                ? blocker[0].holder
+                : null;
     }
 
     private boolean tryAcquireLock(LockHolder holder, Access access) {

@@ -1,5 +1,9 @@
 package io.blipdb.replication.node;
 
+import io.blipdb.replication.LockWait;
+
+import java.util.HashMap;
+
 import io.blipdb.group.Group;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.replication.HotKey;
@@ -145,6 +149,13 @@ record ReplicaTransactionManager(
     @Override
     public List<HotKey> getHotKeys() {
         return services.contention().getHotKeys();
+    }
+
+    @Override
+    public List<LockWait> listLockWaits(int maxCount) {
+        Map<Integer, String> names = new HashMap<>();
+        group.getStatus().members().forEach(status -> names.put(status.member().id(), status.member().name()));
+        return services.locks().listWaits(maxCount, memberId -> names.getOrDefault(memberId, ""));
     }
 
     private ReplicationStatus.State getState() {

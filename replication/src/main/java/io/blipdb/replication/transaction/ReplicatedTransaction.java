@@ -559,6 +559,11 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     }
 
     @Override
+    public long getLockId() {
+        return settings.getLockId();
+    }
+
+    @Override
     public boolean holdsLocks() {
         return settings.hasLockOwner() && settings.getLockOwner().holdsPromisedLocks();
     }

@@ -23,6 +23,11 @@ final class TransactionSettings {
         this.executor = executor;
     }
 
+    long getLockId() {
+        LockOwner owner = lockOwner;
+        return owner == null ? 0 : owner.getId();
+    }
+
     boolean hasLockOwner() {
         return lockOwner != null;
     }

@@ -1,5 +1,9 @@
 package io.blipdb.sql.executor;
 
+import io.blipdb.replication.IsolationLevel;
+
+import java.time.Instant;
+
 import io.blipdb.sql.account.Account;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +25,23 @@ public interface SessionMetadata {
             String state,
             @Nullable String statementText) {}
 
+    /** A transaction that has touched data; {@code lockId} is 0 until it locks or writes. */
+    record OpenTransaction(Connection connection, long lockId, Instant startTime, IsolationLevel isolationLevel) {}
+
+    /** The totals of the statements with one {@code text}, which is null for all that have no digest of their own. */
+    record DigestSummary(
+            @Nullable String database,
+            @Nullable String text,
+            long executionCount,
+            long totalNanos,
+            long maxNanos,
+            long errorCount,
+            long warningCount,
+            long affectedRowCount,
+            long sentRowCount,
+            Instant firstSeen,
+            Instant lastSeen) {}
+
     /** Returns the authenticated account with its current privileges. */
     Account getAccount();
 
@@ -38,4 +59,10 @@ public interface SessionMetadata {
 
     /** Returns all connections of this node, whatever their account. */
     List<Connection> getConnections();
+
+    /** Returns the transactions of this node, whatever their account. */
+    List<OpenTransaction> getOpenTransactions();
+
+    /** Returns the statement digests of this node, whatever their account. */
+    List<DigestSummary> getDigestSummaries();
 }

@@ -97,6 +97,9 @@ public final class SystemTables {
             case "USER_VARIABLES_BY_THREAD" -> NodeRows::addUserVariables;
             case "PROCESSLIST" -> NodeRows::addConnections;
             case "BLIPDB_SCHEMA_CHANGES" -> NodeRows::addSchemaChanges;
+            case "EVENTS_STATEMENTS_SUMMARY_BY_DIGEST" -> ActivityRows::addDigests;
+            case "INNODB_TRX" -> ActivityRows::addTransactions;
+            case "DATA_LOCK_WAITS" -> ActivityRows::addLockWaits;
             case "BLIPDB_HOT_KEYS" -> HotKeyRows::addHotKeys;
             case "CHARACTER_SETS" -> (_, rows) -> FeatureRows.addCharacterSets(rows);
             case "COLLATIONS" -> (_, rows) -> FeatureRows.addCollations(rows);
@@ -148,6 +151,7 @@ public final class SystemTables {
     private static SqlType getType(ColumnListResource.Element column) {
         return switch (column.attribute()) {
             case "integer" -> SqlType.BIGINT;
+            case "unsigned" -> SqlType.BIGINT_UNSIGNED;
             case "timestamp" -> SqlType.TIMESTAMP;
             case "datetime" -> SqlType.DATETIME;
             case "json" -> SqlType.JSON;

@@ -1,5 +1,9 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.session.digest.StatementDigest;
+
+import java.time.Instant;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -82,6 +86,7 @@ public final class Session implements AutoCloseable {
     private long accountCatalogVersion;
     private long checkedPrimaryLossCount;
     private long idleSinceNanos = System.nanoTime();
+    private long transactionStartNanos = idleSinceNanos;
     private boolean isMultiStatementsAllowed;
     private boolean isClosed;
 
@@ -542,10 +547,29 @@ public final class Session implements AutoCloseable {
                 current == null || !showsStatement ? null : current.getRequest().getDisplayText());
     }
 
+    /** Returns the open transaction, if it has touched data. Any thread may call it, and may see an outdated one. */
+    SessionMetadata.@Nullable OpenTransaction describeTransaction(boolean showsStatement) {
+        Transaction transaction = state.getTransaction().findTransaction();
+        return transaction == null
+                ? null
+                : new SessionMetadata.OpenTransaction(
+                        describeConnection(showsStatement),
+                        transaction.getLockId(),
+                        Instant.now().minusNanos(System.nanoTime() - transactionStartNanos),
+                        transaction.getIsolationLevel());
+    }
+
+    StatementDigest getDigest(StatementRequest request) {
+        return request.getDigest(engine.getStatementDigests(), state.getDatabase());
+    }
+
     void startStatement(StatementRequest request) {
         if (!isClosed) {
             if (request.findReplay() == null && request.getReplayCount() == 0) {
                 engine.getCounter(StatusCounter.STATEMENTS).increment();
+                if (state.getTransaction().findTransaction() == null) {
+                    transactionStartNanos = request.getStartNanos();
+                }
             }
             StatementExecution newExecution = new StatementExecution(this, request);
             EXECUTION.lazySet(this, newExecution);
@@ -564,6 +588,7 @@ public final class Session implements AutoCloseable {
         idleSinceNanos = System.nanoTime();
         if (isFinal && request.findReplay() == null) {
             SlowQueryLog.recordStatement(this, request, idleSinceNanos - request.getStartNanos());
+            getDigest(request).recordExecution(request.getStartNanos(), idleSinceNanos);
         }
         if (isClosed) {
             close();

@@ -1,5 +1,7 @@
 package io.blipdb.sql.session;
 
+import java.util.Objects;
+
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.SqlQuoting;
@@ -172,6 +174,20 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
                 .map(other -> other.describeConnection(session.getLogins().isConfirmed()))
                 .sorted(Comparator.comparingLong(SessionMetadata.Connection::id))
                 .toList();
+    }
+
+    @Override
+    public List<OpenTransaction> getOpenTransactions() {
+        return session.getEngine().getSessions().getAll().stream()
+                .map(other -> other.describeTransaction(session.getLogins().isConfirmed()))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    @Override
+    public List<DigestSummary> getDigestSummaries() {
+        context.confirmLogin();
+        return session.getEngine().getStatementDigests().listSummaries();
     }
 
     private SystemVariables getVariables(boolean global) {

@@ -1,5 +1,7 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.session.digest.DigestTable;
+
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Credential;
@@ -39,6 +41,7 @@ public final class SqlEngine implements AutoCloseable {
     private final WorkerPool workers;
     private final SpillDirectory spillDirectory;
     private final DigestCache digests = new DigestCache();
+    private final DigestTable statementDigests = new DigestTable();
     private final SessionRegistry sessions;
     private final PeerSessions peerSessions;
     private final CatalogTransactions catalogTransactions;
@@ -159,6 +162,10 @@ public final class SqlEngine implements AutoCloseable {
 
     DigestCache getDigests() {
         return digests;
+    }
+
+    DigestTable getStatementDigests() {
+        return statementDigests;
     }
 
     LocalCatalog getLocalCatalog() {

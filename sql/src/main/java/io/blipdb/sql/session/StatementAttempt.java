@@ -40,6 +40,7 @@ final class StatementAttempt implements ResultSink {
     private final @Nullable ResponseDigest digest;
 
     private int columnCount;
+    private long sentRowCount;
     private UpdateResult updateResult = UpdateResult.EMPTY;
     private @Nullable Savepoint savepoint;
 
@@ -193,6 +194,9 @@ final class StatementAttempt implements ResultSink {
 
     /** Answers the client, and goes on to the next statement of its request. */
     void sendResult() {
+        session.getDigest(request)
+                .recordResult(
+                        updateResult.affectedRowCount(), sentRowCount, state.getDiagnostics().getTotalCount());
         boolean hasMoreResults = request.hasNextStatement() && !context.isDisconnectRequested();
         if (request.getPlan().hasResultSet()) {
             client.finishResultSet(hasMoreResults);
@@ -221,6 +225,7 @@ final class StatementAttempt implements ResultSink {
             context.preventRepetition();
             control.awaitCompletion(client.flushOutput());
         }
+        sentRowCount++;
         client.addRow(values);
     }
 
@@ -234,6 +239,7 @@ final class StatementAttempt implements ResultSink {
         Plan plan = resolvePlan(catalog);
         state.getDiagnostics().clear();
         updateResult = UpdateResult.EMPTY;
+        sentRowCount = 0;
         StatementTrace originalTrace = request.findOriginalTrace();
         if (originalTrace != null && originalTrace.transientError() != null) {
             throw originalTrace.transientError();

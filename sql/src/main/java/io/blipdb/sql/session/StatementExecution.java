@@ -472,6 +472,7 @@ final class StatementExecution {
         StatementTrace trace = attempt.recordOutcome(error);
         TransactionReplay replay = request.findReplay();
         if (replay == null) {
+            session.getDigest(request).recordError();
             client.finishWithError(error);
         } else {
             replay.compareResponse(trace, cause);

@@ -1,5 +1,9 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.session.digest.DigestTable;
+
+import io.blipdb.sql.session.digest.StatementDigest;
+
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.catalog.Catalog;
@@ -48,6 +52,9 @@ final class StatementRequest {
     private boolean hasNextStatement;
     private @Nullable StatementSource source;
     private @Nullable Plan plan;
+
+    /** The text of the statement that EXECUTE names, whose plan this request has. */
+    private @Nullable String namedSql;
 
     private @Nullable String soleColumnLabel;
     private @Nullable MemoryAccount syntaxMemory;
@@ -182,6 +189,20 @@ final class StatementRequest {
                 : LiteralRedaction.redactStatement(sql, offset, plan.parserOptions(), MAX_DISPLAY_LENGTH);
     }
 
+    StatementDigest getDigest(DigestTable table, @Nullable String database) {
+        if (plan == null) {
+            return table.getOverflowDigest();
+        }
+        StatementDigest digest = plan.workHistory().findDigest();
+        if (digest == null) {
+            digest = namedSql == null
+                    ? table.getDigest(database, sql, offset, endOffset, plan.parserOptions(), startNanos)
+                    : table.getDigest(database, namedSql, 0, namedSql.length(), plan.parserOptions(), startNanos);
+            plan.workHistory().setDigest(digest);
+        }
+        return digest;
+    }
+
     /** Returns the text for the process list, unless it may contain a password. */
     String getDisplayText() {
         Plan currentPlan = plan;
@@ -233,7 +254,7 @@ final class StatementRequest {
         reservedPlanBytes = sizeBytes;
     }
 
-    private static StatementSource bindNamedStatement(SessionStatement.Execute execute, Session session) {
+    private StatementSource bindNamedStatement(SessionStatement.Execute execute, Session session) {
         PreparedStatement statement = session.getPreparedStatements().getNamedStatement(execute.name(), "EXECUTE");
         if (execute.variableNames().size() != statement.getParameterCount()) {
             throw new SqlException(ErrorCode.WRONG_ARGUMENTS, "EXECUTE");
@@ -245,6 +266,7 @@ final class StatementRequest {
                     .getValue(execute.variableNames().get(i));
             parameters[i] = variable.getSignedValue();
         }
+        namedSql = statement.getSql();
         return statement.bindParameters(parameters);
     }
 }

@@ -1,13 +1,30 @@
 package io.blipdb.sql.session.plan;
 
+import io.blipdb.sql.session.digest.StatementDigest;
+
+import org.jspecify.annotations.Nullable;
+
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Predicts whether a plan will exceed the event loop's budget, so that it need not be executed twice. Thread-safe. */
+/**
+ * What the executions of a plan have cost. It predicts whether one will exceed the event loop's budget, so that it need
+ * not be executed twice. Thread-safe.
+ */
 public final class WorkHistory {
     /** More than one, so that an occasional long execution does not make short ones wait for a worker. */
     private static final int PREDICTING_EXECUTION_COUNT = 3;
 
     private final AtomicInteger consecutiveLongCount = new AtomicInteger();
+    private volatile @Nullable StatementDigest digest;
+
+    /** Returns null until the first execution has ended. */
+    public @Nullable StatementDigest findDigest() {
+        return digest;
+    }
+
+    public void setDigest(StatementDigest newDigest) {
+        digest = newDigest;
+    }
 
     private volatile boolean isWithinShortBudget;
 

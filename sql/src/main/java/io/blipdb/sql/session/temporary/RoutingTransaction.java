@@ -267,6 +267,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public long getLockId() {
+        return replicated.getLockId();
+    }
+
+    @Override
     public boolean holdsLocks() {
         return replicated.holdsLocks();
     }

@@ -1,0 +1,2 @@
+/** Execution statistics by statement text, without literals. */
+package io.blipdb.sql.session.digest;
