@@ -16,5 +16,7 @@ public enum Channel {
     /** Small messages about client connections, from cluster version 3. */
     SESSIONS,
     /** Reports of disk space and heap, only for members that support cluster version 3. */
-    RESOURCES
+    RESOURCES,
+    /** Each member's traffic during the last second, for the status page, from cluster version 3. */
+    TRAFFIC
 }

@@ -8,6 +8,8 @@ public record GroupEvent(Kind kind, String message) {
         BLIP,
         HANDOVER,
         VIEW,
+        /** A view that the member applied outside the primary component, so it may be arbitrarily old. */
+        EARLIER_VIEW,
         /** The local member entered or left the primary component, or is waiting to enter it. */
         STATE,
         /** A disk or peer needs attention. */

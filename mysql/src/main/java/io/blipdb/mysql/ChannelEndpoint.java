@@ -1,5 +1,7 @@
 package io.blipdb.mysql;
 
+import io.blipdb.router.protocol.ChannelHandshake;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -58,6 +60,12 @@ final class ChannelEndpoint implements FrameListener {
     private long tickCount;
     private long silenceMillis;
     private boolean isOpening;
+    private long inputCount;
+
+    /** Published at each tick, with {@code inputCount} as its request count. */
+    private volatile @Nullable RouterActivity activity;
+
+    private long polledInputCount;
 
     ChannelEndpoint(FrameSink sink, Router router, EventLoop eventLoop, LoopConnections loop, ChannelService channels) {
         this.sink = sink;
@@ -68,6 +76,7 @@ final class ChannelEndpoint implements FrameListener {
         barrierProbe = new BarrierProbe(channels, eventLoop);
         // With a fixed delay, the time for which this process is paused does not count as the router's silence.
         ticks = eventLoop.scheduleWithFixedDelay(this::onTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        loop.getChannels().add(this);
     }
 
     long getId() {
@@ -90,6 +99,18 @@ final class ChannelEndpoint implements FrameListener {
         return requireNonNull(signer);
     }
 
+    /** Returns null until the channel is open. One thread other than the event loop may call it. */
+    @Nullable
+    RouterActivity pollActivity() {
+        RouterActivity total = activity;
+        if (total == null) {
+            return null;
+        }
+        long requestCount = total.requestCount() - polledInputCount;
+        polledInputCount = total.requestCount();
+        return new RouterActivity(total.name(), total.host(), total.sessionCount(), requestCount, total.silent());
+    }
+
     void removeStream(int streamId) {
         streams.remove(streamId);
     }
@@ -98,6 +119,7 @@ final class ChannelEndpoint implements FrameListener {
     public void onFrame(FrameType type, int streamId, ByteBuf body) {
         checkArgument(signer != null, "a router sent %s before its channel was open", type);
         silenceMillis = 0;
+        inputCount += type == FrameType.INPUT ? 1 : 0;
         switch (type) {
             case PING -> sink.sendFrame(FrameType.PONG, 0, barrierProbe.createHeartbeat(loop.isDraining())::writeTo);
             case FENCE -> orderFence(FenceRequest.readFrom(body));
@@ -123,6 +145,7 @@ final class ChannelEndpoint implements FrameListener {
     @Override
     public void onClosed() {
         ticks.cancel(false);
+        loop.getChannels().remove(this);
         listStreams().forEach(StreamTransport::onAbandoned);
     }
 
@@ -176,6 +199,12 @@ final class ChannelEndpoint implements FrameListener {
             if (silenceMillis > LOCK_RELEASE_SILENCE_MILLIS) {
                 listStreams().forEach(StreamTransport::releaseLocks);
             }
+            activity = new RouterActivity(
+                    ChannelHandshake.parseRouterName(router.subject()),
+                    router.address().getAddress().getHostAddress(),
+                    streams.size(),
+                    inputCount,
+                    silenceMillis > LOCK_RELEASE_SILENCE_MILLIS);
             if (++tickCount % TICKS_PER_MEMBER_CHECK == 0) {
                 sendMembersIfChanged();
             }

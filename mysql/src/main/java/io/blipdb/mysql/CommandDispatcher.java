@@ -123,6 +123,12 @@ final class CommandDispatcher {
         }
     }
 
+    /** Returns whether {@code payload} is a query, a preparation or an execution. */
+    static boolean isSqlCommand(byte[] payload) {
+        return payload.length > 0
+                && (payload[0] == COM_QUERY || payload[0] == COM_STMT_EXECUTE || payload[0] == COM_STMT_PREPARE);
+    }
+
     void closeStatements() {
         statements.closeAll();
     }

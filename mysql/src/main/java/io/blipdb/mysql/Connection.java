@@ -1,5 +1,7 @@
 package io.blipdb.mysql;
 
+import io.blipdb.sql.error.ErrorCode;
+
 import io.blipdb.mysql.packet.InputBudget;
 import io.blipdb.mysql.packet.PacketAssembler;
 import io.blipdb.mysql.statement.StatementHandles;
@@ -29,6 +31,8 @@ final class Connection implements LoginQueue.PendingLogin {
     /** Later requests of a transaction queue too, or sessions that never commit would starve the others. */
     private static final int MAX_PRIORITY_REQUEST_COUNT = 64;
 
+    private static final long NO_REQUEST = Long.MIN_VALUE;
+
     private final Transport transport;
     private final LoopConnections loop;
     private final RequestQueue requestQueue;
@@ -45,6 +49,9 @@ final class Connection implements LoginQueue.PendingLogin {
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     /** Receives the next payload; null while a request is in progress. */
     private @Nullable Consumer<byte[]> payloadHandler;
+
+    /** When the measured request in progress was read. The monitor reads it without synchronization. */
+    private long arrivalNanos = NO_REQUEST;
 
     private long transactionRequestCount;
     private boolean isIdle;
@@ -100,6 +107,7 @@ final class Connection implements LoginQueue.PendingLogin {
 
     /** Ends the current request. */
     void expectCommand() {
+        endMeasurement();
         inputBudget.releaseAll();
         fileReceiver = null;
         isIdle = true;
@@ -130,6 +138,19 @@ final class Connection implements LoginQueue.PendingLogin {
     /** Returns the sequence id with which the response to the latest payload starts. */
     int getResponseSequenceId() {
         return assembler.getLastSequenceId() + 1;
+    }
+
+    long getWaitNanos(long nowNanos) {
+        long startNanos = arrivalNanos;
+        return startNanos == NO_REQUEST ? 0 : Math.max(0, nowNanos - startNanos);
+    }
+
+    /** Ends the measurement of a request that is answered with {@code error}. */
+    void recordError(SqlException error) {
+        if (arrivalNanos != NO_REQUEST && error.getCode() == ErrorCode.UNKNOWN_COM_ERROR) {
+            loop.getRequestMeter().recordRefusal();
+        }
+        endMeasurement();
     }
 
     boolean isIdle() {
@@ -168,6 +189,7 @@ final class Connection implements LoginQueue.PendingLogin {
 
     /** Sends {@code error} and closes the connection. */
     void closeWithError(SqlException error) {
+        recordError(error);
         isClosing = true;
         output.getResponses().writeError(error);
         transport.closeAfter(output.getPackets());
@@ -206,6 +228,10 @@ final class Connection implements LoginQueue.PendingLogin {
             return;
         }
         isClosed = true;
+        if (arrivalNanos != NO_REQUEST) {
+            loop.getRequestMeter().recordUnanswered();
+            endMeasurement();
+        }
         isClosing = true;
         if (fileReceiver != null) {
             fileReceiver.abort();
@@ -253,7 +279,17 @@ final class Connection implements LoginQueue.PendingLogin {
         }
     }
 
+    private void endMeasurement() {
+        if (arrivalNanos != NO_REQUEST) {
+            loop.getRequestMeter().recordRequest(arrivalNanos);
+            arrivalNanos = NO_REQUEST;
+        }
+    }
+
     private void admitCommand(byte[] payload) {
+        if (CommandDispatcher.isSqlCommand(payload)) {
+            arrivalNanos = System.nanoTime();
+        }
         transactionRequestCount = session.getState().getTransaction().isOpen() ? transactionRequestCount + 1 : 0;
         boolean hasPriority = transactionRequestCount > 0 && transactionRequestCount <= MAX_PRIORITY_REQUEST_COUNT;
         if (hasPriority || requestQueue.tryStartRequest()) {

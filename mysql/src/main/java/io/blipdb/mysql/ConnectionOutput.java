@@ -120,6 +120,7 @@ final class ConnectionOutput implements Client {
 
     @Override
     public void finishWithError(SqlException error) {
+        connection.recordError(error);
         responses.discardResultSet();
         responses.writeError(error);
         finishRequest(error.getCode() == ErrorCode.UNKNOWN_COM_ERROR);

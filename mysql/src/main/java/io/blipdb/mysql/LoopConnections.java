@@ -16,6 +16,8 @@ final class LoopConnections {
     /** Concurrent, because a connection may close during an iteration. */
     private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
 
+    private final Set<ChannelEndpoint> channels = ConcurrentHashMap.newKeySet();
+    private final RequestMeter requestMeter = new RequestMeter();
     private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
     private boolean isDraining;
 
@@ -34,6 +36,24 @@ final class LoopConnections {
 
     RequestQueue getRequestQueue() {
         return requestQueue;
+    }
+
+    RequestMeter getRequestMeter() {
+        return requestMeter;
+    }
+
+    /** Returns the live set of routers' channels. Thread-safe. */
+    Set<ChannelEndpoint> getChannels() {
+        return channels;
+    }
+
+    /** Returns the age of the oldest request in progress, or 0. Any thread may call it. */
+    long getLongestWaitNanos() {
+        long nowNanos = System.nanoTime();
+        return connections.stream()
+                .mapToLong(connection -> connection.getWaitNanos(nowNanos))
+                .max()
+                .orElse(0);
     }
 
     /** Greets a new connection in its turn, or refuses it if the node has too many. */

@@ -1,5 +1,9 @@
 package io.blipdb.mysql;
 
+import java.util.TreeMap;
+
+import java.util.List;
+
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.session.SqlEngine;
@@ -72,6 +76,41 @@ public final class MySqlServer implements AutoCloseable {
 
     public int getPort() {
         return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    public int getConnectionCount() {
+        return resources.connectionCount().get();
+    }
+
+    /** Returns the requests that have ended since the last call. Only one thread may poll. */
+    public RequestStatistics pollRequests() {
+        RequestStatistics total = RequestStatistics.createEmpty();
+        for (LoopConnections loop : connectionsByEventLoop.values()) {
+            total = total.addStatistics(loop.getRequestMeter().pollStatistics());
+        }
+        return total;
+    }
+
+    /** Returns the age of the oldest request in progress, or 0. */
+    public long getLongestWaitNanos() {
+        return connectionsByEventLoop.values().stream()
+                .mapToLong(LoopConnections::getLongestWaitNanos)
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns the connected routers, with their requests since the last call. Only one thread may poll. */
+    public List<RouterActivity> pollRouters() {
+        Map<String, RouterActivity> routers = new TreeMap<>();
+        for (LoopConnections loop : connectionsByEventLoop.values()) {
+            for (ChannelEndpoint channel : loop.getChannels()) {
+                RouterActivity activity = channel.pollActivity();
+                if (activity != null) {
+                    routers.merge(activity.name() + "@" + activity.host(), activity, RouterActivity::addChannel);
+                }
+            }
+        }
+        return List.copyOf(routers.values());
     }
 
     /**

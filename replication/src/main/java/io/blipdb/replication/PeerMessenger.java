@@ -3,7 +3,7 @@ package io.blipdb.replication;
 import java.util.List;
 import java.util.function.BiConsumer;
 
-/** Carries the SQL layer's small messages between members. They may be lost, duplicated or reordered. Thread-safe. */
+/** Carries an upper layer's small messages between members. They may be lost, duplicated or reordered. Thread-safe. */
 public interface PeerMessenger {
     /** Returns the other members of the view, or none while the cluster version has no such messages. */
     List<Integer> getPeerIds();

@@ -52,7 +52,7 @@ final class StatusPublisher {
             announceSequencer(status);
         }
         if (viewChanged) {
-            announceView(status.view());
+            announceView(status);
         }
         if (primaryChanged) {
             announcePrimary(status);
@@ -70,12 +70,13 @@ final class StatusPublisher {
         components.listener.onSequencerChanged(status.sequencerId(), status.epoch());
     }
 
-    private void announceView(View view) {
+    private void announceView(GroupStatus status) {
+        View view = status.view();
         viewId = view.id();
         context.events()
                 .emit(
-                        GroupEvent.Kind.VIEW,
-                        "view %d has members %s"
+                        status.primary() ? GroupEvent.Kind.VIEW : GroupEvent.Kind.EARLIER_VIEW,
+                        (status.primary() ? "view %d has members %s" : "caught up with view %d of members %s")
                                 .formatted(
                                         viewId,
                                         view.memberIds().stream()
@@ -90,7 +91,7 @@ final class StatusPublisher {
                 .emit(
                         GroupEvent.Kind.STATE,
                         primary
-                                ? "joined the primary component at seqno " + status.appliedSeqno()
+                                ? "joined the primary component at seqno " + status.appliedSeqno() + " in view " + viewId
                                 : "left the primary component: " + reportedReason);
         components.listener.onPrimaryChanged(primary);
     }

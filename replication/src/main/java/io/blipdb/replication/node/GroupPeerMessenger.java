@@ -8,13 +8,15 @@ import io.blipdb.replication.apply.Applier;
 import java.util.List;
 import java.util.function.BiConsumer;
 
-/** Sends the SQL layer's messages on the group's {@link Channel#SESSIONS}. */
+/** Sends the messages of an upper layer on one of the group's channels. */
 final class GroupPeerMessenger implements PeerMessenger {
     private final Group group;
     private final Applier applier;
+    private final Channel channel;
     private volatile BiConsumer<Integer, byte[]> handler = (_, _) -> {};
 
-    GroupPeerMessenger(Group group, Applier applier) {
+    GroupPeerMessenger(Group group, Applier applier, Channel channel) {
+        this.channel = channel;
         this.group = group;
         this.applier = applier;
     }
@@ -31,7 +33,7 @@ final class GroupPeerMessenger implements PeerMessenger {
 
     @Override
     public void sendMessage(int memberId, byte[] payload) {
-        group.send(memberId, Channel.SESSIONS, payload);
+        group.send(memberId, channel, payload);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.blipdb.replication.node;
 
+import io.blipdb.replication.PeerMessenger;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -67,6 +69,10 @@ public final class Replica implements AutoCloseable {
 
     public TransactionManager getTransactionManager() {
         return core.getTransactionManager();
+    }
+
+    public PeerMessenger getTrafficMessenger() {
+        return core.getTrafficMessenger();
     }
 
     public ChannelService getChannels() {

@@ -1,5 +1,7 @@
 package io.blipdb.replication.node;
 
+import io.blipdb.replication.PeerMessenger;
+
 import com.google.common.base.Ticker;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Channel;
@@ -67,6 +69,7 @@ public final class ReplicaCore {
     private final StateTransfer transfer;
     private final ChannelService channels;
     private final GroupPeerMessenger messenger;
+    private final GroupPeerMessenger trafficMessenger;
     private final TransactionManager transactionManager;
     private final CoalescedTask applyTask;
     private final List<CoalescedTask> tickTasks;
@@ -125,7 +128,8 @@ public final class ReplicaCore {
                 uniqueIds,
                 this::flushStore,
                 this::installCheckpoint));
-        messenger = new GroupPeerMessenger(group, applier);
+        messenger = new GroupPeerMessenger(group, applier, Channel.SESSIONS);
+        trafficMessenger = new GroupPeerMessenger(group, applier, Channel.TRAFFIC);
         transactionManager = new ReplicaTransactionManager(messenger, services, store, group, applier, transfer, guard);
         applyTask = new CoalescedTask(applyExecutor, this::applyDeliveries);
         tickTasks = List.of(
@@ -145,6 +149,10 @@ public final class ReplicaCore {
 
     public TransactionManager getTransactionManager() {
         return transactionManager;
+    }
+
+    PeerMessenger getTrafficMessenger() {
+        return trafficMessenger;
     }
 
     public ChannelService getChannels() {
@@ -260,6 +268,7 @@ public final class ReplicaCore {
                 case STATE_TRANSFER, TRANSFER_CHUNKS ->
                     dispatchMessage(transferExecutor, transfer::handleMessage, senderId, payload);
                 case SESSIONS -> dispatchMessage(controlExecutor, messenger::handleMessage, senderId, payload);
+                case TRAFFIC -> dispatchMessage(controlExecutor, trafficMessenger::handleMessage, senderId, payload);
                 case RESOURCES ->
                     dispatchMessage(controlExecutor, services.resources()::handleReport, senderId, payload);
                 case ADMIN -> dispatchMessage(applyExecutor, verifier::handleMessage, senderId, payload);

@@ -34,6 +34,11 @@ public final class ChannelHandshake {
         return "CN=" + routerName + "," + ROUTER_UNIT;
     }
 
+    /** The attributes of {@code subject} may be in either order. */
+    public static String parseRouterName(String subject) {
+        return subject.replace(ROUTER_UNIT, "").replace("CN=", "").replace(",", "");
+    }
+
     public static boolean isRouterSubject(String subject) {
         return subject.contains(ROUTER_UNIT);
     }

@@ -23,12 +23,13 @@ public record NodeEndpoint(NodeMonitor monitor, ControlEndpoint control) impleme
             case "/advisory" -> Response.ofCheck(monitor.findAdvisoryFailure());
             case "/metrics" -> Response.ofMetrics(monitor.getMetrics());
             case "/status" -> Response.ofJson(monitor.getStatus());
+            case "/activity" -> Response.ofJson(monitor.getActivity());
             case "/history" -> Response.ofJson(monitor.getHistory());
             // Proxies that were set up for clustercheck request the root, so the page carries the readiness code.
             case "/" ->
                 loadPageFile(Response.ofCheck(monitor.findReadinessFailure()).statusCode(), "status.html", "text/html");
             case "/status.css" -> loadPageFile(HTTP_OK, "status.css", "text/css");
-            case "/status.js" -> loadPageFile(HTTP_OK, "status.js", "text/javascript");
+            case "/status.js", "/charts.js", "/dom.js" -> loadPageFile(HTTP_OK, path.substring(1), "text/javascript");
             default -> Response.NOT_FOUND;
         };
     }

@@ -1,82 +1,98 @@
 package io.blipdb.server.monitor;
 
-import static java.util.stream.Collectors.joining;
-
-import com.google.common.collect.Multiset;
-import com.google.common.collect.TreeMultiset;
-import io.blipdb.server.monitor.SymptomDetector.Kind;
-import io.blipdb.server.monitor.SymptomDetector.Symptom;
-import java.util.EnumMap;
+import io.blipdb.mysql.RequestStatistics;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
 
-/** Joins symptoms that are close in time into one blip, and describes its extent and cost once it is over. */
+/** Keeps a {@link Blip} for each member with symptoms, and one for all links, until the symptoms have ended. */
 final class BlipTracker {
-    /** Longer than the gaps between the stalls of a lossy link, and long enough for delayed commits to finish. */
+    /** Longer than the gaps between the stalls of a lossy link, and long enough for delayed requests to finish. */
     private static final long QUIET_PERIOD_MILLIS = 1500;
 
-    /** A symptom in fewer samples is a scheduling delay, or a link report that has not arrived yet. */
-    private static final int MIN_SAMPLE_COUNT = 3;
+    /** A symptom is detected after its start, so a new blip takes over the samples since then. */
+    private static final long SAMPLE_RETENTION_MILLIS = 2 * SymptomDetector.MAX_LAG_MILLIS;
 
-    /** A blip that has ended. The times are those of the samples. */
-    record Report(long startMillis, long endMillis, String message) {}
+    /** No member has this name. */
+    private static final String LINKS_KEY = "";
 
-    private final Map<Kind, Multiset<String>> subjectsByKind = new EnumMap<>(Kind.class);
-    private @Nullable NodeStatus statusBefore;
-    private long startMillis;
-    private long endMillis;
-    private long slowestCommitMicros;
+    private record Sample(long timeMillis, NodeStatus status, RequestStatistics requests) {}
 
-    /**
-     * Returns the report of a blip that has just ended. {@code maxCommitMicros} covers the time since the last call.
-     */
-    Optional<Report> trackSample(NodeStatus status, List<Symptom> symptoms, long maxCommitMicros, long nowMillis) {
-        NodeStatus before = statusBefore;
-        if (before == null || (symptoms.isEmpty() && subjectsByKind.isEmpty())) {
-            // A node that is starting or stopping is not in a blip.
-            statusBefore = status.ready() && symptoms.isEmpty() ? status : null;
-            startMillis = Long.MAX_VALUE;
-            slowestCommitMicros = 0;
-            return Optional.empty();
+    private final Map<String, Blip> blipsByMember = new TreeMap<>();
+    private final Deque<Sample> recentSamples = new ArrayDeque<>();
+
+    /** Returns the blips that have just ended. {@code requests} covers the time since the last call. */
+    List<Blip.Report> trackSample(
+            NodeStatus status, List<Symptom> symptoms, RequestStatistics requests, long nowMillis) {
+        // A node that is starting is not in a blip.
+        if (!recentSamples.isEmpty()) {
+            groupSymptoms(symptoms).forEach((key, group) -> addSymptoms(key, group, nowMillis));
+        } else if (!status.ready()) {
+            return List.of();
         }
-        slowestCommitMicros = Math.max(slowestCommitMicros, maxCommitMicros);
-        for (Symptom symptom : symptoms) {
-            startMillis = Math.min(startMillis, symptom.startMillis());
-            endMillis = nowMillis;
-            subjectsByKind
-                    .computeIfAbsent(symptom.kind(), _ -> TreeMultiset.create())
-                    .add(symptom.subject(), symptom.kind() == Kind.PAUSED ? MIN_SAMPLE_COUNT : 1);
+        blipsByMember.values().forEach(blip -> blip.addRequests(requests));
+        recentSamples.add(new Sample(nowMillis, status, requests));
+        while (nowMillis - recentSamples.getFirst().timeMillis() > SAMPLE_RETENTION_MILLIS) {
+            recentSamples.removeFirst();
         }
-        return nowMillis - endMillis < QUIET_PERIOD_MILLIS ? Optional.empty() : finishBlip(before, status);
+        List<Blip.Report> reports = new ArrayList<>();
+        for (var iterator = blipsByMember.values().iterator(); iterator.hasNext(); ) {
+            Blip blip = iterator.next();
+            if (nowMillis - blip.getEndMillis() >= QUIET_PERIOD_MILLIS) {
+                iterator.remove();
+                if (blip.isSignificant()) {
+                    reports.add(blip.createReport(status));
+                }
+            }
+        }
+        return reports;
     }
 
-    private Optional<Report> finishBlip(NodeStatus before, NodeStatus after) {
-        subjectsByKind
-                .values()
-                .forEach(subjects -> subjects.entrySet().removeIf(entry -> entry.getCount() < MIN_SAMPLE_COUNT));
-        String extent = subjectsByKind.entrySet().stream()
-                .filter(entry -> !entry.getValue().isEmpty())
-                .map(entry -> entry.getKey().label + " " + entry.getValue().elementSet())
-                .collect(joining(", "));
-        subjectsByKind.clear();
-        statusBefore = null;
-        if (extent.isEmpty()) {
-            return Optional.empty();
+    /** Describes the blips that have not been reported yet. */
+    List<Blip.Report> listOpenBlips(NodeStatus status) {
+        return blipsByMember.values().stream()
+                .filter(Blip::isSignificant)
+                .map(blip -> blip.createReport(status))
+                .toList();
+    }
+
+    private Map<String, List<Symptom>> groupSymptoms(List<Symptom> symptoms) {
+        Map<String, List<Symptom>> groups = new TreeMap<>();
+        for (Symptom symptom : symptoms) {
+            boolean isLink = symptom.kind() == Symptom.Kind.SILENT_LINK;
+            // The links of a member that returns recover one by one, which is no blip of their own.
+            if (!isLink || symptom.listMemberNames().stream().noneMatch(blipsByMember::containsKey)) {
+                groups.computeIfAbsent(isLink ? LINKS_KEY : symptom.subject(), _ -> new ArrayList<>())
+                        .add(symptom);
+            }
         }
-        String cost = slowestCommitMicros == 0
-                ? "no commit on this node"
-                : "slowest commit on this node " + Math.ceilDiv(slowestCommitMicros, 1000) + " ms";
-        String message = String.format(
-                Locale.ROOT,
-                "blip of %.1f s: %s; %s, elections %d, view changes %d",
-                (endMillis - startMillis) / 1000.0,
-                extent,
-                cost,
-                after.epoch() - before.epoch(),
-                after.viewId() - before.viewId());
-        return Optional.of(new Report(startMillis, endMillis, message));
+        return groups;
+    }
+
+    private void addSymptoms(String key, List<Symptom> symptoms, long nowMillis) {
+        Blip blip = blipsByMember.get(key);
+        if (blip == null) {
+            if (symptoms.stream().noneMatch(Symptom::startsBlip)) {
+                return;
+            }
+            blip = startBlip(symptoms.stream().mapToLong(Symptom::startMillis).min().orElseThrow());
+            blipsByMember.put(key, blip);
+        }
+        blip.addSymptoms(symptoms, recentSamples.getLast().timeMillis(), nowMillis);
+    }
+
+    private Blip startBlip(long startMillis) {
+        NodeStatus statusBefore = recentSamples.getFirst().status();
+        for (Sample sample : recentSamples) {
+            statusBefore = sample.timeMillis() < startMillis ? sample.status() : statusBefore;
+        }
+        Blip blip = new Blip(startMillis, statusBefore);
+        recentSamples.stream()
+                .filter(sample -> sample.timeMillis() > startMillis)
+                .forEach(sample -> blip.addRequests(sample.requests()));
+        return blip;
     }
 }

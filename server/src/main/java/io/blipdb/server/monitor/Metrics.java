@@ -1,5 +1,7 @@
 package io.blipdb.server.monitor;
 
+import io.blipdb.mysql.RequestStatistics;
+
 import com.google.common.primitives.Longs;
 import io.blipdb.group.transport.LinkState;
 import io.blipdb.server.monitor.NodeStatus.MemberState;
@@ -25,13 +27,15 @@ final class Metrics {
             .help("Blips that this node reported.")
             .withoutExemplars()
             .register(registry);
-    private final Histogram commitSeconds = Histogram.builder()
-            .name("blipdb_commit_duration_seconds")
-            .help("Time from COMMIT to the verdict, for this node's write transactions.")
-            .classicOnly()
-            .classicUpperBounds(0.001, 0.0025, 0.005, 0.01, 0.02, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
+    private final Counter refusedRequests = Counter.builder()
+            .name("blipdb_refused_requests_total")
+            .help("Requests that got error 1047.")
             .withoutExemplars()
             .register(registry);
+    private final Histogram commitSeconds = addHistogram(
+            "commit_duration_seconds", "Time from COMMIT to the verdict, for this node's write transactions.");
+    private final Histogram requestSeconds = addHistogram(
+            "request_duration_seconds", "Time from the arrival of a request to the end of its response.");
     private final NodeMonitor.Sources sources;
 
     Metrics(NodeMonitor.Sources sources) {
@@ -57,6 +61,10 @@ final class Metrics {
                 "view_members",
                 "Members of the last known view.",
                 node -> node.group().view().memberIds().size());
+        addGauge(
+                "reachable_members",
+                "Members that this node has a route to, including itself.",
+                node -> node.toStatus().countReachableMembers());
         addGauge(
                 "epoch",
                 "Increases with each sequencer election.",
@@ -85,7 +93,7 @@ final class Metrics {
         addGauge("log_size_bytes", "Disk space of the log.", Observation::logSizeBytes);
         addLabeledGauge(
                 "member_lag_entries",
-                "Committed entries that the member has not applied.",
+                "Committed entries that the member has not both synced and applied.",
                 this::collectLags,
                 "member",
                 "zone");
@@ -104,16 +112,32 @@ final class Metrics {
         blips.inc();
     }
 
-    void recordCommits(AbstractHistogram latencyMicros) {
+    void recordSample(AbstractHistogram commitMicros, RequestStatistics requests) {
+        copyLatencies(commitMicros, commitSeconds);
+        copyLatencies(requests.latencyMicros(), requestSeconds);
+        refusedRequests.inc(requests.refusedCount());
+    }
+
+    private static void copyLatencies(AbstractHistogram latencyMicros, Histogram seconds) {
         for (HistogramIterationValue bucket : latencyMicros.recordedValues()) {
             for (long index = 0; index < bucket.getCountAtValueIteratedTo(); index++) {
-                commitSeconds.observe((double) bucket.getValueIteratedTo() / MICROS_PER_SECOND);
+                seconds.observe((double) bucket.getValueIteratedTo() / MICROS_PER_SECOND);
             }
         }
     }
 
     PrometheusRegistry getRegistry() {
         return registry;
+    }
+
+    private Histogram addHistogram(String name, String help) {
+        return Histogram.builder()
+                .name("blipdb_" + name)
+                .help(help)
+                .classicOnly()
+                .classicUpperBounds(0.001, 0.0025, 0.005, 0.01, 0.02, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
+                .withoutExemplars()
+                .register(registry);
     }
 
     private void addCounter(String name, String help, ToLongFunction<Observation> value) {
@@ -147,7 +171,7 @@ final class Metrics {
         NodeStatus status = sources.observations().get().toStatus();
         for (MemberState state : status.members()) {
             callback.call(
-                    (double) Math.max(0, status.committedSeqno() - state.appliedSeqno()),
+                    (double) Math.max(0, status.committedSeqno() - Math.min(state.durableSeqno(), state.appliedSeqno())),
                     state.member().name(),
                     state.member().zone());
         }

@@ -1,10 +1,21 @@
 package io.blipdb.server.monitor;
 
+import static java.util.stream.Collectors.toList;
+
+import static java.util.stream.Collectors.mapping;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import io.blipdb.replication.PeerMessenger;
+
+import io.blipdb.mysql.RequestStatistics;
+
+import io.blipdb.mysql.MySqlServer;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.blipdb.group.GroupEvent;
-import io.blipdb.server.monitor.SymptomDetector.Symptom;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.Closeable;
 import java.util.List;
@@ -26,7 +37,9 @@ public final class NodeMonitor implements Closeable {
     public record Sources(
             Supplier<Observation> observations,
             Supplier<Map<String, String>> statusVariables,
-            Supplier<Histogram> commitLatencies) {}
+            Supplier<Histogram> commitLatencies,
+ MySqlServer sqlServer,
+ PeerMessenger trafficMessenger) {}
 
     private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("monitor").daemon().factory());
@@ -36,12 +49,15 @@ public final class NodeMonitor implements Closeable {
     private final Timeline timeline;
     private final TrafficMeter trafficMeter;
     private final Metrics metrics;
-    private volatile boolean isLagging;
+    private final TrafficExchange trafficExchange;
+    private volatile List<Timeline.Event> openBlips = List.of();
+    private volatile Map<String, List<String>> symptomsByMember = Map.of();
 
     private NodeMonitor(Sources sources, Timeline timeline) {
         this.sources = sources;
         this.timeline = timeline;
-        trafficMeter = new TrafficMeter(sources.statusVariables(), timeline, NANOSECONDS.toMillis(System.nanoTime()));
+        trafficExchange = new TrafficExchange(sources.trafficMessenger());
+        trafficMeter = new TrafficMeter(sources, trafficExchange, timeline, NANOSECONDS.toMillis(System.nanoTime()));
         metrics = new Metrics(sources);
     }
 
@@ -57,6 +73,10 @@ public final class NodeMonitor implements Closeable {
 
     public Timeline.History getHistory() {
         return timeline.getHistory();
+    }
+
+    public Activity getActivity() {
+        return new Activity(openBlips, symptomsByMember, trafficExchange.listTraffic(getStatus()));
     }
 
     public PrometheusRegistry getMetrics() {
@@ -75,7 +95,7 @@ public final class NodeMonitor implements Closeable {
         if (!status.ready() || !status.obstacle().isEmpty()) {
             return Optional.of(status.obstacle());
         }
-        return isLagging ? Optional.of("lagging behind the cluster") : Optional.empty();
+        return Optional.ofNullable(symptomsByMember.get(status.name())).map(labels -> String.join(", ", labels));
     }
 
     @Override
@@ -86,25 +106,41 @@ public final class NodeMonitor implements Closeable {
     private void takeSample() {
         try {
             long nowMillis = NANOSECONDS.toMillis(System.nanoTime());
-            NodeStatus status = getStatus();
-            Histogram latencies = sources.commitLatencies().get();
-            List<Symptom> symptoms = symptomDetector.findSymptoms(status, nowMillis);
-            isLagging = symptoms.stream().anyMatch(symptom -> symptom.subject().equals(status.name()));
-            blipTracker
-                    .trackSample(status, symptoms, latencies.getMaxValue(), nowMillis)
-                    .ifPresent(report -> reportBlip(report, nowMillis));
-            trafficMeter.recordCommits(latencies, nowMillis);
-            metrics.recordCommits(latencies);
+            Observation observation = sources.observations().get();
+            Histogram commitMicros = sources.commitLatencies().get();
+            RequestStatistics requests = sources.sqlServer().pollRequests();
+            trackBlips(observation, requests, nowMillis);
+            trafficMeter.recordSample(observation, commitMicros, requests, nowMillis);
+            metrics.recordSample(commitMicros, requests);
         } catch (RuntimeException e) {
             // The executor would cancel all later samples without a message.
             LOGGER.error("Cannot sample the node's status", e);
         }
     }
 
-    private void reportBlip(BlipTracker.Report report, long nowMillis) {
-        metrics.recordBlip();
-        long startTimeMillis = System.currentTimeMillis() - (nowMillis - report.startMillis());
-        timeline.recordEvent(new Timeline.Event(
-                startTimeMillis, report.endMillis() - report.startMillis(), GroupEvent.Kind.BLIP, report.message()));
+    private void trackBlips(Observation observation, RequestStatistics requests, long nowMillis) {
+        NodeStatus status = observation.toStatus();
+        // A node that is stopping is not in a blip.
+        List<Symptom> symptoms = observation.isDraining()
+                ? List.of()
+                : symptomDetector.findSymptoms(status, observation.group().pendingBytes() > 0, nowMillis);
+        for (Blip.Report report : blipTracker.trackSample(status, symptoms, requests, nowMillis)) {
+            metrics.recordBlip();
+            timeline.recordBlip(createEvent(report, nowMillis));
+        }
+        openBlips = blipTracker.listOpenBlips(status).stream()
+                .map(report -> createEvent(report, nowMillis))
+                .toList();
+        symptomsByMember = symptoms.stream()
+                .filter(symptom -> symptom.kind() != Symptom.Kind.SILENT_LINK)
+                .collect(groupingBy(Symptom::subject, mapping(symptom -> symptom.kind().label, toList())));
+    }
+
+    private static Timeline.Event createEvent(Blip.Report report, long nowMillis) {
+        return new Timeline.Event(
+                System.currentTimeMillis() - (nowMillis - report.startMillis()),
+                report.endMillis() - report.startMillis(),
+                GroupEvent.Kind.BLIP,
+                report.message());
     }
 }

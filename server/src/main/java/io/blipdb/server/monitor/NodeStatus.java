@@ -9,6 +9,7 @@ import java.util.Map;
 /**
  * The body of {@code /status}: the cluster as one node sees it.
  *
+ * @param sequencer empty while none is known or reachable
  * @param obstacle why the node cannot serve or commit; empty if it can
  */
 public record NodeStatus(
@@ -31,4 +32,9 @@ public record NodeStatus(
             long appliedSeqno,
             VersionRange supportedVersions,
             Map<String, LinkState> incomingLinks) {}
+
+    /** Counts this node too. */
+    long countReachableMembers() {
+        return members.stream().filter(MemberState::reachable).count();
+    }
 }

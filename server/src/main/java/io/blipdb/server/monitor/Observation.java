@@ -27,11 +27,11 @@ public record Observation(
         return replication.counters().getOrDefault(name, 0L);
     }
 
-    /** Returns an empty string while no sequencer is known. */
+    /** Returns an empty string while no sequencer is known or reachable. */
     String getSequencerName() {
         return group.members().stream()
                 .map(MemberStatus::member)
-                .filter(member -> member.id() == group.sequencerId())
+                .filter(member -> member.id() == group.sequencerId() && topology.isReachable(member.id()))
                 .map(Member::name)
                 .findFirst()
                 .orElse("");

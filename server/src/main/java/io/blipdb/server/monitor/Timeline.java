@@ -1,5 +1,7 @@
 package io.blipdb.server.monitor;
 
+import java.time.Instant;
+
 import com.google.common.collect.EvictingQueue;
 import io.blipdb.group.GroupEvent;
 import java.util.List;
@@ -17,13 +19,19 @@ public final class Timeline {
     /** An event with the wall-clock time of its start. Only a blip has a duration. */
     public record Event(long timeMillis, long durationMillis, GroupEvent.Kind kind, String message) {}
 
-    /** The local node's traffic during the second before {@code timeMillis}. */
+    /** The second before {@code timeMillis}: this node's traffic, and the sums over the members that reported. */
     public record Sample(
             long timeMillis,
             long commitsPerSecond,
             long statementsPerSecond,
             long commitP50Micros,
-            long commitP99Micros) {}
+            long commitP99Micros,
+            long requestP50Micros,
+            long requestP99Micros,
+            long slowestRequestMicros,
+            long clusterCommitsPerSecond,
+            long clusterRequestsPerSecond,
+            long clusterRefusalsPerSecond) {}
 
     /** The body of {@code /history}, oldest first. */
     public record History(List<Event> events, List<Sample> samples) {}
@@ -33,8 +41,11 @@ public final class Timeline {
 
     public void recordGroupEvent(GroupEvent event) {
         if (event.kind() == GroupEvent.Kind.BLIP) {
-            // The group reports each member separately; BlipTracker reports the whole blip in one line.
+            // BlipTracker reports the same blip, with its cost.
             LOGGER.debug("{}", event.message());
+        } else if (event.kind() == GroupEvent.Kind.EARLIER_VIEW) {
+            // The log does not record when a view began, so the timeline cannot date it.
+            LOGGER.info("{}", event.message());
         } else {
             recordEvent(new Event(System.currentTimeMillis(), 0, event.kind(), event.message()));
         }
@@ -44,7 +55,13 @@ public final class Timeline {
         return new History(List.copyOf(events), List.copyOf(samples));
     }
 
-    synchronized void recordEvent(Event event) {
+    synchronized void recordBlip(Event blip) {
+        Instant start = Instant.ofEpochMilli(blip.timeMillis());
+        LOGGER.info("{}; from {} to {}", blip.message(), start, start.plusMillis(blip.durationMillis()));
+        events.add(blip);
+    }
+
+    private synchronized void recordEvent(Event event) {
         LOGGER.atLevel(event.kind() == GroupEvent.Kind.WARNING ? Level.WARN : Level.INFO)
                 .log("{}", event.message());
         events.add(event);

@@ -68,7 +68,7 @@ public final class Node {
         StartMode startMode = config.getFoundingPermit().isValidAt(Instant.now()) ? StartMode.FOUND : StartMode.JOIN;
         runtime = layers.openGroup(startMode, event -> {
             timeline.recordGroupEvent(event);
-            if (event.kind() == GroupEvent.Kind.VIEW) {
+            if (event.kind() == GroupEvent.Kind.VIEW || event.kind() == GroupEvent.Kind.EARLIER_VIEW) {
                 firstView.complete(null);
             }
         });
@@ -124,7 +124,7 @@ public final class Node {
 
     private void startAdminServer(SqlEngine engine, Timeline timeline) throws IOException {
         NodeMonitor.Sources sources =
-                new NodeMonitor.Sources(this::observeLayers, engine::getStatusVariables, replica::pollCommitLatencies);
+                new NodeMonitor.Sources(this::observeLayers, engine::getStatusVariables, replica::pollCommitLatencies, sqlServer, replica.getTrafficMessenger());
         NodeMonitor monitor = closer.register(NodeMonitor.start(sources, timeline));
         ControlEndpoint control = new ControlEndpoint(
                 new LocalControl(runtime.getGroup(), replica, engine.getCatalogService()), config.dataDirectory());

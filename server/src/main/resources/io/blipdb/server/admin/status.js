@@ -1,163 +1,178 @@
+import { renderCharts } from "./charts.js";
+import { createHtml, formatMicros, formatNumber, formatTime, renderTable, setContent } from "./dom.js";
+
 const REFRESH_INTERVAL_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 3000;
-const CHART_MARGIN = { left: 52, right: 8, top: 8, bottom: 22 };
+const UNKNOWN = "\u2013";
 
-const formatNumber = (value) => value.toLocaleString("en-US", { maximumFractionDigits: 1 });
-const formatTime = (timeMillis) => new Date(timeMillis).toLocaleTimeString("en-GB");
-
-function fillElement(element, attributes, children) {
-  Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
-  element.append(...children);
-  return element;
-}
-
-const createHtml = (tag, attributes, ...children) => fillElement(document.createElement(tag), attributes, children);
-const createSvg = (tag, attributes, ...children) =>
-  fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 const createBadge = (className, text = className) => createHtml("span", { class: `badge ${className}` }, text);
-const setContent = (id, ...children) => document.getElementById(id).replaceChildren(...children);
+const sumField = (records, name) => records.reduce((sum, record) => sum + record[name], 0);
+const formatLatency = (micros) => (micros > 0 ? formatMicros(micros) : UNKNOWN);
 
-function renderTable(id, headings, rows) {
-  const createRow = (tag, cells) => createHtml("tr", {}, ...cells.map((cell) => createHtml(tag, {}, cell)));
-  setContent(id, createRow("th", headings), ...rows.map((row) => createRow("td", row)));
-}
-
-function renderState(className, text, obstacle) {
+function renderState(className, text, reason) {
   document.getElementById("state").className = `badge ${className}`;
   setContent("state", text);
-  setContent("obstacle", obstacle);
+  setContent("obstacle", reason);
 }
 
-function renderSummary(status) {
+function renderHeader(status, symptoms) {
   document.title = `BlipDB ${status.name}`;
   setContent("name", status.name);
-  if (status.ready) {
-    renderState(status.obstacle ? "warning" : "good", status.obstacle ? "Waiting" : "Ready", status.obstacle);
-  } else {
+  if (!status.ready) {
     renderState("bad", "Not ready", status.obstacle);
+  } else if (status.obstacle) {
+    renderState("warning", "Waiting", status.obstacle);
+  } else {
+    renderState(symptoms ? "warning" : "good", symptoms ? "Degraded" : "Ready", symptoms?.join(", ") ?? "");
   }
-  const figures = {
-    "Members in view": `${status.members.filter((state) => state.inView).length} of ${status.members.length}`,
-    View: status.viewId,
-    Sequencer: status.sequencer || "none",
-    Epoch: status.epoch,
-    "Committed seqno": formatNumber(status.committedSeqno),
-  };
-  setContent("degradation", describeDegradation(status));
-  const createFigure = ([label, value]) => createHtml("div", {}, createHtml("dt", {}, label), createHtml("dd", {}, value));
-  setContent("summary", ...Object.entries(figures).map(createFigure));
 }
 
-/** Returns how many reachable voters, the heaviest first, can fail before the quorum is lost; -1 if it already is. */
-function countToleratedFailures(states) {
+function renderSummary(status, { trafficByMember }, routers) {
+  const reports = Object.values(trafficByMember);
+  const memberCount = status.members.length;
+  const reachableCount = status.members.filter((state) => state.reachable).length;
+  const refusalRate = sumField(reports, "refusalsPerSecond");
+  const figures = [
+    ["Commits/s", formatNumber(sumField(reports, "commitsPerSecond"))],
+    ["Requests/s", formatNumber(sumField(reports, "requestsPerSecond"))],
+    ["p99, worst node", formatLatency(Math.max(...reports.map((traffic) => traffic.requestP99Micros)))],
+    ["Slowest request", formatLatency(Math.max(...reports.map((traffic) => traffic.slowestRequestMicros)))],
+    ["Refused/s", formatNumber(refusalRate), refusalRate > 0],
+    ["Members reachable", `${reachableCount} of ${memberCount}`, reachableCount < memberCount],
+    ["Sequencer", status.sequencer || "none", !status.sequencer],
+    ["Routers", routers.length],
+  ];
+  const createFigure = ([label, value, isBad]) =>
+    createHtml("div", {}, createHtml("dt", {}, label), createHtml("dd", { class: isBad ? "bad" : "" }, value));
+  setContent("summary", ...figures.map(createFigure));
+  const scope = reports.length === memberCount ? "all" : `only ${reports.length} of ${memberCount}`;
+  setContent("scope", `The last second on ${scope} members. Latency runs from a request's arrival at its node.`);
+}
+
+/** Returns how many working voters, the heaviest first, can fail before the quorum is lost; -1 if it already is. */
+function countToleratedFailures(states, symptomsByMember) {
   const sumWeights = (subset) => subset.reduce((sum, state) => sum + state.member.weight, 0);
   const isQuorum = (subset) => 2 * subset.length > states.length && 2 * sumWeights(subset) > sumWeights(states);
+  const hasStalledDisk = (state) => symptomsByMember[state.member.name]?.includes("stalled disk");
   const voters = states
-    .filter((state) => state.reachable && state.voting)
+    .filter((state) => state.reachable && state.voting && !hasStalledDisk(state))
     .toSorted((left, right) => right.member.weight - left.member.weight);
   return voters.findLastIndex((_, failureCount) => isQuorum(voters.slice(failureCount)));
 }
 
-/** The timeline reports a blip only after its end, so this describes the one in progress. */
-function describeDegradation({ members }) {
+function describeDegradation({ members }, { symptomsByMember }) {
   const unreachableNames = members.filter((state) => !state.reachable).map((state) => state.member.name);
   const silentLinks = members.flatMap((receiver) =>
     Object.entries(receiver.incomingLinks)
       .filter(([sender, linkState]) => linkState === "SILENT" && !unreachableNames.includes(sender))
       .map(([sender]) => `${sender} → ${receiver.member.name}`),
   );
-  const symptoms = Object.entries({ Unreachable: unreachableNames, "Silent links": silentLinks })
-    .filter(([, subjects]) => subjects.length > 0)
-    .map(([label, subjects]) => `${label}: ${subjects.join(", ")}.`);
-  if (symptoms.length === 0) return "";
-  const failureCount = countToleratedFailures(members);
+  const sentences = Object.entries(symptomsByMember).map(([name, symptoms]) => `${name}: ${symptoms.join(", ")}.`);
+  if (silentLinks.length > 0) sentences.push(`Silent links: ${silentLinks.join(", ")}.`);
+  if (sentences.length === 0) return "";
+  const failureCount = countToleratedFailures(members, symptomsByMember);
   const effect =
     failureCount < 0
-      ? "This node reaches no quorum, so it can neither read nor commit."
+      ? "This node reaches no working quorum."
       : `This node reaches a quorum, which survives ${failureCount || "no"} further failure${failureCount > 1 ? "s" : ""}.`;
-  return [...symptoms, effect].join(" ");
+  return [...sentences.toSorted(), effect].join(" ");
 }
 
-function createMemberBadge(state, status) {
+function createMemberBadge(state, status, symptoms) {
   if (!state.reachable) return createBadge("bad", state.inView ? "unreachable" : "unreachable, not in view");
-  if (!state.inView) return createBadge("warning", "not in view");
+  if (symptoms) return createBadge("warning", symptoms.join(", "));
   if (!state.voting) return createBadge("warning", "no vote yet");
   return state.member.name === status.sequencer ? createBadge("handover", "sequencer") : createBadge("good", "member");
 }
 
-function renderMembers(status) {
+function renderMembers(status, { symptomsByMember, trafficByMember }) {
   const states = status.members.toSorted((left, right) => left.member.zone.localeCompare(right.member.zone));
-  const createMemberRow = (state, index) => [
-    state.member.zone === states[index - 1]?.member.zone ? "" : state.member.zone,
-    state.member.name,
-    state.member.host,
-    createMemberBadge(state, status),
-    state.member.weight,
-    formatNumber(Math.max(0, status.committedSeqno - state.appliedSeqno)),
+  const createMemberRow = (state, index) => {
+    const { name, zone, host, weight } = state.member;
+    const traffic = trafficByMember[name];
+    const formatField = (fieldName, formatValue) => (traffic ? formatValue(traffic[fieldName]) : UNKNOWN);
+    return [
+      zone === states[index - 1]?.member.zone ? "" : zone,
+      name,
+      host,
+      createMemberBadge(state, status, symptomsByMember[name]),
+      weight,
+      formatField("connectionCount", formatNumber),
+      formatField("commitsPerSecond", formatNumber),
+      formatField("requestsPerSecond", formatNumber),
+      formatField("refusalsPerSecond", formatNumber),
+      formatField("requestP99Micros", formatLatency),
+      state.reachable
+        ? formatNumber(Math.max(0, status.committedSeqno - Math.min(state.durableSeqno, state.appliedSeqno)))
+        : UNKNOWN,
+    ];
+  };
+  const columns = [
+    ["Zone", "optional"],
+    ["Name"],
+    ["Host", "optional"],
+    ["State"],
+    ["Weight", "number optional"],
+    ["Connections", "number optional"],
+    ["Commits/s", "number optional"],
+    ["Requests/s", "number"],
+    ["Refused/s", "number optional"],
+    ["p99", "number"],
+    ["Lag, entries", "number"],
   ];
-  renderTable("members", ["Zone", "Name", "Host", "State", "Weight", "Lag, entries"], states.map(createMemberRow));
+  renderTable("members", columns, states.map(createMemberRow));
+  const position = `${status.viewId}, epoch ${status.epoch}, committed seqno ${formatNumber(status.committedSeqno)}.`;
+  setContent("position", `${status.ready ? "View" : "Last known view"} ${position}`);
 
   const createLinkCell = (sender, receiver) =>
     sender === receiver ? "" : createBadge((receiver.incomingLinks[sender.member.name] ?? "unknown").toLowerCase());
   const createLinkRow = (sender) => [sender.member.name, ...states.map((receiver) => createLinkCell(sender, receiver))];
-  renderTable("links", ["", ...states.map((state) => state.member.name)], states.map(createLinkRow));
+  renderTable("links", [[""], ...states.map((state) => [state.member.name])], states.map(createLinkRow));
 }
 
-/** Returns a round number that is at least maxValue and has a round half. */
-function computeAxisLimit(maxValue) {
-  const magnitude = 10 ** Math.floor(Math.log10(Math.max(1, maxValue)));
-  return magnitude * [1, 2, 4, 6, 10].find((factor) => factor * magnitude >= maxValue);
+/** Returns, for each router, the reports of the members that it is connected to. */
+function groupRouters({ trafficByMember }) {
+  const reportsByRouter = new Map();
+  for (const report of Object.values(trafficByMember).flatMap((traffic) => traffic.routers)) {
+    const key = `${report.name}@${report.host}`;
+    reportsByRouter.set(key, [...(reportsByRouter.get(key) ?? []), report]);
+  }
+  return [...reportsByRouter.keys()].toSorted().map((key) => reportsByRouter.get(key));
 }
 
-function renderChart(id, { samples, events }, valueGetters) {
-  if (samples.length < 2) return;
-  const { clientWidth, clientHeight } = document.getElementById(id);
-  const { left, top } = CHART_MARGIN;
-  const right = clientWidth - CHART_MARGIN.right;
-  const bottom = clientHeight - CHART_MARGIN.bottom;
-  const startMillis = samples[0].timeMillis;
-  const endMillis = samples.at(-1).timeMillis;
-  const limit = computeAxisLimit(Math.max(...valueGetters.flatMap((getValue) => samples.map(getValue))));
-  const scaleTime = (timeMillis) => left + ((right - left) * (timeMillis - startMillis)) / (endMillis - startMillis);
-  const scaleValue = (value) => bottom - ((bottom - top) * value) / limit;
-  const createGridLine = (value) => [
-    createSvg("line", { class: "grid", x1: left, x2: right, y1: scaleValue(value), y2: scaleValue(value) }),
-    createSvg("text", { x: left - 6, y: scaleValue(value) + 4, "text-anchor": "end" }, formatNumber(value)),
-  ];
-  const createMarker = ({ kind, timeMillis }) =>
-    createSvg("line", { class: kind.toLowerCase(), x1: scaleTime(timeMillis), x2: scaleTime(timeMillis), y1: top, y2: bottom });
-  const createBand = ({ timeMillis, durationMillis, message }) => {
-    const x = scaleTime(timeMillis);
-    const width = Math.max(2, scaleTime(timeMillis + durationMillis) - x);
-    return createSvg("rect", { class: "blip", x, width, y: top, height: bottom - top }, createSvg("title", {}, message));
+function renderRouters({ members }, routers) {
+  const createRouterRow = (reports) => {
+    const nodeCount = reports.filter((report) => !report.silent).length;
+    return [
+      reports[0].name,
+      reports[0].host,
+      nodeCount === 0
+        ? createBadge("bad", "silent")
+        : createBadge(nodeCount < members.length ? "warning" : "good", `${nodeCount} of ${members.length}`),
+      formatNumber(sumField(reports, "sessionCount")),
+      formatNumber(sumField(reports, "requestsPerSecond")),
+    ];
   };
-  const visibleEvents = events.filter((event) => event.timeMillis >= startMillis && event.kind !== "STATE");
-  const createSeries = (getValue, index) =>
-    createSvg("polyline", {
-      class: `series-${index}`,
-      points: samples.map((sample) => `${scaleTime(sample.timeMillis)},${scaleValue(getValue(sample))}`).join(" "),
-    });
-  setContent(
-    id,
-    ...[0, limit / 2, limit].flatMap(createGridLine),
-    ...visibleEvents.map((event) => (event.kind === "BLIP" ? createBand(event) : createMarker(event))),
-    ...valueGetters.map(createSeries),
-    createSvg("text", { x: left, y: clientHeight - 4 }, formatTime(startMillis)),
-    createSvg("text", { x: right, y: clientHeight - 4, "text-anchor": "end" }, formatTime(endMillis)),
-  );
+  const columns = [["Name"], ["Host", "optional"], ["Nodes"], ["Sessions", "number"], ["Requests/s", "number"]];
+  renderTable("routers", columns, routers.map(createRouterRow));
+  setContent("no-routers", routers.length === 0 ? "No router is connected." : "");
 }
 
-function renderHistory(history) {
-  renderChart("throughput", history, [(sample) => sample.commitsPerSecond, (sample) => sample.statementsPerSecond]);
-  renderChart("latency", history, [(sample) => sample.commitP50Micros / 1000, (sample) => sample.commitP99Micros / 1000]);
-  const createEventRow = (event) => [
-    new Date(event.timeMillis).toLocaleString("sv-SE"),
-    createBadge(event.kind.toLowerCase()),
-    event.message,
-  ];
-  const events = history.events.toReversed().sort((left, right) => right.timeMillis - left.timeMillis);
-  const { timeZone } = Intl.DateTimeFormat().resolvedOptions();
-  renderTable("events", [`Time (${timeZone})`, "Kind", "Event"], events.map(createEventRow));
+function renderEvents(openBlips, events) {
+  const createItem = ({ timeMillis, durationMillis, kind, message }, key, badge, endText) => {
+    const start = new Date(timeMillis).toLocaleString("sv-SE");
+    const time = kind === "BLIP" ? `${start} to ${endText ?? formatTime(timeMillis + durationMillis)}` : start;
+    return createHtml("li", { "data-key": key }, createHtml("time", {}, time), badge, createHtml("p", {}, message));
+  };
+  setContent(
+    "events",
+    ...openBlips.map((blip, index) => createItem(blip, index, createBadge("bad", "ongoing"), "now")),
+    ...events
+      .toReversed()
+      .sort((left, right) => right.timeMillis - left.timeMillis)
+      .map((event) => createItem(event, event.timeMillis + event.message, createBadge(event.kind.toLowerCase()))),
+  );
+  setContent("time-zone", Intl.DateTimeFormat().resolvedOptions().timeZone);
 }
 
 async function fetchJson(path) {
@@ -168,10 +183,15 @@ async function fetchJson(path) {
 
 async function refreshPage() {
   try {
-    const [status, history] = await Promise.all([fetchJson("status"), fetchJson("history")]);
-    renderSummary(status);
-    renderMembers(status);
-    renderHistory(history);
+    const [status, activity, history] = await Promise.all(["status", "activity", "history"].map(fetchJson));
+    const routers = groupRouters(activity);
+    renderHeader(status, activity.symptomsByMember[status.name]);
+    setContent("degradation", describeDegradation(status, activity));
+    renderSummary(status, activity, routers);
+    renderMembers(status, activity);
+    renderRouters(status, routers);
+    renderCharts(history.samples, [...history.events, ...activity.openBlips]);
+    renderEvents(activity.openBlips, history.events);
     document.querySelector("main").classList.remove("stale");
   } catch (error) {
     renderState("bad", "No answer", `Showing the last known state (${error.message}).`);
