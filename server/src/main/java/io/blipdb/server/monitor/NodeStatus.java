@@ -9,7 +9,7 @@ import java.util.Map;
 /**
  * The body of {@code /status}: the cluster as one node sees it.
  *
- * @param sequencer empty while none is known or reachable
+ * @param sequencer empty unless this node can commit through it
  * @param obstacle why the node cannot serve or commit; empty if it can
  */
 public record NodeStatus(

@@ -45,7 +45,8 @@ public record Observation(
                 group.clusterVersion(),
                 group.view().id(),
                 group.epoch(),
-                getSequencerName(),
+                // Without a quorum, the others may have elected another one.
+                group.primary() && group.waitingReason().isEmpty() ? getSequencerName() : "",
                 group.committedSeqno(),
                 group.members().stream().map(this::describeMember).toList());
     }

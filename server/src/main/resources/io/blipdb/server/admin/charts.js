@@ -74,8 +74,9 @@ function renderChart(id, samples, events, fieldNames, createAxis) {
 
 export function renderCharts(samples, events) {
   if (samples.length < 2) return;
-  const rateFields = ["clusterCommitsPerSecond", "clusterRequestsPerSecond", "clusterRefusalsPerSecond"];
-  const latencyFields = ["requestP50Micros", "requestP99Micros", "slowestRequestMicros"];
-  renderChart("throughput", samples, events, rateFields, createLinearAxis);
-  renderChart("latency", samples, events, latencyFields, createLatencyAxis);
+  const renderFields = (id, createAxis, ...fieldNames) => renderChart(id, samples, events, fieldNames, createAxis);
+  renderFields("commit-rate", createLinearAxis, "clusterCommitsPerSecond");
+  renderFields("request-rate", createLinearAxis, "clusterRequestsPerSecond", "clusterRefusalsPerSecond");
+  renderFields("commit-latency", createLatencyAxis, "commitP50Micros", "commitP99Micros");
+  renderFields("request-latency", createLatencyAxis, "requestP50Micros", "requestP99Micros", "slowestRequestMicros");
 }

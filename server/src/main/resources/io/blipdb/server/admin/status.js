@@ -39,7 +39,7 @@ function renderSummary(status, { trafficByMember }, routers) {
     ["Slowest request", formatLatency(Math.max(...reports.map((traffic) => traffic.slowestRequestMicros)))],
     ["Refused/s", formatNumber(refusalRate), refusalRate > 0],
     ["Members reachable", `${reachableCount} of ${memberCount}`, reachableCount < memberCount],
-    ["Sequencer", status.sequencer || "none", !status.sequencer],
+    ["Sequencer", status.sequencer || "unknown", !status.sequencer],
     ["Routers", routers.length],
   ];
   const createFigure = ([label, value, isBad]) =>
@@ -140,7 +140,8 @@ function groupRouters({ trafficByMember }) {
   return [...reportsByRouter.keys()].toSorted().map((key) => reportsByRouter.get(key));
 }
 
-function renderRouters({ members }, routers) {
+function renderRouters({ trafficByMember }, routers) {
+  const memberCount = Object.keys(trafficByMember).length;
   const createRouterRow = (reports) => {
     const nodeCount = reports.filter((report) => !report.silent).length;
     return [
@@ -148,7 +149,7 @@ function renderRouters({ members }, routers) {
       reports[0].host,
       nodeCount === 0
         ? createBadge("bad", "silent")
-        : createBadge(nodeCount < members.length ? "warning" : "good", `${nodeCount} of ${members.length}`),
+        : createBadge(nodeCount < memberCount ? "warning" : "good", `${nodeCount} of ${memberCount}`),
       formatNumber(sumField(reports, "sessionCount")),
       formatNumber(sumField(reports, "requestsPerSecond")),
     ];
@@ -189,7 +190,7 @@ async function refreshPage() {
     setContent("degradation", describeDegradation(status, activity));
     renderSummary(status, activity, routers);
     renderMembers(status, activity);
-    renderRouters(status, routers);
+    renderRouters(activity, routers);
     renderCharts(history.samples, [...history.events, ...activity.openBlips]);
     renderEvents(activity.openBlips, history.events);
     document.querySelector("main").classList.remove("stale");

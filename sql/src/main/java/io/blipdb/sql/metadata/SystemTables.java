@@ -101,6 +101,8 @@ public final class SystemTables {
             case "INNODB_TRX" -> ActivityRows::addTransactions;
             case "DATA_LOCK_WAITS" -> ActivityRows::addLockWaits;
             case "BLIPDB_HOT_KEYS" -> HotKeyRows::addHotKeys;
+            // No table has compressed pages. Exporters read these, and must not wait for the group.
+            case "INNODB_CMP", "INNODB_CMPMEM" -> (_, _) -> {};
             case "CHARACTER_SETS" -> (_, rows) -> FeatureRows.addCharacterSets(rows);
             case "COLLATIONS" -> (_, rows) -> FeatureRows.addCollations(rows);
             case "COLLATION_CHARACTER_SET_APPLICABILITY" -> (_, rows) -> FeatureRows.addCollationApplicability(rows);

@@ -1,5 +1,13 @@
 package io.blipdb.testkit.operations;
 
+import tools.jackson.databind.json.JsonMapper;
+
+import io.blipdb.server.admin.AdminClient;
+
+import io.blipdb.server.monitor.Traffic;
+
+import io.blipdb.server.monitor.Activity;
+
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.sendSignal;
 import static io.blipdb.testkit.operations.Operator.waitUntil;
@@ -64,6 +72,49 @@ class MonitoringTest {
     }
 
     @Test
+    void anyNodeReportsTheTrafficOfAnother() throws Exception {
+        try (Connection connection = Operator.openConnection(cluster.getNode("node2"))) {
+            waitUntil("node1 has the traffic of node2", () -> {
+                executeSql(connection, "SELECT 1");
+                Traffic traffic = JsonMapper.shared()
+                        .readValue(node.getAdminClient().fetchText("/activity"), Activity.class)
+                        .trafficByMember()
+                        .get("node2");
+                return traffic != null && traffic.requestsPerSecond() > 0 && traffic.connectionCount() > 0;
+            });
+        }
+    }
+
+    @Test
+    void mysqldExporterScrapesDigestsWithoutAnError() throws Exception {
+        executeSql(node, "CREATE USER exporter IDENTIFIED BY 'scrape'");
+        executeSql(node, "GRANT PROCESS, SELECT ON *.* TO exporter");
+        try (Connection connection = Operator.openConnection(node)) {
+            executeSql(connection, "USE shop");
+            executeSql(connection, "SELECT MAX(id) FROM bookings WHERE id < 7");
+        }
+        HostAndPort address = HostAndPort.fromParts("127.0.0.1", FreePorts.findPort());
+        ProcessBuilder builder = new ProcessBuilder(
+                        "prometheus-mysqld-exporter",
+                        "--web.listen-address=" + address,
+                        "--collect.perf_schema.eventsstatements")
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("exporter.log").toFile());
+        builder.environment().put("DATA_SOURCE_NAME", "exporter:scrape@tcp(" + node.getMember().getSqlAddress() + ")/");
+        Process exporter = builder.start();
+        try {
+            AdminClient client = new AdminClient(address);
+            waitUntil("the exporter answers", () -> catchThrowable(() -> client.fetchText("/metrics")) == null);
+
+            assertThat(client.fetchText("/metrics"))
+                    .contains("\nmysql_up 1", "\nmysql_exporter_last_scrape_error 0")
+                    .contains("digest_text=\"SELECT MAX(id) FROM bookings WHERE id < ?\"");
+        } finally {
+            exporter.destroyForcibly();
+        }
+    }
+
+    @Test
     void controlRequestWithoutTheTokenIsRefused() {
         assertThatThrownBy(() -> node.getAdminClient().fetchText("/control/checksums"))
                 .hasMessageContaining("control token");
@@ -97,7 +148,7 @@ class MonitoringTest {
         repeatUntilLoggedAsSlow("CREATE USER IF NOT EXISTS clerk IDENTIFIED BY '" + secret + "'", "IDENTIFIED BY ?");
 
         StringBuilder output = new StringBuilder(Files.readString(node.getLogFile()));
-        for (String path : List.of("/", "/ready", "/metrics", "/status", "/history")) {
+        for (String path : List.of("/", "/ready", "/metrics", "/status", "/activity", "/history")) {
             output.append(node.getAdminClient().fetchText(path));
         }
 
@@ -149,7 +200,7 @@ class MonitoringTest {
                         "http://" + node.getMember().getAdminAddress()));
 
         assertThat(page)
-                .contains(">Ready<", "3 of 3", "<td>zone-c</td>", ">sequencer<", "<polyline")
+                .contains(">Ready<", "3 of 3", ">zone-c</td>", ">sequencer<", "<path", "The last second on")
                 .containsPattern(report);
     }
 
@@ -168,7 +219,13 @@ class MonitoringTest {
                 executeSql(connections.getLast(), "INSERT INTO shop.bookings VALUES (" + -index + ")");
             }
 
-            pauseQuorumForEightSeconds();
+            Connection reader = Operator.openConnection(node);
+            pauseQuorumForEightSeconds(reader);
+            waitUntil(
+                    "the blip's cost includes the wait of a read",
+                    () -> Files.readAllLines(node.getLogFile()).stream()
+                            .anyMatch(line -> line.matches(".*isolated \\[node1].*, slowest \\d{4,} ms.*")));
+            reader.close();
 
             for (Connection connection : connections) {
                 connection.commit();
@@ -197,7 +254,7 @@ class MonitoringTest {
         }
     }
 
-    private static void pauseQuorumForEightSeconds() throws Exception {
+    private static void pauseQuorumForEightSeconds(Connection reader) throws Exception {
         List<LocalNode> paused = cluster.getNodes().subList(1, 3);
         long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(8);
         sendSignal("STOP", paused);
@@ -206,6 +263,8 @@ class MonitoringTest {
                     "the advisory check fails",
                     () -> catchThrowable(() -> node.getAdminClient().fetchText("/advisory")) != null);
             assertThat(node.getAdminClient().fetchText("/ready")).startsWith("ready");
+            assertThat(node.getAdminClient().fetchStatus().sequencer()).isEmpty();
+            Thread.startVirtualThread(new FutureTask<>(() -> executeSql(reader, "SELECT MAX(id) FROM shop.bookings")));
             TimeUnit.NANOSECONDS.sleep(endNanos - System.nanoTime());
         } finally {
             sendSignal("CONT", paused);
