@@ -61,6 +61,20 @@ class HungDiskTest extends RawClientFixture {
     }
 
     @Test
+    void refusedRequestIsMeasuredWithItsWait() throws Exception {
+        var _ = server.pollRequests();
+        sendBlockingCommand(COM_QUERY, WORKER_INSERT);
+        long blockedNanos = System.nanoTime();
+        assertThat(client.readErrorNumber()).isEqualTo(1047);
+        long waitMicros = (System.nanoTime() - blockedNanos) / 1000;
+
+        RequestStatistics requests = server.pollRequests();
+        assertThat(requests.refusedCount()).isOne();
+        assertThat(requests.unansweredCount()).isZero();
+        assertThat(requests.latencyMicros().getMaxValue()).isGreaterThan(waitMicros / 2);
+    }
+
+    @Test
     void blockedSchemaChangeIsDisconnectedWithoutAnErrorBecauseItMayStillCommit() throws Exception {
         sendBlockingCommand(COM_QUERY, "CREATE TABLE test.booking (id INT PRIMARY KEY)");
         assertThat(client.readToEnd()).isEmpty();

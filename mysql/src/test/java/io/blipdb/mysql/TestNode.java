@@ -43,6 +43,10 @@ final class TestNode implements AutoCloseable {
         return server.getPort();
     }
 
+    RequestStatistics pollRequests() {
+        return server.pollRequests();
+    }
+
     void drain() {
         server.drain(Duration.ofMinutes(1));
     }

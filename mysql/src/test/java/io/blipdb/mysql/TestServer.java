@@ -53,6 +53,10 @@ final class TestServer implements AutoCloseable {
         return new JdbcClient(getPort(), "test?" + properties, "root", ROOT_PASSWORD);
     }
 
+    RequestStatistics pollRequests() {
+        return node.pollRequests();
+    }
+
     void drain() {
         node.drain();
     }

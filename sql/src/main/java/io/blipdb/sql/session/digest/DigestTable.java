@@ -22,7 +22,7 @@ public final class DigestTable {
     private static final int MAX_TEXT_LENGTH = 1024;
     private static final int MAX_SCANNED_LENGTH = 8 * MAX_TEXT_LENGTH;
     private static final Pattern VALUE_LIST =
-            Pattern.compile("\\( ?(?:-?\\?|NULL)(?: ?, ?(?:-?\\?|NULL))++ ?\\)|(?<=\\bIN ?)\\(-?\\?\\)", Pattern.CASE_INSENSITIVE);
+            Pattern.compile("\\((?: ?(?:-?\\?|NULL)(?: ?, ?(?:-?\\?|NULL))++ ?|(?<=\\bIN ?\\()-?\\?)\\)", Pattern.CASE_INSENSITIVE);
     private static final Pattern REPEATED_ROWS = Pattern.compile("(\\((?:[^()]|\\(\\))*+\\))(?: ?, ?\\1)++");
 
     private record Key(@Nullable String database, String text) {}
