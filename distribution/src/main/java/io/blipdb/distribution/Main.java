@@ -1,7 +1,5 @@
 package io.blipdb.distribution;
 
-import java.util.Set;
-
 import com.google.common.base.Throwables;
 import io.blipdb.server.command.BackupCommand;
 import io.blipdb.server.command.CertificateCommand;
@@ -15,6 +13,7 @@ import io.blipdb.server.command.VerifyCommand;
 import io.blipdb.server.node.HeapSizer;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;

@@ -14,11 +14,13 @@ final class ToolCommands {
     private ToolCommands() {}
 
     static void addSubcommands(CommandLine rootCommand) {
-        List.of(DemoCommand.class,
-            BenchCommand.class,
-            FaultsCommand.class,
-            CheckCommand.class,
-            CompareCommand.class,
-            SimulateCommand.class).forEach(rootCommand::addSubcommand);
+        List.of(
+                        DemoCommand.class,
+                        BenchCommand.class,
+                        FaultsCommand.class,
+                        CheckCommand.class,
+                        CompareCommand.class,
+                        SimulateCommand.class)
+                .forEach(rootCommand::addSubcommand);
     }
 }

@@ -1,13 +1,12 @@
 package io.blipdb.distribution;
 
-import java.util.List;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.testkit.fault.host.SystemCommands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,13 +19,7 @@ class ReleaseArchiveTest {
         assertThat(Files.size(archive)).isLessThan(90_000_000);
         Path installation = Files.createDirectory(directory.resolve("path with spaces"));
         SystemCommands.runCommand(
-                "tar",
-                "--extract",
-                "--strip-components=1",
-                "--directory",
-                installation,
-                "--file",
-                archive);
+                "tar", "--extract", "--strip-components=1", "--directory", installation, "--file", archive);
 
         assertThat(SystemCommands.runCommand(installation.resolve("blipdb"), "demo"))
                 .contains(" 0 view changes", " 0 failed requests", "no seat sold twice");

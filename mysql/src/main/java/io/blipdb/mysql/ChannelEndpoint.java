@@ -1,13 +1,12 @@
 package io.blipdb.mysql;
 
-import io.blipdb.router.protocol.ChannelHandshake;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
 import io.blipdb.replication.channel.ChannelOperation.Fence;
 import io.blipdb.replication.channel.ChannelService;
+import io.blipdb.router.protocol.ChannelHandshake;
 import io.blipdb.router.protocol.FenceReply;
 import io.blipdb.router.protocol.FenceRequest;
 import io.blipdb.router.protocol.Fields;

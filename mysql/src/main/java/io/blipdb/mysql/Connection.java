@@ -1,10 +1,9 @@
 package io.blipdb.mysql;
 
-import io.blipdb.sql.error.ErrorCode;
-
 import io.blipdb.mysql.packet.InputBudget;
 import io.blipdb.mysql.packet.PacketAssembler;
 import io.blipdb.mysql.statement.StatementHandles;
+import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.RedactedFailure;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.Session;

@@ -140,6 +140,7 @@ final class ConnectionOutput implements Client {
     public void disconnectWithError(SqlException error) {
         PacketWriter errorPacket = new PacketWriter();
         if (!hasPartialResponse) {
+            connection.recordError(error);
             errorPacket.setSequenceId(connection.getResponseSequenceId());
             createWriter(errorPacket).writeError(error);
         }

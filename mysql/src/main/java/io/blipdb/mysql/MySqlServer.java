@@ -1,9 +1,5 @@
 package io.blipdb.mysql;
 
-import java.util.TreeMap;
-
-import java.util.List;
-
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.session.SqlEngine;
@@ -31,7 +27,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 

@@ -91,7 +91,8 @@ final class StatusPublisher {
                 .emit(
                         GroupEvent.Kind.STATE,
                         primary
-                                ? "joined the primary component at seqno " + status.appliedSeqno() + " in view " + viewId
+                                ? "joined the primary component at seqno " + status.appliedSeqno() + " in view "
+                                        + viewId
                                 : "left the primary component: " + reportedReason);
         components.listener.onPrimaryChanged(primary);
     }

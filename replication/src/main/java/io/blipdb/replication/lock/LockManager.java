@@ -1,14 +1,11 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.replication.LockWait;
-
-import java.util.function.IntFunction;
-
 import com.google.common.base.Ticker;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Delivery;
 import io.blipdb.group.Group;
 import io.blipdb.group.VersionRange;
+import io.blipdb.replication.LockWait;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.ConflictWindow;
 import io.blipdb.replication.certification.Writeset;
@@ -22,6 +19,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 

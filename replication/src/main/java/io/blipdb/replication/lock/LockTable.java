@@ -1,21 +1,14 @@
 package io.blipdb.replication.lock;
 
-import java.util.ArrayList;
-
-import java.util.function.IntFunction;
-
-import io.blipdb.replication.LockWait;
-
-import io.blipdb.replication.Keys;
-
-import java.util.function.Predicate;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.LockWait;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.Writeset;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -27,6 +20,8 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

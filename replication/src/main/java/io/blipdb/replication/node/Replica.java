@@ -1,7 +1,5 @@
 package io.blipdb.replication.node;
 
-import io.blipdb.replication.PeerMessenger;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -9,6 +7,7 @@ import io.blipdb.group.Group;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.PeerMessenger;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.channel.ChannelService;

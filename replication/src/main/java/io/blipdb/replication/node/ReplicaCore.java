@@ -1,7 +1,5 @@
 package io.blipdb.replication.node;
 
-import io.blipdb.replication.PeerMessenger;
-
 import com.google.common.base.Ticker;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Channel;
@@ -11,6 +9,7 @@ import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.Group;
 import io.blipdb.group.GroupListener;
 import io.blipdb.replication.DeltaEvaluator;
+import io.blipdb.replication.PeerMessenger;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.apply.Applier;
 import io.blipdb.replication.certification.Verdict;

@@ -1,13 +1,10 @@
 package io.blipdb.replication.node;
 
-import io.blipdb.replication.LockWait;
-
-import java.util.HashMap;
-
 import io.blipdb.group.Group;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.replication.HotKey;
 import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.LockWait;
 import io.blipdb.replication.MemoryPool;
 import io.blipdb.replication.PeerMessenger;
 import io.blipdb.replication.RangeEstimate;
@@ -24,6 +21,7 @@ import io.blipdb.replication.transfer.TransferProgress;
 import io.blipdb.storage.DiskSpace;
 import io.blipdb.storage.SizeEstimate;
 import io.blipdb.storage.Store;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -154,7 +152,10 @@ record ReplicaTransactionManager(
     @Override
     public List<LockWait> listLockWaits(int maxCount) {
         Map<Integer, String> names = new HashMap<>();
-        group.getStatus().members().forEach(status -> names.put(status.member().id(), status.member().name()));
+        group.getStatus()
+                .members()
+                .forEach(status ->
+                        names.put(status.member().id(), status.member().name()));
         return services.locks().listWaits(maxCount, memberId -> names.getOrDefault(memberId, ""));
     }
 

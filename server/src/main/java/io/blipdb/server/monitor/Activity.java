@@ -10,4 +10,6 @@ import java.util.Map;
  * @param trafficByMember lacks the members that have not reported for a few seconds
  */
 public record Activity(
-        List<Timeline.Event> openBlips, Map<String, List<String>> symptomsByMember, Map<String, Traffic> trafficByMember) {}
+        List<Timeline.Event> openBlips,
+        Map<String, List<String>> symptomsByMember,
+        Map<String, Traffic> trafficByMember) {}

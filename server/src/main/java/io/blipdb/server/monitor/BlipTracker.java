@@ -78,7 +78,8 @@ final class BlipTracker {
             if (symptoms.stream().noneMatch(Symptom::startsBlip)) {
                 return;
             }
-            blip = startBlip(symptoms.stream().mapToLong(Symptom::startMillis).min().orElseThrow());
+            blip = startBlip(
+                    symptoms.stream().mapToLong(Symptom::startMillis).min().orElseThrow());
             blipsByMember.put(key, blip);
         }
         blip.addSymptoms(symptoms, recentSamples.getLast().timeMillis(), nowMillis);

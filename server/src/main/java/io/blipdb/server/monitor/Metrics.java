@@ -1,9 +1,8 @@
 package io.blipdb.server.monitor;
 
-import io.blipdb.mysql.RequestStatistics;
-
 import com.google.common.primitives.Longs;
 import io.blipdb.group.transport.LinkState;
+import io.blipdb.mysql.RequestStatistics;
 import io.blipdb.server.monitor.NodeStatus.MemberState;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -34,8 +33,8 @@ final class Metrics {
             .register(registry);
     private final Histogram commitSeconds = addHistogram(
             "commit_duration_seconds", "Time from COMMIT to the verdict, for this node's write transactions.");
-    private final Histogram requestSeconds = addHistogram(
-            "request_duration_seconds", "Time from the arrival of a request to the end of its response.");
+    private final Histogram requestSeconds =
+            addHistogram("request_duration_seconds", "Time from the arrival of a request to the end of its response.");
     private final NodeMonitor.Sources sources;
 
     Metrics(NodeMonitor.Sources sources) {
@@ -171,7 +170,8 @@ final class Metrics {
         NodeStatus status = sources.observations().get().toStatus();
         for (MemberState state : status.members()) {
             callback.call(
-                    (double) Math.max(0, status.committedSeqno() - Math.min(state.durableSeqno(), state.appliedSeqno())),
+                    (double)
+                            Math.max(0, status.committedSeqno() - Math.min(state.durableSeqno(), state.appliedSeqno())),
                     state.member().name(),
                     state.member().zone());
         }

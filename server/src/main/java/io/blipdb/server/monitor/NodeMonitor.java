@@ -1,21 +1,15 @@
 package io.blipdb.server.monitor;
 
-import static java.util.stream.Collectors.toList;
-
-import static java.util.stream.Collectors.mapping;
-
-import static java.util.stream.Collectors.groupingBy;
-
-import io.blipdb.replication.PeerMessenger;
-
-import io.blipdb.mysql.RequestStatistics;
-
-import io.blipdb.mysql.MySqlServer;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 
 import io.blipdb.group.GroupEvent;
+import io.blipdb.mysql.MySqlServer;
+import io.blipdb.mysql.RequestStatistics;
+import io.blipdb.replication.PeerMessenger;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.Closeable;
 import java.util.List;
@@ -38,8 +32,8 @@ public final class NodeMonitor implements Closeable {
             Supplier<Observation> observations,
             Supplier<Map<String, String>> statusVariables,
             Supplier<Histogram> commitLatencies,
- MySqlServer sqlServer,
- PeerMessenger trafficMessenger) {}
+            MySqlServer sqlServer,
+            PeerMessenger trafficMessenger) {}
 
     private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("monitor").daemon().factory());

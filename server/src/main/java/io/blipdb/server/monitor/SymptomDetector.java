@@ -97,7 +97,8 @@ final class SymptomDetector {
                     && sender.inView()
                     && receiver.inView()
                     && receiver.incomingLinks().get(senderName) == LinkState.SILENT) {
-                String link = senderName + Symptom.LINK_SEPARATOR + receiver.member().name();
+                String link =
+                        senderName + Symptom.LINK_SEPARATOR + receiver.member().name();
                 symptoms.add(new Symptom(Kind.SILENT_LINK, link, nowMillis, true));
             }
         }

@@ -1,9 +1,8 @@
 package io.blipdb.server.monitor;
 
-import java.time.Instant;
-
 import com.google.common.collect.EvictingQueue;
 import io.blipdb.group.GroupEvent;
+import java.time.Instant;
 import java.util.List;
 import java.util.Queue;
 import org.slf4j.Logger;

@@ -25,7 +25,8 @@ final class TrafficMeter {
         intervalStartMillis = nowMillis;
     }
 
-    void recordSample(Observation observation, Histogram newCommitMicros, RequestStatistics newRequests, long nowMillis) {
+    void recordSample(
+            Observation observation, Histogram newCommitMicros, RequestStatistics newRequests, long nowMillis) {
         commitMicros.add(newCommitMicros);
         requests = requests.addStatistics(newRequests);
         long elapsedMillis = nowMillis - intervalStartMillis;
@@ -34,7 +35,8 @@ final class TrafficMeter {
         }
         Traffic traffic = measureTraffic(elapsedMillis);
         exchange.publishTraffic(observation.local().id(), traffic);
-        Collection<Traffic> cluster = exchange.listTraffic(observation.toStatus()).values();
+        Collection<Traffic> cluster =
+                exchange.listTraffic(observation.toStatus()).values();
         long statementCount = Long.parseLong(sources.statusVariables().get().getOrDefault("Questions", "0"));
         timeline.recordSample(new Timeline.Sample(
                 System.currentTimeMillis(),
@@ -63,7 +65,9 @@ final class TrafficMeter {
                 computeRate(requests.refusedCount(), elapsedMillis),
                 micros.getValueAtPercentile(50),
                 micros.getValueAtPercentile(99),
-                Math.max(micros.getMaxValue(), NANOSECONDS.toMicros(sources.sqlServer().getLongestWaitNanos())),
+                Math.max(
+                        micros.getMaxValue(),
+                        NANOSECONDS.toMicros(sources.sqlServer().getLongestWaitNanos())),
                 sources.sqlServer().pollRouters().stream()
                         .map(router -> new Traffic.Router(
                                 router.name(),

@@ -123,8 +123,12 @@ public final class Node {
     }
 
     private void startAdminServer(SqlEngine engine, Timeline timeline) throws IOException {
-        NodeMonitor.Sources sources =
-                new NodeMonitor.Sources(this::observeLayers, engine::getStatusVariables, replica::pollCommitLatencies, sqlServer, replica.getTrafficMessenger());
+        NodeMonitor.Sources sources = new NodeMonitor.Sources(
+                this::observeLayers,
+                engine::getStatusVariables,
+                replica::pollCommitLatencies,
+                sqlServer,
+                replica.getTrafficMessenger());
         NodeMonitor monitor = closer.register(NodeMonitor.start(sources, timeline));
         ControlEndpoint control = new ControlEndpoint(
                 new LocalControl(runtime.getGroup(), replica, engine.getCatalogService()), config.dataDirectory());

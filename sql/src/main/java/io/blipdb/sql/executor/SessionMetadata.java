@@ -1,10 +1,8 @@
 package io.blipdb.sql.executor;
 
 import io.blipdb.replication.IsolationLevel;
-
-import java.time.Instant;
-
 import io.blipdb.sql.account.Account;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

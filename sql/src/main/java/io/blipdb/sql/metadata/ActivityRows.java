@@ -37,7 +37,9 @@ final class ActivityRows {
             String text = digest.text();
             rows.addRow(
                     digest.database(),
-                    text == null ? null : Hashing.sha256().hashString(text, UTF_8).toString(),
+                    text == null
+                            ? null
+                            : Hashing.sha256().hashString(text, UTF_8).toString(),
                     text,
                     digest.executionCount(),
                     digest.totalNanos() * PICOS_PER_NANO,
@@ -71,7 +73,9 @@ final class ActivityRows {
                     transaction.startTime().truncatedTo(ChronoUnit.SECONDS),
                     transaction.connection().id(),
                     transaction.connection().statementText(),
-                    transaction.connection().state().isEmpty() ? null : transaction.connection().state(),
+                    transaction.connection().state().isEmpty()
+                            ? null
+                            : transaction.connection().state(),
                     transaction.isolationLevel().name().replace('_', ' '));
         }
     }

@@ -1,9 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.session.digest.StatementDigest;
-
-import java.time.Instant;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -20,6 +16,7 @@ import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.SessionMetadata;
+import io.blipdb.sql.session.digest.StatementDigest;
 import io.blipdb.sql.session.lock.SessionLocks;
 import io.blipdb.sql.session.lock.TableLocks;
 import io.blipdb.sql.session.plan.Plan;
@@ -32,6 +29,7 @@ import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
 import io.blipdb.sql.type.Collation;
 import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;

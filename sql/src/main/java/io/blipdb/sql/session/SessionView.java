@@ -1,7 +1,5 @@
 package io.blipdb.sql.session;
 
-import java.util.Objects;
-
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.SqlQuoting;
@@ -21,6 +19,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A session as the functions, variables and system tables of one statement see it. */

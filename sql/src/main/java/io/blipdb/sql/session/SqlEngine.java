@@ -1,7 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.session.digest.DigestTable;
-
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Credential;
@@ -13,6 +11,7 @@ import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.executor.spill.SpillDirectory;
 import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.executor.write.AutoIncrementAllocator;
+import io.blipdb.sql.session.digest.DigestTable;
 import io.blipdb.sql.session.lock.NamedLockService;
 import io.blipdb.sql.session.plan.PlanCache;
 import io.blipdb.sql.session.plan.StatementPlanner;

@@ -196,7 +196,9 @@ final class StatementAttempt implements ResultSink {
     void sendResult() {
         session.getDigest(request)
                 .recordResult(
-                        updateResult.affectedRowCount(), sentRowCount, state.getDiagnostics().getTotalCount());
+                        updateResult.affectedRowCount(),
+                        sentRowCount,
+                        state.getDiagnostics().getTotalCount());
         boolean hasMoreResults = request.hasNextStatement() && !context.isDisconnectRequested();
         if (request.getPlan().hasResultSet()) {
             client.finishResultSet(hasMoreResults);

@@ -1,9 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.session.digest.DigestTable;
-
-import io.blipdb.sql.session.digest.StatementDigest;
-
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.catalog.Catalog;
@@ -15,6 +11,8 @@ import io.blipdb.sql.parser.LiteralRedaction;
 import io.blipdb.sql.parser.StatementShape;
 import io.blipdb.sql.parser.tree.AccountStatement;
 import io.blipdb.sql.parser.tree.SessionStatement;
+import io.blipdb.sql.session.digest.DigestTable;
+import io.blipdb.sql.session.digest.StatementDigest;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.PlanCache;
 import io.blipdb.sql.session.plan.PlanRequest;

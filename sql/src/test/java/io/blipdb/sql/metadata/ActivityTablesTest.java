@@ -30,7 +30,8 @@ class ActivityTablesTest {
     @Test
     void statementsThatDifferInLiteralsAndListLengthsShareADigest() {
         connection.execute("INSERT INTO seat VALUES (3, 'a'), (4, 'b'), (-5, 'c') -- secret");
-        assertThat(connection.getErrorNumber("INSERT INTO seat VALUES (3, 'a'), (6, 'b')")).isEqualTo(1062);
+        assertThat(connection.getErrorNumber("INSERT INTO seat VALUES (3, 'a'), (6, 'b')"))
+                .isEqualTo(1062);
         connection.execute("SELECT id FROM seat WHERE id IN (1); SELECT id FROM seat WHERE id IN (1, 2, 3)");
 
         assertThat(queryDigest("INSERT%")).isEqualTo("test|INSERT INTO seat VALUES (...) /* , ... */|3|1|5|0");
@@ -40,7 +41,8 @@ class ActivityTablesTest {
     @Test
     void digestsHoldNoPasswordAndNoTextOfAMalformedStatement() {
         connection.execute("CREATE USER clerk IDENTIFIED BY 'secret'");
-        assertThat(connection.getErrorNumber("CREATE USER clerk IDENTIFIED BY secret")).isEqualTo(1064);
+        assertThat(connection.getErrorNumber("CREATE USER clerk IDENTIFIED BY secret"))
+                .isEqualTo(1064);
         connection.execute("PREPARE lookup FROM 'SELECT id FROM seat WHERE buyer = \"secret\"'; EXECUTE lookup");
 
         assertThat(connection.queryRow("SELECT COUNT(*) FROM " + DIGESTS + " WHERE DIGEST_TEXT LIKE '%secret%'"))
@@ -54,8 +56,9 @@ class ActivityTablesTest {
     void timersAreInPicoseconds() {
         connection.execute("DO SLEEP(0.05)");
 
-        assertThat(connection.queryRow("SELECT MAX_TIMER_WAIT BETWEEN 5e10 AND 5e13, SUM_TIMER_WAIT = AVG_TIMER_WAIT FROM "
-                        + DIGESTS + " WHERE DIGEST_TEXT = 'DO SLEEP(?)'"))
+        assertThat(connection.queryRow(
+                        "SELECT MAX_TIMER_WAIT BETWEEN 5e10 AND 5e13, SUM_TIMER_WAIT = AVG_TIMER_WAIT FROM " + DIGESTS
+                                + " WHERE DIGEST_TEXT = 'DO SLEEP(?)'"))
                 .isEqualTo("1|1");
     }
 
@@ -64,10 +67,14 @@ class ActivityTablesTest {
     void lockWaitJoinsTheWaitingAndTheBlockingTransaction() throws InterruptedException {
         TestConnection holder = database.connect();
         TestConnection waiter = database.connect();
-        String expectedIds = waiter.queryRow("SELECT CONNECTION_ID()") + "|" + holder.queryRow("SELECT CONNECTION_ID()");
+        String expectedIds =
+                waiter.queryRow("SELECT CONNECTION_ID()") + "|" + holder.queryRow("SELECT CONNECTION_ID()");
         holder.execute("BEGIN; SELECT * FROM seat WHERE id = 1 FOR UPDATE");
-        var update = CompletableFuture.runAsync(() -> waiter.execute("BEGIN; UPDATE seat SET buyer = 'x' WHERE id = 1"));
-        while (connection.query("SELECT * FROM performance_schema.data_lock_waits").isEmpty()) {
+        var update =
+                CompletableFuture.runAsync(() -> waiter.execute("BEGIN; UPDATE seat SET buyer = 'x' WHERE id = 1"));
+        while (connection
+                .query("SELECT * FROM performance_schema.data_lock_waits")
+                .isEmpty()) {
             Thread.sleep(5);
         }
 
@@ -84,7 +91,8 @@ class ActivityTablesTest {
         holder.execute("COMMIT");
         update.join();
         waiter.execute("COMMIT");
-        assertThat(connection.query("SELECT * FROM information_schema.innodb_trx")).isEmpty();
+        assertThat(connection.query("SELECT * FROM information_schema.innodb_trx"))
+                .isEmpty();
     }
 
     @Test
@@ -93,8 +101,10 @@ class ActivityTablesTest {
         TestConnection clerk = database.connect("clerk", "", null);
 
         assertThat(clerk.getErrorNumber("SELECT * FROM " + DIGESTS)).isEqualTo(1227);
-        assertThat(clerk.getErrorNumber("SELECT * FROM information_schema.innodb_trx")).isEqualTo(1227);
-        assertThat(clerk.getErrorNumber("SELECT * FROM performance_schema.data_lock_waits")).isEqualTo(1227);
+        assertThat(clerk.getErrorNumber("SELECT * FROM information_schema.innodb_trx"))
+                .isEqualTo(1227);
+        assertThat(clerk.getErrorNumber("SELECT * FROM performance_schema.data_lock_waits"))
+                .isEqualTo(1227);
     }
 
     private String queryDigest(String pattern) {

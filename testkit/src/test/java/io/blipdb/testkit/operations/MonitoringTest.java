@@ -1,13 +1,5 @@
 package io.blipdb.testkit.operations;
 
-import tools.jackson.databind.json.JsonMapper;
-
-import io.blipdb.server.admin.AdminClient;
-
-import io.blipdb.server.monitor.Traffic;
-
-import io.blipdb.server.monitor.Activity;
-
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.sendSignal;
 import static io.blipdb.testkit.operations.Operator.waitUntil;
@@ -16,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.net.HostAndPort;
+import io.blipdb.server.admin.AdminClient;
 import io.blipdb.server.local.FreePorts;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
+import io.blipdb.server.monitor.Activity;
+import io.blipdb.server.monitor.Traffic;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +27,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 class MonitoringTest {
     @TempDir
@@ -100,7 +96,10 @@ class MonitoringTest {
                         "--collect.perf_schema.eventsstatements")
                 .redirectErrorStream(true)
                 .redirectOutput(directory.resolve("exporter.log").toFile());
-        builder.environment().put("DATA_SOURCE_NAME", "exporter:scrape@tcp(" + node.getMember().getSqlAddress() + ")/");
+        builder.environment()
+                .put(
+                        "DATA_SOURCE_NAME",
+                        "exporter:scrape@tcp(" + node.getMember().getSqlAddress() + ")/");
         Process exporter = builder.start();
         try {
             AdminClient client = new AdminClient(address);

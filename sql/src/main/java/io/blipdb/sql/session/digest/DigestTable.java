@@ -21,8 +21,8 @@ public final class DigestTable {
 
     private static final int MAX_TEXT_LENGTH = 1024;
     private static final int MAX_SCANNED_LENGTH = 8 * MAX_TEXT_LENGTH;
-    private static final Pattern VALUE_LIST =
-            Pattern.compile("\\((?: ?(?:-?\\?|NULL)(?: ?, ?(?:-?\\?|NULL))++ ?|(?<=\\bIN ?\\()-?\\?)\\)", Pattern.CASE_INSENSITIVE);
+    private static final Pattern VALUE_LIST = Pattern.compile(
+            "\\((?: ?(?:-?\\?|NULL)(?: ?, ?(?:-?\\?|NULL))++ ?|(?<=\\bIN ?\\()-?\\?)\\)", Pattern.CASE_INSENSITIVE);
     private static final Pattern REPEATED_ROWS = Pattern.compile("(\\((?:[^()]|\\(\\))*+\\))(?: ?, ?\\1)++");
 
     private record Key(@Nullable String database, String text) {}
@@ -48,7 +48,9 @@ public final class DigestTable {
         List<DigestSummary> summaries = new ArrayList<>();
         digests.forEach((key, digest) -> summaries.add(digest.createSummary(key.database(), key.text())));
         summaries.add(overflow.createSummary(null, null));
-        return summaries.stream().filter(summary -> summary.executionCount() > 0).toList();
+        return summaries.stream()
+                .filter(summary -> summary.executionCount() > 0)
+                .toList();
     }
 
     private synchronized StatementDigest addDigest(Key key, long nowNanos) {

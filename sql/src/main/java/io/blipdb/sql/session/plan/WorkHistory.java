@@ -1,10 +1,8 @@
 package io.blipdb.sql.session.plan;
 
 import io.blipdb.sql.session.digest.StatementDigest;
-
-import org.jspecify.annotations.Nullable;
-
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the executions of a plan have cost. It predicts whether one will exceed the event loop's budget, so that it need
