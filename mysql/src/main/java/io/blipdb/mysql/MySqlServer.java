@@ -2,25 +2,14 @@ package io.blipdb.mysql;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.router.net.SqlSockets;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.variable.SystemVariable;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
@@ -35,9 +24,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Accepts MySQL client connections and gives each a session of a {@link SqlEngine}. */
 public final class MySqlServer implements AutoCloseable {
-    /** Large enough for all clients to reconnect at once; the kernel caps it at net.core.somaxconn. */
-    private static final int ACCEPT_BACKLOG = 16_384;
-
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
@@ -50,21 +36,15 @@ public final class MySqlServer implements AutoCloseable {
         resources = new ServerResources(engine, options);
         engine.getGlobalVariables().setValue(SystemVariable.MAX_CONNECTIONS, (long) options.maxConnections());
         engine.getGlobalVariables().setValue(SystemVariable.REQUIRE_SECURE_TRANSPORT, options.requireTls());
-        eventLoops = new MultiThreadIoEventLoopGroup(
-                options.eventLoopThreadCount(),
-                new DefaultThreadFactory("sql-event-loop"),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        eventLoops = SqlSockets.createEventLoops(options.eventLoopThreadCount(), "sql-event-loop");
         eventLoops.forEach(
                 eventLoop -> connectionsByEventLoop.put(eventLoop, new LoopConnections(eventLoop, resources)));
-        ChannelFuture binding = createBootstrap().bind(options.address()).awaitUninterruptibly();
-        if (!binding.isSuccess()) {
+        try {
+            listener = SqlSockets.startListener(eventLoops, options.address(), this::acceptConnection);
+        } catch (IOException failure) {
             stopThreads();
-            throw new IOException(
-                    "Cannot listen for SQL clients on " + options.address() + ": "
-                            + binding.cause().getMessage(),
-                    binding.cause());
+            throw failure;
         }
-        listener = binding.channel();
         engine.getGlobalVariables().setValue(SystemVariable.PORT, (long) getPort());
     }
 
@@ -136,24 +116,6 @@ public final class MySqlServer implements AutoCloseable {
             resources.engine().awaitIdleWorkers(Duration.ofSeconds(SHUTDOWN_TIMEOUT_SECONDS));
             stopThreads();
         }
-    }
-
-    private ServerBootstrap createBootstrap() {
-        return new ServerBootstrap()
-                .group(eventLoops)
-                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-                .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .childOption(ChannelOption.TCP_NODELAY, true)
-                .childOption(ChannelOption.SO_KEEPALIVE, true)
-                .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
-                .childOption(ChannelOption.RECVBUF_ALLOCATOR, new ReadBufferAllocator())
-                .childHandler(new ChannelInitializer<SocketChannel>() {
-                    @Override
-                    protected void initChannel(SocketChannel channel) {
-                        acceptConnection(channel);
-                    }
-                });
     }
 
     private void acceptConnection(SocketChannel channel) {

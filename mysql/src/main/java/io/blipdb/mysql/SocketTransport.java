@@ -3,6 +3,7 @@ package io.blipdb.mysql;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.mysql.packet.PacketWriter;
+import io.blipdb.router.net.SqlSockets;
 import io.blipdb.router.protocol.ChannelHandshake;
 import io.blipdb.router.protocol.FrameHandler;
 import io.netty.buffer.ByteBuf;
@@ -19,7 +20,6 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +27,6 @@ import org.slf4j.LoggerFactory;
 /** The socket of a client that is connected directly. */
 final class SocketTransport extends ChannelInboundHandlerAdapter implements Transport {
     private static final Logger LOG = LoggerFactory.getLogger(SocketTransport.class);
-    private static final int LINGER_SECONDS = 2;
 
     private final SocketChannel channel;
     private final InetSocketAddress address;
@@ -128,12 +127,9 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
         channel.pipeline().addFirst(handler).fireChannelRead(pendingInput);
     }
 
-    /** Discards input for a while first: closing a socket with unread input resets it, which loses the output. */
     @Override
     public void closeAfter(PacketWriter packets) {
-        setReading(true);
-        writeToChannel(packets).addListener(_ -> channel.shutdownOutput());
-        channel.eventLoop().schedule(this::close, LINGER_SECONDS, TimeUnit.SECONDS);
+        SqlSockets.closeAfterWrite(channel, writeToChannel(packets));
     }
 
     @Override

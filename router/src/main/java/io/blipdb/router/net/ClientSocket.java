@@ -15,14 +15,12 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The socket of one client. */
 final class ClientSocket extends ChannelInboundHandlerAdapter implements ClientLink {
     private static final Logger LOG = LoggerFactory.getLogger(ClientSocket.class);
-    private static final int LINGER_SECONDS = 2;
 
     private final SocketChannel channel;
     private final InetSocketAddress address;
@@ -75,13 +73,10 @@ final class ClientSocket extends ChannelInboundHandlerAdapter implements ClientL
         channel.pipeline().addFirst(handler).fireChannelRead(pendingInput);
     }
 
-    /** Discards input for a while first: closing a socket with unread input resets it, which loses the output. */
     @Override
     public void close() {
         if (channel.isActive() && !channel.eventLoop().isShuttingDown()) {
-            setReading(true);
-            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> channel.shutdownOutput());
-            channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+            SqlSockets.closeAfterWrite(channel, channel.writeAndFlush(Unpooled.EMPTY_BUFFER));
         }
     }
 

@@ -5,21 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ticker;
 import io.blipdb.router.core.RouterCore;
 import io.blipdb.router.core.RouterStatus;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
@@ -37,9 +26,6 @@ import org.slf4j.LoggerFactory;
 /** Accepts MySQL clients, and runs one {@link RouterCore} on each event loop. */
 public final class RouterServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RouterServer.class);
-
-    /** Large enough for all clients to reconnect at once; the kernel caps it at net.core.somaxconn. */
-    private static final int ACCEPT_BACKLOG = 16_384;
 
     /** A channel uses one event loop of its node, so even a router with one thread needs several. */
     private static final int MIN_CHANNELS_PER_NODE = 2;
@@ -62,21 +48,15 @@ public final class RouterServer implements AutoCloseable {
         this.options = options;
         handshakeExecutor = Executors.newFixedThreadPool(
                 options.threadCount(), new DefaultThreadFactory("router-tls-handshake", true));
-        eventLoops = new MultiThreadIoEventLoopGroup(
-                options.threadCount(),
-                new DefaultThreadFactory("router-event-loop"),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        eventLoops = SqlSockets.createEventLoops(options.threadCount(), "router-event-loop");
         ConnectionLog connectionLog = new ConnectionLog();
         eventLoops.forEach(eventLoop -> startCore((EventLoop) eventLoop, connectionLog));
-        ChannelFuture binding = createBootstrap().bind(options.address()).awaitUninterruptibly();
-        if (!binding.isSuccess()) {
+        try {
+            listener = SqlSockets.startListener(eventLoops, options.address(), this::acceptClient);
+        } catch (IOException failure) {
             close();
-            throw new IOException(
-                    "cannot listen for SQL clients on " + options.address() + ": "
-                            + binding.cause().getMessage(),
-                    binding.cause());
+            throw failure;
         }
-        listener = binding.channel();
     }
 
     /** Starts listening. Channels are opened in the background, and clients wait for them. */
@@ -133,23 +113,8 @@ public final class RouterServer implements AutoCloseable {
         }
     }
 
-    private ServerBootstrap createBootstrap() {
-        return new ServerBootstrap()
-                .group(eventLoops)
-                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-                .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .childOption(ChannelOption.TCP_NODELAY, true)
-                .childOption(ChannelOption.SO_KEEPALIVE, true)
-                .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
-                .childHandler(new ChannelInitializer<SocketChannel>() {
-                    @Override
-                    protected void initChannel(SocketChannel channel) {
-                        RouterCore core = requireNonNull(coreByEventLoop.get(channel.eventLoop()));
-                        channel.pipeline()
-                                .addLast(
-                                        new ClientSocket(channel, core, options.clientTlsContext(), handshakeExecutor));
-                    }
-                });
+    private void acceptClient(SocketChannel channel) {
+        RouterCore core = requireNonNull(coreByEventLoop.get(channel.eventLoop()));
+        channel.pipeline().addLast(new ClientSocket(channel, core, options.clientTlsContext(), handshakeExecutor));
     }
 }

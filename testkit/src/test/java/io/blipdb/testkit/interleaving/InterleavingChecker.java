@@ -77,7 +77,7 @@ final class InterleavingChecker implements AutoCloseable {
     }
 
     private List<SimulatedConnection> openConnections(Placement placement, String isolationLevel) {
-        List<SimulatedConnection> connections = IntStream.range(0, SqlCluster.NODE_COUNT)
+        List<SimulatedConnection> connections = IntStream.range(0, SqlCluster.MEMBER_COUNT)
                 .mapToObj(clientIndex -> cluster.openConnection(placement.getNodeId(clientIndex)))
                 .toList();
         for (SimulatedConnection connection : connections) {

@@ -37,7 +37,7 @@ import java.util.function.Function;
  * reservations block real threads, so their timing is all that does not follow from the seed.
  */
 final class SqlCluster implements AutoCloseable {
-    static final int NODE_COUNT = 3;
+    static final int MEMBER_COUNT = 3;
 
     private static final long LATENCY_NANOS = MICROSECONDS.toNanos(100);
     private static final Duration EVICTION_TIMEOUT = Duration.ofMillis(600);
@@ -136,7 +136,7 @@ final class SqlCluster implements AutoCloseable {
     Runnable pauseUntilEvicted(int nodeId) {
         Runnable resume = ProcessFaults.pauseNode(cluster.getNode(nodeId));
         TransactionManager peer =
-                cluster.getNode((nodeId + 1) % NODE_COUNT).getProcess().getTransactionManager();
+                cluster.getNode((nodeId + 1) % MEMBER_COUNT).getProcess().getTransactionManager();
         Progress.awaitCondition(scheduler, "the paused node is evicted", () -> !peer.isMemberInView(nodeId), cluster);
         return resume;
     }
@@ -172,7 +172,7 @@ final class SqlCluster implements AutoCloseable {
     }
 
     private static ClusterProfile createProfile() {
-        ClusterProfile defaults = ClusterProfile.createDefault(NODE_COUNT);
+        ClusterProfile defaults = ClusterProfile.createDefault(MEMBER_COUNT);
         return new ClusterProfile(
                 defaults.weights(),
                 new NetworkProfile(LATENCY_NANOS, NetworkProfile.RELIABLE.bytesPerSecond(), 0),

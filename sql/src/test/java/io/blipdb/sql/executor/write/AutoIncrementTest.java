@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Engines with different member ids over one store have separate sequences, like nodes. */
 class AutoIncrementTest {
-    private static final int NODE_COUNT = 3;
+    private static final int MEMBER_COUNT = 3;
 
     private final TestDatabase database = new TestDatabase();
     private final List<SqlEngine> engines = new ArrayList<>();
@@ -41,7 +41,7 @@ class AutoIncrementTest {
 
     @BeforeEach
     void startNodes() {
-        IntStream.range(0, NODE_COUNT).forEach(memberId -> nodes.add(startNode(memberId)));
+        IntStream.range(0, MEMBER_COUNT).forEach(memberId -> nodes.add(startNode(memberId)));
         nodes.getFirst().execute("CREATE TABLE t (id BIGINT AUTO_INCREMENT PRIMARY KEY, n INT)");
     }
 
@@ -65,7 +65,7 @@ class AutoIncrementTest {
     @Test
     void firstIdsAreConsecutiveOnAnyNodes() {
         for (int id = 1; id <= 32; id++) {
-            assertThat(insertRows(nodes.get(id % NODE_COUNT), 1)).isEqualTo(id);
+            assertThat(insertRows(nodes.get(id % MEMBER_COUNT), 1)).isEqualTo(id);
         }
     }
 
@@ -77,7 +77,7 @@ class AutoIncrementTest {
         long lastId = 0;
         long totalRowCount = 0;
         for (int index = 0; index < statementCount; index++) {
-            TestConnection node = nodes.get(random.nextInt(NODE_COUNT));
+            TestConnection node = nodes.get(random.nextInt(MEMBER_COUNT));
             int rowCount = 1 + random.nextInt(maxRowCount);
             long firstId = insertRows(node, rowCount);
             assertThat(firstId).isGreaterThan(lastId);
@@ -90,7 +90,7 @@ class AutoIncrementTest {
                     .isEqualTo(rowCount);
         }
 
-        assertThat(lastId).isLessThan(totalRowCount * NODE_COUNT * 3 / 2);
+        assertThat(lastId).isLessThan(totalRowCount * MEMBER_COUNT * 3 / 2);
         assertThat(reservationCount).hasValueLessThan(statementCount / 10);
     }
 
@@ -100,8 +100,8 @@ class AutoIncrementTest {
         AtomicLong totalRowCount = new AtomicLong();
         List<CompletableFuture<?>> clients = new ArrayList<>();
         try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (int seed = 0; seed < 3 * NODE_COUNT; seed++) {
-                TestConnection client = connect(engines.get(seed % NODE_COUNT));
+            for (int seed = 0; seed < 3 * MEMBER_COUNT; seed++) {
+                TestConnection client = connect(engines.get(seed % MEMBER_COUNT));
                 Random random = new Random(seed);
                 Runnable inserts = () -> {
                     for (int index = 0; index < 300; index++) {
@@ -167,7 +167,7 @@ class AutoIncrementTest {
 
     private void shareTable() {
         for (int index = 0; index < 60; index++) {
-            insertRows(nodes.get(index % NODE_COUNT), 1);
+            insertRows(nodes.get(index % MEMBER_COUNT), 1);
         }
     }
 

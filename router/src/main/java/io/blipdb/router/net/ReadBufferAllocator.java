@@ -1,4 +1,4 @@
-package io.blipdb.mysql;
+package io.blipdb.router.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;

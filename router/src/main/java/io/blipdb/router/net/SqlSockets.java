@@ -1,0 +1,77 @@
+package io.blipdb.router.net;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** How a router and a node alike accept and close the sockets of MySQL clients. */
+public final class SqlSockets {
+    /** Large enough for all clients to reconnect at once; the kernel caps it at net.core.somaxconn. */
+    private static final int ACCEPT_BACKLOG = 16_384;
+
+    private static final int LINGER_SECONDS = 2;
+
+    private SqlSockets() {}
+
+    public static EventLoopGroup createEventLoops(int threadCount, String threadName) {
+        return new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory(threadName),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    /** Listens on {@code address}, and passes each new socket to {@code acceptor} on the socket's event loop. */
+    public static Channel startListener(
+            EventLoopGroup eventLoops, InetSocketAddress address, Consumer<SocketChannel> acceptor) throws IOException {
+        ChannelFuture binding = new ServerBootstrap()
+                .group(eventLoops)
+                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, new ReadBufferAllocator())
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        acceptor.accept(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new IOException(
+                    "Cannot listen for SQL clients on " + address + ": "
+                            + binding.cause().getMessage(),
+                    binding.cause());
+        }
+        return binding.channel();
+    }
+
+    /**
+     * Closes {@code channel} after {@code lastWrite}. The caller discards input for a while first: closing a socket with
+     * unread input resets it, which loses the output.
+     */
+    public static void closeAfterWrite(SocketChannel channel, ChannelFuture lastWrite) {
+        channel.config().setAutoRead(true);
+        lastWrite.addListener(_ -> channel.shutdownOutput());
+        channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+    }
+}
