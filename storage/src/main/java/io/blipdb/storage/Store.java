@@ -1,5 +1,7 @@
 package io.blipdb.storage;
 
+import java.util.function.Supplier;
+
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
@@ -44,6 +46,11 @@ public interface Store extends AutoCloseable {
 
     /** Starts to make all earlier writes durable, atomically with {@code recoveryPoint}, and does not wait. */
     void flush(RecoveryPoint recoveryPoint);
+
+    /** Like {@link #flush}, but may call {@code recoveryPoint} later, on another thread. */
+    default void flushLazily(Supplier<RecoveryPoint> recoveryPoint) {
+        flush(recoveryPoint.get());
+    }
 
     /**
      * Writes and flushes {@code batches}, which together hold at most one point mutation per key, in key order. Nothing

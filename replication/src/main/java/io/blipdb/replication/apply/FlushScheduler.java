@@ -53,7 +53,7 @@ final class FlushScheduler {
             return CompletableFuture.completedFuture(position);
         }
         if (last == null || position.seqno() > last.position().seqno()) {
-            store.flush(state.encode());
+            store.flushLazily(state.captureRecoveryPoint());
             last = new Flush(position, new CompletableFuture<>());
             runningFlushes.add(last);
         }

@@ -1,5 +1,9 @@
 package io.blipdb.replication.apply;
 
+import java.util.function.Supplier;
+
+import io.blipdb.replication.codec.CapturedState;
+
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.DeltaEvaluator;
@@ -39,15 +43,19 @@ public record PersistentState(
         return new DeliveryPosition(point.seqno(), reader.readArray());
     }
 
-    RecoveryPoint encode() {
-        var writer = new BinaryWriter(certifier.estimateEncodedBytes());
-        writer.writeByte(certifier.getClusterVersion())
-                .writeArray(position.groupState())
-                .writeList(viewMemberIds, writer::writeByte);
-        certifier.writeTo(writer);
-        if (certifier.getClusterVersion() >= VersionRange.VERSION_3) {
-            writer.writeArray(lockTable);
-        }
-        return new RecoveryPoint(position.seqno(), writer.toByteArray());
+    /** Any thread may later call the supplier, which encodes the state as it is now. That copies megabytes. */
+    Supplier<RecoveryPoint> captureRecoveryPoint() {
+        int estimatedBytes = certifier.estimateEncodedBytes();
+        int clusterVersion = certifier.getClusterVersion();
+        CapturedState certifierState = certifier.captureState();
+        return () -> {
+            var writer = new BinaryWriter(estimatedBytes);
+            writer.writeByte(clusterVersion).writeArray(position.groupState()).writeList(viewMemberIds, writer::writeByte);
+            certifierState.writeTo(writer);
+            if (clusterVersion >= VersionRange.VERSION_3) {
+                writer.writeArray(lockTable);
+            }
+            return new RecoveryPoint(position.seqno(), writer.toByteArray());
+        };
     }
 }

@@ -1,5 +1,7 @@
 package io.blipdb.replication.certification;
 
+import io.blipdb.replication.codec.CapturedState;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.group.VersionRange;
@@ -102,12 +104,15 @@ public final class Certifier {
         return window.estimateEncodedBytes();
     }
 
-    public void writeTo(BinaryWriter writer) {
-        window.writeTo(writer);
-        writer.writeVarint(catalogVersion).writeLong(runningHash);
-        if (clusterVersion >= VersionRange.VERSION_3) {
-            channels.writeTo(writer);
-        }
+    public CapturedState captureState() {
+        CapturedState capturedWindow = window.captureState();
+        long capturedCatalogVersion = catalogVersion;
+        long capturedHash = runningHash;
+        CapturedState capturedChannels = clusterVersion >= VersionRange.VERSION_3 ? channels.captureState() : _ -> {};
+        return writer -> {
+            capturedWindow.writeTo(writer);
+            capturedChannels.writeTo(writer.writeVarint(capturedCatalogVersion).writeLong(capturedHash));
+        };
     }
 
     public static Certifier readFrom(BinaryReader reader, DeltaEvaluator deltaEvaluator, int clusterVersion) {

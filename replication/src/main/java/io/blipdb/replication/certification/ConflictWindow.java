@@ -1,5 +1,7 @@
 package io.blipdb.replication.certification;
 
+import io.blipdb.replication.codec.CapturedState;
+
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
@@ -136,10 +138,14 @@ public final class ConflictWindow {
         certifiedSeqno.setRelease(seqno);
     }
 
-    void writeTo(BinaryWriter writer) {
-        writer.writeVarint(capacityBytes).writeVarint(certifiedSeqno.get());
-        horizon.writeTo(writer);
-        writer.writeList(segments.reversed(), segment -> segment.writeTo(writer));
+    CapturedState captureState() {
+        long seqno = certifiedSeqno.get();
+        Horizon capturedHorizon = horizon;
+        List<CapturedState> capturedSegments = segments.reversed().stream().map(WindowSegment::captureState).toList();
+        return writer -> {
+            capturedHorizon.writeTo(writer.writeVarint(capacityBytes).writeVarint(seqno));
+            writer.writeList(capturedSegments, segment -> segment.writeTo(writer));
+        };
     }
 
     static ConflictWindow readFrom(BinaryReader reader) {

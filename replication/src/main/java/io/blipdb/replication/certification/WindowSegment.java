@@ -1,5 +1,7 @@
 package io.blipdb.replication.certification;
 
+import io.blipdb.replication.codec.CapturedState;
+
 import com.google.common.primitives.Ints;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
@@ -65,12 +67,14 @@ final class WindowSegment {
         return null;
     }
 
-    /** Writes an array that {@link #decodeEntries} reads. */
-    void writeTo(BinaryWriter output) {
+    /** The state is an array that {@link #decodeEntries} reads. */
+    CapturedState captureState() {
         byte[] header = new BinaryWriter(0).writeVarint(entryCount.get()).toByteArray();
-        output.writeVarint((long) header.length + writer.getSizeBytes())
+        byte[] entries = encodedEntries;
+        int sizeBytes = writer.getSizeBytes();
+        return output -> output.writeVarint((long) header.length + sizeBytes)
                 .writeBytes(header, header.length)
-                .writeBytes(encodedEntries, writer.getSizeBytes());
+                .writeBytes(entries, sizeBytes);
     }
 
     static List<Entry> decodeEntries(byte[] encoding) {

@@ -1,5 +1,9 @@
 package io.blipdb.replication.channel;
 
+import java.util.ArrayList;
+
+import io.blipdb.replication.codec.CapturedState;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.blipdb.replication.CommitTag;
@@ -29,6 +33,20 @@ public final class ChannelRegistry {
 
         Channel(Fence fence) {
             this.fence = fence;
+        }
+
+        /** Reads no key or value, each of which would be a CPU cache miss. */
+        CapturedState captureState() {
+            Fence capturedFence = fence;
+            List<Integer> streamIds = new ArrayList<>(outcomeByStreamId.keySet());
+            List<byte[]> outcomes = new ArrayList<>(outcomeByStreamId.values());
+            return writer -> {
+                capturedFence.writeTo(writer);
+                writer.writeVarint(streamIds.size());
+                for (int index = 0; index < streamIds.size(); index++) {
+                    writer.writeVarint(streamIds.get(index)).writeArray(outcomes.get(index));
+                }
+            };
         }
     }
 
@@ -97,15 +115,14 @@ public final class ChannelRegistry {
         return signingKey;
     }
 
-    public void writeTo(BinaryWriter writer) {
-        writer.writeArray(signingKey);
-        writer.writeList(addressByMemberId.values(), address -> address.writeTo(writer));
-        writer.writeList(channels.values(), channel -> {
-            channel.fence.writeTo(writer);
-            writer.writeList(
-                    channel.outcomeByStreamId.entrySet(),
-                    entry -> writer.writeVarint(entry.getKey()).writeArray(entry.getValue()));
-        });
+    public CapturedState captureState() {
+        byte[] key = signingKey;
+        List<Advertise> addresses = List.copyOf(addressByMemberId.values());
+        List<CapturedState> capturedChannels = channels.values().stream().map(Channel::captureState).toList();
+        return writer -> {
+            writer.writeArray(key).writeList(addresses, address -> address.writeTo(writer));
+            writer.writeList(capturedChannels, channel -> channel.writeTo(writer));
+        };
     }
 
     /** Fills an empty registry from {@code reader}. */

@@ -82,7 +82,7 @@ class ConflictWindowTest {
 
     private static byte[] encodeWindow(ConflictWindow window) {
         var writer = new BinaryWriter(0);
-        window.writeTo(writer);
+        window.captureState().writeTo(writer);
         return writer.toByteArray();
     }
 

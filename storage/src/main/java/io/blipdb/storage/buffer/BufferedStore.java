@@ -1,5 +1,7 @@
 package io.blipdb.storage.buffer;
 
+import java.util.function.Supplier;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
@@ -106,9 +108,14 @@ public final class BufferedStore implements Store {
         return backingStore.getDiskSpace();
     }
 
-    /** Waits only while two earlier buffers are still being drained, or one if the sealed buffer is oversized. */
     @Override
     public void flush(RecoveryPoint recoveryPoint) {
+        flushLazily(() -> recoveryPoint);
+    }
+
+    /** Waits only while two earlier buffers are still being drained, or one if the sealed buffer is oversized. */
+    @Override
+    public void flushLazily(Supplier<RecoveryPoint> recoveryPoint) {
         latestPacer.disablePacing();
         awaitDrain(previousDrain);
         DrainPacer previousPacer = latestPacer;
@@ -128,7 +135,7 @@ public final class BufferedStore implements Store {
         latestDrain = previousDrain.thenRunAsync(
                 () -> {
                     pacer.inheritCost(previousPacer);
-                    drainBuffer(sealed, recoveryPoint, pacer);
+                    drainBuffer(sealed, recoveryPoint.get(), pacer);
                 },
                 drainExecutor);
     }
