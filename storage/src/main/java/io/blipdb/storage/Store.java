@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
  * An ordered key-value store without a write-ahead log. After a crash it holds exactly the writes that preceded one
  * {@link #flush}; the caller replays the rest from its own log.
  *
- * <p>One thread, the writer, calls {@link #write}, {@link #createSnapshot}, {@link #flush} and {@link
+ * <p>One thread at a time, the writer, calls {@link #write}, {@link #createSnapshot}, {@link #flush} and {@link
  * #installCheckpoint}. Other methods are thread-safe. Keys that start with four 0xFF bytes are reserved.
  */
 public interface Store extends AutoCloseable {
@@ -20,14 +20,6 @@ public interface Store extends AutoCloseable {
 
     /** Applies {@code mutations} in order. Readers see them through the next snapshot. */
     void write(List<Mutation> mutations);
-
-    /**
-     * Like {@link #write}, but may run on another thread while the writer prepares further mutations. The writer's next
-     * call must be this method or {@link #write}, which waits for it.
-     */
-    default void startWrite(List<Mutation> mutations) {
-        write(mutations);
-    }
 
     StoreSnapshot createSnapshot();
 

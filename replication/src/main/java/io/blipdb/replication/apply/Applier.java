@@ -1,5 +1,11 @@
 package io.blipdb.replication.apply;
 
+import java.util.function.Consumer;
+
+import io.blipdb.replication.certification.ConflictWindow;
+
+import java.util.concurrent.Executor;
+
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ticker;
@@ -38,16 +44,19 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
- * Certifies and applies deliveries in batches, and publishes one snapshot per batch. Except where noted, its methods
- * run on the serial apply executor.
+ * Certifies deliveries in batches, which the {@link StoreWriter} then applies and publishes. Except where noted, its
+ * methods run on the serial apply executor.
  */
 public final class Applier {
     /** Bounds the time for which the verdicts at the start of a batch wait for its end. */
-    private static final long MAX_BATCH_BYTES = 1 << 20;
+    private static final long MAX_BATCH_WEIGHT_BYTES = 96 << 10;
 
-    /** Receives the results of applied deliveries, on the apply executor. */
+    /** A delivery takes about as long to certify as this many bytes of its payload. */
+    private static final int DELIVERY_WEIGHT_BYTES = 1024;
+
+    /** Receives the results of applied deliveries, on the apply executor unless noted. */
     public interface Listener {
-        /** Reports the verdict on a broadcast of this node, after the snapshot that contains it is published. */
+        /** Reports, on any thread, the verdict on a broadcast of this node, once a published snapshot contains it. */
         void onLocalVerdict(Object context, long seqno, Verdict verdict, CompletionBatch completions);
 
         /** Reports a message that is not a writeset. The latest snapshot is exactly at its seqno. */
@@ -67,12 +76,18 @@ public final class Applier {
     private final AppliedState appliedState;
     private final Queue<DeliveryBatch> receiveQueue = new ConcurrentLinkedQueue<>();
     private final AtomicLong receiveQueueLength = new AtomicLong();
-    private final List<LocalVerdict> localVerdicts = new ArrayList<>();
+    private final StoreWriter writer;
     private final WritesetDecoder decoder = new WritesetDecoder();
     private volatile Certifier certifier;
     private DeliveryPosition position;
     private MutationBatch mutations;
+    private List<LocalVerdict> localVerdicts = new ArrayList<>();
+    private int certifiedDeliveryCount;
+
+    /** Set by the writer, so it is current only after {@link StoreWriter#finishWrites}. */
     private SharedSnapshot snapshot;
+
+    private volatile boolean isFlushNeeded;
     private volatile List<Integer> viewMemberIds;
 
     public Applier(
@@ -82,11 +97,13 @@ public final class Applier {
             DeltaEvaluator evaluator,
             long windowCapacityBytes,
             Counters counters,
+            Executor writeExecutor,
             Ticker ticker) {
         this.store = store;
         this.group = group;
         this.locks = locks;
-        this.mutations = new MutationBatch(store, this::getCurrentSnapshot);
+        this.writer = new StoreWriter(store::write, writeExecutor);
+        this.mutations = new MutationBatch(writer::startWrite, this::awaitCurrentSnapshot);
         this.counters = counters;
         this.stateLoader = () -> PersistentState.decode(store.readRecoveryPoint(), evaluator, windowCapacityBytes);
         this.flushScheduler = new FlushScheduler(store, group, ticker);
@@ -145,30 +162,26 @@ public final class Applier {
             return;
         }
         long sizeBytes = 0;
-        int deliveryCount = 0;
-        while (sizeBytes < MAX_BATCH_BYTES && !receiveQueue.isEmpty()) {
+        while (sizeBytes + (long) certifiedDeliveryCount * DELIVERY_WEIGHT_BYTES < MAX_BATCH_WEIGHT_BYTES && !receiveQueue.isEmpty()) {
             DeliveryBatch batch = receiveQueue.remove();
             sizeBytes += certifyBatch(batch, listener);
-            deliveryCount += batch.deliveries().size();
+            certifiedDeliveryCount += batch.deliveries().size();
         }
-        writeMutations(listener);
-        receiveQueueLength.addAndGet(-deliveryCount);
+        endBatch(listener);
         counters.add(Counter.APPLIED_WRITESET_BYTES, sizeBytes);
         counters.increment(Counter.APPLIED_BATCHES);
-        if (store.isFlushNeeded()) {
+        if (isFlushNeeded) {
             startPacedFlush();
         }
     }
 
     public void onTick() {
-        if (flushScheduler.isFlushDue()) {
+        if (isFlushNeeded || flushScheduler.isFlushDue()) {
             startPacedFlush();
         }
         if (flushScheduler.reportCompletedFlushes()) {
             // The latest snapshot retains the store as it was before the flush, and with it all deleted data.
-            try (var completions = new CompletionBatch()) {
-                publishSnapshot(snapshot.getSeqno(), snapshot.getCatalogVersion(), completions);
-            }
+            publishIdleState();
         }
     }
 
@@ -182,22 +195,24 @@ public final class Applier {
 
     @CanIgnoreReturnValue
     private CompletableFuture<DeliveryPosition> startPacedFlush() {
+        writer.finishWrites();
+        isFlushNeeded = false;
         return flushScheduler.startFlush(new PersistentState(position, viewMemberIds, certifier, locks.encodeTable()));
     }
 
     /** Replaces the store, the certifier and the position by those of a checkpoint. Delivery must be suspended. */
     public void installCheckpoint(Path directory) {
         checkState(receiveQueue.isEmpty(), "A checkpoint cannot be installed while deliveries are queued");
+        writer.finishWrites();
         store.installCheckpoint(directory);
+        mutations = new MutationBatch(writer::startWrite, this::awaitCurrentSnapshot);
         flushScheduler.reportCompletedFlushes();
         PersistentState state = stateLoader.get();
         certifier = state.certifier();
         position = state.position();
         viewMemberIds = state.viewMemberIds();
         locks.installTable(state.lockTable(), certifier.getClusterVersion());
-        try (var completions = new CompletionBatch()) {
-            publishSnapshot(position.seqno(), certifier.getCatalogVersion(), completions);
-        }
+        publishIdleState();
     }
 
     /** Returns the size of the payloads in bytes. */
@@ -242,7 +257,8 @@ public final class Applier {
         }
         if (Writeset.isMarker(message.payload())) {
             certifier.advanceTo(message.seqno(), mutations);
-            writeMutations(listener);
+            endBatch(listener);
+            writer.finishWrites();
             listener.onMarker(message);
             return;
         }
@@ -266,30 +282,71 @@ public final class Applier {
             localVerdicts.add(new LocalVerdict(message.context(), message.seqno(), verdict));
         }
         if (mutations.isOverflowed()) {
-            writeMutations(listener);
+            endBatch(listener);
         }
     }
 
-    private void writeMutations(Listener listener) {
-        mutations.finishWrite();
-        mutations = new MutationBatch(store, this::getCurrentSnapshot);
-        try (var completions = new CompletionBatch()) {
-            publishSnapshot(certifier.getWindow().getCertifiedSeqno(), certifier.getCatalogVersion(), completions);
-            for (LocalVerdict local : localVerdicts) {
-                listener.onLocalVerdict(local.context(), local.seqno(), local.verdict(), completions);
-            }
-        }
-        localVerdicts.clear();
-        group.acknowledge(position.seqno());
+    private void endBatch(Listener listener) {
+        writer.endBatch(
+                mutations.takeUnwrittenMutations(),
+                new CertifiedBatch(listener),
+                hasQueuedBatches());
+        mutations = mutations.createSuccessor();
+        localVerdicts = new ArrayList<>();
+        certifiedDeliveryCount = 0;
     }
 
-    private StoreSnapshot getCurrentSnapshot() {
+    private StoreSnapshot awaitCurrentSnapshot() {
+        writer.finishWrites();
         return snapshot.getContents();
     }
 
-    private void publishSnapshot(long seqno, long catalogVersion, CompletionBatch completions) {
-        snapshot = new SharedSnapshot(store.createSnapshot(), seqno, catalogVersion, certifier.getClusterVersion());
-        appliedState.publishSnapshot(snapshot, certifier.getWindow(), completions);
-        locks.dispatchAnswers(completions);
+    /** Publishes a new snapshot between two batches. */
+    private void publishIdleState() {
+        writer.finishWrites();
+        try (var completions = new CompletionBatch()) {
+            new Publication().publishSnapshot(completions);
+            locks.takeAnswers().accept(completions);
+        }
+    }
+
+    /** The certifier's state at the end of a batch. */
+    private class Publication {
+        private final ConflictWindow window = certifier.getWindow();
+        private final long seqno = window.getCertifiedSeqno();
+        private final long catalogVersion = certifier.getCatalogVersion();
+        private final int clusterVersion = certifier.getClusterVersion();
+
+        /** The store must hold exactly the mutations up to {@code seqno}. */
+        public final void publishSnapshot(CompletionBatch completions) {
+            snapshot = new SharedSnapshot(store.createSnapshot(), seqno, catalogVersion, clusterVersion);
+            appliedState.publishSnapshot(snapshot, window, completions);
+            isFlushNeeded = store.isFlushNeeded();
+        }
+    }
+
+    private final class CertifiedBatch extends Publication implements StoreWriter.BatchEnd {
+        private final List<LocalVerdict> verdicts = localVerdicts;
+        private final Consumer<CompletionBatch> lockAnswers = locks.takeAnswers();
+        private final int deliveryCount = certifiedDeliveryCount;
+
+        /** A batch that ends within a {@link DeliveryBatch} acknowledges only the earlier ones. */
+        private final long acknowledgedSeqno = position.seqno();
+
+        private final Listener listener;
+
+        CertifiedBatch(Listener listener) {
+            this.listener = listener;
+        }
+
+        @Override
+        public void reportResults(CompletionBatch completions) {
+            lockAnswers.accept(completions);
+            for (LocalVerdict local : verdicts) {
+                listener.onLocalVerdict(local.context(), local.seqno(), local.verdict(), completions);
+            }
+            group.acknowledge(acknowledgedSeqno);
+            receiveQueueLength.addAndGet(-deliveryCount);
+        }
     }
 }

@@ -1,11 +1,12 @@
 package io.blipdb.replication.certification;
 
+import java.util.function.Consumer;
+
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.replication.Keys;
 import io.blipdb.storage.Mutation;
-import io.blipdb.storage.Store;
 import io.blipdb.storage.StoreSnapshot;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -24,12 +25,13 @@ public final class MutationBatch {
      */
     private static final int PART_MUTATION_COUNT = 512;
 
+    private static final int MAX_INHERITED_MAXIMUM_COUNT = 1024;
     private static final byte[] ABSENT = {};
 
-    /** Bounds the heap of the batch, and the parts that wait for the store. */
+    /** Bounds the heap of the batch. */
     private static final int MAX_RETAINED_MUTATION_COUNT = 1 << 16;
 
-    private final Store store;
+    private final Consumer<List<Mutation>> partWriter;
     private final Supplier<StoreSnapshot> base;
     private final List<Mutation> mutations = new ArrayList<>();
 
@@ -38,22 +40,26 @@ public final class MutationBatch {
 
     private final List<Integer> rangeDeletionIndexes = new ArrayList<>();
 
-    /** Most batches raise a maximum, which must not cost them {@link #lastIndexByKey}. */
-    private final Map<ByteBuffer, byte[]> maxima = new HashMap<>();
+    /** Most batches raise a maximum, which must not cost them {@link #lastIndexByKey} or a wait for {@link #base}. */
+    private Map<ByteBuffer, byte[]> maxima = new HashMap<>();
 
     private int indexedCount;
     private int startedCount;
     private boolean isOverflowed;
 
     /** {@code base} returns a snapshot that holds all earlier batches. */
-    public MutationBatch(Store store, Supplier<StoreSnapshot> base) {
-        this.store = store;
+    public MutationBatch(Consumer<List<Mutation>> partWriter, Supplier<StoreSnapshot> base) {
+        this.partWriter = partWriter;
         this.base = base;
     }
 
-    /** Returns once all mutations are in the store. Until then the store must not be flushed. */
-    public void finishWrite() {
-        store.write(startedCount == 0 ? mutations : takeUnwrittenMutations());
+    /** Returns the batch that follows this one in the same store. */
+    public MutationBatch createSuccessor() {
+        var successor = new MutationBatch(partWriter, base);
+        if (maxima.size() <= MAX_INHERITED_MAXIMUM_COUNT) {
+            successor.maxima = maxima;
+        }
+        return successor;
     }
 
     /** Returns whether the batch has dropped written mutations, so that it must end before the next writeset. */
@@ -63,13 +69,13 @@ public final class MutationBatch {
 
     void addMutation(Mutation mutation) {
         mutations.add(mutation);
-        if (mutations.size() == MAX_RETAINED_MUTATION_COUNT) {
-            finishWrite();
+        if (mutations.size() - startedCount == PART_MUTATION_COUNT) {
+            partWriter.accept(takeUnwrittenMutations());
+        }
+        if (startedCount >= MAX_RETAINED_MUTATION_COUNT) {
             mutations.clear();
             startedCount = 0;
             isOverflowed = true;
-        } else if (mutations.size() - startedCount == PART_MUTATION_COUNT) {
-            store.startWrite(takeUnwrittenMutations());
         }
     }
 
@@ -106,7 +112,8 @@ public final class MutationBatch {
         return mutations.get(lastIndex) instanceof Mutation.Put put ? put.copyValue() : null;
     }
 
-    private List<Mutation> takeUnwrittenMutations() {
+    /** Returns the mutations that {@code partWriter} has not received. */
+    public List<Mutation> takeUnwrittenMutations() {
         List<Mutation> part = new ArrayList<>(mutations.subList(startedCount, mutations.size()));
         startedCount = mutations.size();
         return part;

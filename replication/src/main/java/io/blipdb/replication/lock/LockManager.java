@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node's locks: its copy of the {@link LockTable}, which the applier drives, and the requests of its transactions.
  * A future of a request completes once the snapshot with its answer is published, so it also serves as a read barrier.
- * The applier changes the table without this object's monitor, and takes that once for each batch.
+ * The applier changes the table without this object's monitor, which is taken once when a batch is published.
  *
  * <p>Before cluster version 3 the log cannot carry lock commands. They then go straight to the table, which holds this
  * node's locks alone and has no effect on verdicts. Thread-safe.
@@ -230,14 +230,21 @@ public final class LockManager {
         }
     }
 
-    /** Tells the transactions the answers that the applied entries hold, after their snapshot is published. */
-    public void dispatchAnswers(CompletionBatch completions) {
-        if (isReplicated && (!appliedCommands.isEmpty() || !events.isEmpty())) {
-            synchronized (this) {
-                dispatchEvents(completions);
-            }
+    /**
+     * Takes the answers that the entries applied since the last call hold. Once their snapshot is published, any thread
+     * runs the result to tell the transactions, in the order of these calls.
+     */
+    public Consumer<CompletionBatch> takeAnswers() {
+        if (!isReplicated || (appliedCommands.isEmpty() && events.isEmpty())) {
+            return _ -> outbox.flushCommands();
         }
-        outbox.flushCommands();
+        Consumer<CompletionBatch> dispatch = takeEvents();
+        return completions -> {
+            synchronized (this) {
+                dispatch.accept(completions);
+            }
+            outbox.flushCommands();
+        };
     }
 
     /** Returns the state that belongs to the applier's position; empty before cluster version 3. */
@@ -368,7 +375,7 @@ public final class LockManager {
         for (LockCommand command = localCommands.poll(); command != null; command = localCommands.poll()) {
             table.applyCommand(command, memberId, 0, (_, _) -> false);
             appliedCommands.add(command);
-            dispatchEvents(completions);
+            takeEvents().accept(completions);
         }
     }
 
@@ -381,13 +388,18 @@ public final class LockManager {
         }
     }
 
-    private void dispatchEvents(CompletionBatch completions) {
-        appliedCommands.forEach(requests::recordCommandEnd);
+    /** The result runs under the monitor. */
+    private Consumer<CompletionBatch> takeEvents() {
+        List<LockCommand> endedCommands = List.copyOf(appliedCommands);
+        List<LockEvent> takenEvents = List.copyOf(events);
         appliedCommands.clear();
-        events.forEach(requests::handleEvent);
         events.clear();
-        requests.dispatchAnswers(
-                owner -> isReplicated && table.hasHolder(owner.id, holder -> monitor.isLate(holder.firstGrantSeqno)),
-                completions);
+        return completions -> {
+            endedCommands.forEach(requests::recordCommandEnd);
+            takenEvents.forEach(requests::handleEvent);
+            requests.dispatchAnswers(
+                    owner -> isReplicated && table.hasHolder(owner.id, holder -> monitor.isLate(holder.firstGrantSeqno)),
+                    completions);
+        };
     }
 }

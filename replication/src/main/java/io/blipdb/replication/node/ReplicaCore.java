@@ -94,7 +94,7 @@ public final class ReplicaCore {
 
         var contention = new ContentionTracker(ticker);
         var locks = new LockManager(group, contention, counters, ticker);
-        applier = new Applier(store, group, locks, evaluator, options.windowCapacityBytes(), counters, ticker);
+        applier = new Applier(store, group, locks, evaluator, options.windowCapacityBytes(), counters, guard.guardExecutor(environment.writeExecutor()), ticker);
         appliedState = applier.getAppliedState();
         var validator = new Validator(appliedState, evaluator, contention, workers, counters);
         services = new TransactionServices(
@@ -195,7 +195,7 @@ public final class ReplicaCore {
         events.onPrimaryChanged(false);
     }
 
-    /** Releases the latest snapshot, after {@link #stop()} and once the apply executor is idle. */
+    /** Releases the latest snapshot, after {@link #stop()} and once the apply and write executors are idle. */
     public void releaseSnapshot() {
         appliedState.close();
     }

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
  * stack.
  *
  * @param applyExecutor serial; blocks on the store
+ * @param writeExecutor serial; blocks on the store
  * @param controlExecutor serial; never blocks, so that locks and timeouts work during a disk stall
  * @param transferExecutor serial; blocks on checkpoint files
  * @param workerExecutor may be parallel; runs long validations, checksums and fsync calls
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
  */
 public record ReplicaEnvironment(
         Executor applyExecutor,
+        Executor writeExecutor,
         Executor controlExecutor,
         Executor transferExecutor,
         Executor workerExecutor,

@@ -19,6 +19,7 @@ final class ReplicaThreads {
     private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(10);
 
     private final ThreadPoolExecutor applyThread = createPool("replica-apply-", 1);
+    private final ThreadPoolExecutor writeThread = createPool("store-write-", 1);
     private final ThreadPoolExecutor transferThread = createPool("replica-transfer-", 1);
     private final ThreadPoolExecutor workerThreads =
             createPool("replica-worker-", Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 16));
@@ -31,6 +32,7 @@ final class ReplicaThreads {
         long firstUniqueId = new SecureRandom().nextLong();
         return new ReplicaEnvironment(
                 applyThread,
+                writeThread,
                 controlThread,
                 transferThread,
                 workerThreads,
@@ -47,7 +49,7 @@ final class ReplicaThreads {
     boolean shutDown(Runnable lastTick) {
         controlThread.execute(lastTick);
         workerThreads.shutdown();
-        List<ExecutorService> serialExecutors = List.of(controlThread, applyThread, transferThread);
+        List<ExecutorService> serialExecutors = List.of(controlThread, applyThread, writeThread, transferThread);
         serialExecutors.forEach(ExecutorService::shutdown);
         return serialExecutors.stream()
                 .allMatch(executor -> Uninterruptibles.awaitTerminationUninterruptibly(executor, TERMINATION_TIMEOUT));

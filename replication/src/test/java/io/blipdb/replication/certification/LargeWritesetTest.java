@@ -28,7 +28,7 @@ class LargeWritesetTest {
     void largeWritesetConflictsExactlyOnItsKeys(int concurrentId, Verdict.Outcome expected) {
         var certifier = new Certifier((_, _) -> null, ConflictWindow.DEFAULT_CAPACITY_BYTES);
         var store = new MemoryStore();
-        var batch = new MutationBatch(store, store::createSnapshot);
+        var batch = new MutationBatch(store::write, store::createSnapshot);
         assertThat(certifier
                         .certifyWriteset(1, createWriteset(IntStream.of(concurrentId)), batch)
                         .outcome())

@@ -22,7 +22,7 @@ class VerdictStabilityTest {
     @Test
     void writesetsAndVerdictsOfClusterVersionOneNeverChange() {
         var certifier = new Certifier(new Rows(), 16 << 10);
-        var batch = new MutationBatch(new MemoryStore(), new MemoryStore()::createSnapshot);
+        var batch = new MutationBatch(new MemoryStore()::write, new MemoryStore()::createSnapshot);
         Hasher hasher = Hashing.murmur3_128().newHasher().putLong(ConflictWindow.DEFAULT_CAPACITY_BYTES);
         Set<Verdict.Outcome> outcomes = EnumSet.noneOf(Verdict.Outcome.class);
 

@@ -64,6 +64,7 @@ final class ApplyBenchmark {
                 new Rows(),
                 ConflictWindow.DEFAULT_CAPACITY_BYTES,
                 new Counters(),
+                createExecutor("store-write", 1),
                 Ticker.systemTicker());
     }
 

@@ -32,6 +32,7 @@ public final class TestNode {
                 executors.get(),
                 executors.get(),
                 executors.get(),
+                executors.get(),
                 scheduler.createExecutor(() -> running && !workersPaused),
                 scheduler,
                 scheduler.getRandom().nextLong(),

@@ -49,8 +49,7 @@ public final class BufferedStore implements Store {
     private final long cacheCapacityBytes;
     private final ExecutorService drainExecutor = createExecutor("store-drain");
     private final ExecutorService cacheExecutor = createExecutor("store-cache");
-    private final ExecutorService writeExecutor = createExecutor("store-write");
-    private final WriteQueue writeQueue = new WriteQueue(this::writeToBuffer, writeExecutor);
+
     private WriteBuffer buffer;
     private long flushThresholdBytes;
     private DrainPacer latestPacer = new DrainPacer(0);
@@ -83,13 +82,11 @@ public final class BufferedStore implements Store {
 
     @Override
     public void write(List<Mutation> mutations) {
-        writeQueue.finishWrites();
-        writeToBuffer(mutations);
-    }
-
-    @Override
-    public void startWrite(List<Mutation> mutations) {
-        writeQueue.startWrite(mutations);
+        long initialBytes = buffer.getSizeBytes();
+        buffer.applyMutations(mutations);
+        registry.publishWrite(buffer, mutations);
+        latestPacer.setNextBufferBytes(buffer.getSizeBytes());
+        throttleWrite(buffer.getSizeBytes() - initialBytes);
     }
 
     @Override
@@ -201,7 +198,6 @@ public final class BufferedStore implements Store {
 
     @Override
     public synchronized void close() {
-        writeExecutor.close();
         latestPacer.disablePacing();
         // Waits for either outcome; a failure is reported by getDurableSeqno.
         latestDrain.handle((_, _) -> true).join();
@@ -209,14 +205,6 @@ public final class BufferedStore implements Store {
         drainExecutor.close();
         cacheExecutor.close();
         backingStore.close();
-    }
-
-    private void writeToBuffer(List<Mutation> mutations) {
-        long initialBytes = buffer.getSizeBytes();
-        buffer.applyMutations(mutations);
-        registry.publishWrite(buffer, mutations);
-        latestPacer.setNextBufferBytes(buffer.getSizeBytes());
-        throttleWrite(buffer.getSizeBytes() - initialBytes);
     }
 
     private void throttleWrite(long sizeBytes) {

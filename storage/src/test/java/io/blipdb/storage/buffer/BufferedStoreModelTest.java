@@ -96,10 +96,7 @@ class BufferedStoreModelTest {
         List<Mutation> batch = Stream.generate(() -> createMutation(random))
                 .limit(random.nextInt(30))
                 .toList();
-        int partSize = batch.size() / 3;
-        store.startWrite(batch.subList(0, partSize));
-        store.startWrite(batch.subList(partSize, 2 * partSize));
-        store.write(batch.subList(2 * partSize, batch.size()));
+        store.write(batch);
         model.write(batch);
         var pair = new SnapshotPair(store.createSnapshot(), model.createSnapshot());
         if (random.nextInt(flushInterval) == 0) {

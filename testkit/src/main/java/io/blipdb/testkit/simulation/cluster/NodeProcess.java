@@ -124,6 +124,7 @@ public final class NodeProcess {
         Gate device = node.getStoreDevice();
         ReplicaEnvironment environment = new ReplicaEnvironment(
                 createThread(device, WAKE_UP_NANOS),
+                createThread(device, WAKE_UP_NANOS),
                 clientThread,
                 createThread(device, WAKE_UP_NANOS),
                 createThread(device, TICK_NANOS),
