@@ -1,11 +1,10 @@
 package io.blipdb.storage;
 
-import java.util.function.Supplier;
-
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * An ordered key-value store without a write-ahead log. After a crash it holds exactly the writes that preceded one

@@ -1,11 +1,5 @@
 package io.blipdb.replication.apply;
 
-import java.util.function.Consumer;
-
-import io.blipdb.replication.certification.ConflictWindow;
-
-import java.util.concurrent.Executor;
-
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ticker;
@@ -18,6 +12,7 @@ import io.blipdb.group.Group;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.certification.CatalogHistory;
 import io.blipdb.replication.certification.Certifier;
+import io.blipdb.replication.certification.ConflictWindow;
 import io.blipdb.replication.certification.MutationBatch;
 import io.blipdb.replication.certification.Verdict;
 import io.blipdb.replication.certification.Writeset;
@@ -40,7 +35,9 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -162,7 +159,8 @@ public final class Applier {
             return;
         }
         long sizeBytes = 0;
-        while (sizeBytes + (long) certifiedDeliveryCount * DELIVERY_WEIGHT_BYTES < MAX_BATCH_WEIGHT_BYTES && !receiveQueue.isEmpty()) {
+        while (sizeBytes + (long) certifiedDeliveryCount * DELIVERY_WEIGHT_BYTES < MAX_BATCH_WEIGHT_BYTES
+                && !receiveQueue.isEmpty()) {
             DeliveryBatch batch = receiveQueue.remove();
             sizeBytes += certifyBatch(batch, listener);
             certifiedDeliveryCount += batch.deliveries().size();
@@ -287,10 +285,7 @@ public final class Applier {
     }
 
     private void endBatch(Listener listener) {
-        writer.endBatch(
-                mutations.takeUnwrittenMutations(),
-                new CertifiedBatch(listener),
-                hasQueuedBatches());
+        writer.endBatch(mutations.takeUnwrittenMutations(), new CertifiedBatch(listener), hasQueuedBatches());
         mutations = mutations.createSuccessor();
         localVerdicts = new ArrayList<>();
         certifiedDeliveryCount = 0;
@@ -311,21 +306,22 @@ public final class Applier {
     }
 
     /** The certifier's state at the end of a batch. */
-    private class Publication {
+    private final class Publication {
         private final ConflictWindow window = certifier.getWindow();
         private final long seqno = window.getCertifiedSeqno();
         private final long catalogVersion = certifier.getCatalogVersion();
         private final int clusterVersion = certifier.getClusterVersion();
 
         /** The store must hold exactly the mutations up to {@code seqno}. */
-        public final void publishSnapshot(CompletionBatch completions) {
+        void publishSnapshot(CompletionBatch completions) {
             snapshot = new SharedSnapshot(store.createSnapshot(), seqno, catalogVersion, clusterVersion);
             appliedState.publishSnapshot(snapshot, window, completions);
             isFlushNeeded = store.isFlushNeeded();
         }
     }
 
-    private final class CertifiedBatch extends Publication implements StoreWriter.BatchEnd {
+    private final class CertifiedBatch implements StoreWriter.BatchEnd {
+        private final Publication publication = new Publication();
         private final List<LocalVerdict> verdicts = localVerdicts;
         private final Consumer<CompletionBatch> lockAnswers = locks.takeAnswers();
         private final int deliveryCount = certifiedDeliveryCount;
@@ -337,6 +333,11 @@ public final class Applier {
 
         CertifiedBatch(Listener listener) {
             this.listener = listener;
+        }
+
+        @Override
+        public void publishSnapshot(CompletionBatch completions) {
+            publication.publishSnapshot(completions);
         }
 
         @Override

@@ -1,17 +1,15 @@
 package io.blipdb.replication.apply;
 
-import java.util.function.Supplier;
-
-import io.blipdb.replication.codec.CapturedState;
-
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.certification.Certifier;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
+import io.blipdb.replication.codec.CapturedState;
 import io.blipdb.storage.RecoveryPoint;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** What a flush stores with the data, and a checkpoint carries: a position in the log and the state there. */
 public record PersistentState(
@@ -50,7 +48,9 @@ public record PersistentState(
         CapturedState certifierState = certifier.captureState();
         return () -> {
             var writer = new BinaryWriter(estimatedBytes);
-            writer.writeByte(clusterVersion).writeArray(position.groupState()).writeList(viewMemberIds, writer::writeByte);
+            writer.writeByte(clusterVersion)
+                    .writeArray(position.groupState())
+                    .writeList(viewMemberIds, writer::writeByte);
             certifierState.writeTo(writer);
             if (clusterVersion >= VersionRange.VERSION_3) {
                 writer.writeArray(lockTable);

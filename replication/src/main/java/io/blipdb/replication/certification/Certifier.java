@@ -1,7 +1,5 @@
 package io.blipdb.replication.certification;
 
-import io.blipdb.replication.codec.CapturedState;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.group.VersionRange;
@@ -11,7 +9,7 @@ import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.channel.ChannelRegistry;
 import io.blipdb.replication.codec.BinaryReader;
-import io.blipdb.replication.codec.BinaryWriter;
+import io.blipdb.replication.codec.CapturedState;
 import io.blipdb.storage.Mutation;
 import java.util.ArrayList;
 import java.util.List;

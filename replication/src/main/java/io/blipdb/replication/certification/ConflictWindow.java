@@ -1,10 +1,8 @@
 package io.blipdb.replication.certification;
 
-import io.blipdb.replication.codec.CapturedState;
-
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.codec.BinaryReader;
-import io.blipdb.replication.codec.BinaryWriter;
+import io.blipdb.replication.codec.CapturedState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -141,7 +139,8 @@ public final class ConflictWindow {
     CapturedState captureState() {
         long seqno = certifiedSeqno.get();
         Horizon capturedHorizon = horizon;
-        List<CapturedState> capturedSegments = segments.reversed().stream().map(WindowSegment::captureState).toList();
+        List<CapturedState> capturedSegments =
+                segments.reversed().stream().map(WindowSegment::captureState).toList();
         return writer -> {
             capturedHorizon.writeTo(writer.writeVarint(capacityBytes).writeVarint(seqno));
             writer.writeList(capturedSegments, segment -> segment.writeTo(writer));

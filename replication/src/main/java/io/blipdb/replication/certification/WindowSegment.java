@@ -1,10 +1,9 @@
 package io.blipdb.replication.certification;
 
-import io.blipdb.replication.codec.CapturedState;
-
 import com.google.common.primitives.Ints;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
+import io.blipdb.replication.codec.CapturedState;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;

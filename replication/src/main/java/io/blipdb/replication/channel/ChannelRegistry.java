@@ -1,9 +1,5 @@
 package io.blipdb.replication.channel;
 
-import java.util.ArrayList;
-
-import io.blipdb.replication.codec.CapturedState;
-
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.blipdb.replication.CommitTag;
@@ -12,7 +8,8 @@ import io.blipdb.replication.channel.ChannelOperation.Expire;
 import io.blipdb.replication.channel.ChannelOperation.Fence;
 import io.blipdb.replication.channel.ChannelOperation.Open;
 import io.blipdb.replication.codec.BinaryReader;
-import io.blipdb.replication.codec.BinaryWriter;
+import io.blipdb.replication.codec.CapturedState;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,7 +115,8 @@ public final class ChannelRegistry {
     public CapturedState captureState() {
         byte[] key = signingKey;
         List<Advertise> addresses = List.copyOf(addressByMemberId.values());
-        List<CapturedState> capturedChannels = channels.values().stream().map(Channel::captureState).toList();
+        List<CapturedState> capturedChannels =
+                channels.values().stream().map(Channel::captureState).toList();
         return writer -> {
             writer.writeArray(key).writeList(addresses, address -> address.writeTo(writer));
             writer.writeList(capturedChannels, channel -> channel.writeTo(writer));

@@ -398,7 +398,8 @@ public final class LockManager {
             endedCommands.forEach(requests::recordCommandEnd);
             takenEvents.forEach(requests::handleEvent);
             requests.dispatchAnswers(
-                    owner -> isReplicated && table.hasHolder(owner.id, holder -> monitor.isLate(holder.firstGrantSeqno)),
+                    owner ->
+                            isReplicated && table.hasHolder(owner.id, holder -> monitor.isLate(holder.firstGrantSeqno)),
                     completions);
         };
     }

@@ -94,7 +94,15 @@ public final class ReplicaCore {
 
         var contention = new ContentionTracker(ticker);
         var locks = new LockManager(group, contention, counters, ticker);
-        applier = new Applier(store, group, locks, evaluator, options.windowCapacityBytes(), counters, guard.guardExecutor(environment.writeExecutor()), ticker);
+        applier = new Applier(
+                store,
+                group,
+                locks,
+                evaluator,
+                options.windowCapacityBytes(),
+                counters,
+                guard.guardExecutor(environment.writeExecutor()),
+                ticker);
         appliedState = applier.getAppliedState();
         var validator = new Validator(appliedState, evaluator, contention, workers, counters);
         services = new TransactionServices(

@@ -29,6 +29,8 @@ final class ReplicaThreads {
     ReplicaEnvironment createEnvironment(Consumer<Throwable> failureHandler) {
         // A client waits for each worker task, so one submitted during the shutdown must still run and fail.
         workerThreads.setRejectedExecutionHandler((task, _) -> Thread.startVirtualThread(task));
+        applyThread.execute(ThreadPriority::raiseCurrentThread);
+        writeThread.execute(ThreadPriority::raiseCurrentThread);
         long firstUniqueId = new SecureRandom().nextLong();
         return new ReplicaEnvironment(
                 applyThread,

@@ -1,7 +1,5 @@
 package io.blipdb.storage.buffer;
 
-import java.util.function.Supplier;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
@@ -25,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /**
  * Puts a write buffer and a range cache in front of another store. A write or a snapshot touches only the heap. A flush
