@@ -43,8 +43,23 @@ Only the last was built, so the others are arguments and not measurements.
 - **A `TreeMap` of intervals.** The estimate was 2.5 µs a transaction. At 20,000 transactions/s on five machines about 4,000 locks are held, each search missed the
   cache at every level, and the table was half of the apply thread: 0.49 to 0.61 cores instead of 0.30 to 0.34, and the rate was not held.
 - **At most four lock entries in flight.** They left together, and the next requests then waited for a whole round.
+- **One monitor for the table and the requests.** The apply thread was blocked on it for 26 to 40% of its time, by event loops that held it across a
+  system call or were preempted. They now read the table optimistically.
+- **A search of all holders for a takeover**, which every request of a session that had ever moved made. Failovers under load fed on themselves, down to 5,500/s.
 
 ## Measurements
+
+The on-sale through routers on five 8-core machines, 3 ms apart, offered 20,000 write transactions/s. One run each; the builds also differ in unrelated commits.
+
+| Build | Held, per second | p50, ms | Apply thread, cores | Saturation, per second |
+|---|--:|--:|--:|--:|
+| Before locks in the log | 20,000 | 80 | 0.30 to 0.34 | 31,000 |
+| With a `TreeMap` | 17,400 | | 0.49 to 0.61 | |
+| With a B-tree of inline prefixes, and paced entries | 19,300 | 148 to 1,187 | 0.41 to 0.49 | |
+| Also without the monitor | 20,000 | 100 to 149 | 0.41 to 0.51 | 23,400 |
+
+That misses the goal of 5%. With the B-tree the table was still 31% of the apply thread's samples, mostly cache misses, and a lock request waits for a sync
+where a barrier did not. The apply thread is about half busy at saturation, so latency may bind; that was not established.
 
 Three nodes on a 32-core machine that others loaded to between 45 and 140, so only factors count.
 

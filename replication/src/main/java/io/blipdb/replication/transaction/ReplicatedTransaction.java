@@ -492,7 +492,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public CompletableFuture<@Nullable Void> rollback() {
-        if (ended) {
+        if (ended && (lockKeepingCommit == null || !lockKeepingCommit.isCompletedExceptionally())) {
             close();
             return COMPLETED;
         }
@@ -505,8 +505,11 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
             close();
             return COMPLETED;
         }
-        cancelStatement();
-        discardState();
+        if (!ended) {
+            cancelStatement();
+            discardState();
+        }
+        lockKeepingCommit = null;
         return services.locks().releaseLocks(settings.getLockOwner()).whenComplete((_, _) -> releaseLocks());
     }
 

@@ -341,6 +341,10 @@ public final class Session implements AutoCloseable {
         }
     }
 
+    boolean isClosed() {
+        return isClosed;
+    }
+
     /** Closes a session that may continue on another node, which has 10 s to take over its named locks and 300 ms for its row locks. */
     public void closeForMove() {
         isMoving = true;

@@ -473,9 +473,23 @@ final class StatementExecution {
         TransactionReplay replay = request.findReplay();
         if (replay == null) {
             session.getDigest(request).recordError();
-            client.finishWithError(error);
+            sendAfterLockRelease(error);
         } else {
             replay.compareResponse(trace, cause);
+        }
+    }
+
+    /** A client that is told of a rollback may at once look for the rows with NOWAIT or SKIP LOCKED on another node. */
+    private void sendAfterLockRelease(SqlException error) {
+        CompletableFuture<?> release = transaction.getLockRelease();
+        if (release.isDone()) {
+            client.finishWithError(error);
+        } else {
+            release.whenComplete((_, _) -> client.runOnEventLoop(() -> {
+                if (!session.isClosed()) {
+                    client.finishWithError(error);
+                }
+            }));
         }
     }
 }

@@ -317,7 +317,7 @@ public final class SessionTransaction {
     /** Releases the locks that a failed commit has kept for a replay. */
     public void releaseFailedCommit() {
         if (committed != null) {
-            committed.close();
+            recordRelease(committed.rollback());
             committed = null;
         }
     }
@@ -332,10 +332,16 @@ public final class SessionTransaction {
         retry = successor;
     }
 
+    private void recordRelease(CompletableFuture<?> release) {
+        if (!release.isDone()) {
+            lockRelease = release;
+        }
+    }
+
     private void releaseKeptLocks() {
         releaseFailedCommit();
         if (retry != null) {
-            retry.close();
+            recordRelease(retry.rollback());
             retry = null;
         }
     }
@@ -371,7 +377,7 @@ public final class SessionTransaction {
     /** Drops the replicated transaction but stays in the SQL transaction, whose next statement starts another. */
     public void discardSnapshot() {
         if (transaction != null) {
-            lockRelease = getTransaction().rollback();
+            recordRelease(getTransaction().rollback());
             transaction = null;
             hasSnapshot = false;
         }
