@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 abstract class ArchiveTask implements Runnable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveTask.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
     private final int maxFileBytes;
     private volatile boolean isStopping;
@@ -54,7 +55,7 @@ abstract class ArchiveTask implements Runnable {
         boolean isFailing = false;
         boolean isLastPass = false;
         while (!isLastPass) {
-            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+            Uninterruptibles.sleepUninterruptibly(isFailing ? RETRY_INTERVAL : POLL_INTERVAL);
             isLastPass = isStopping;
             try {
                 boolean hasBacklog = true;

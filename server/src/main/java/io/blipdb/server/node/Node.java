@@ -1,5 +1,6 @@
 package io.blipdb.server.node;
 
+import io.blipdb.sql.follower.Follower;
 import com.google.common.io.Closer;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.StartMode;
@@ -82,6 +83,9 @@ public final class Node {
         SqlEngine engine = new SqlEngine(
                 replica.getTransactionManager(), engineOptions, () -> StatusVariables.listVariables(observeLayers()));
         closer.register(engine::close);
+        Follower follower = engine.startFollower(
+                config.local().name(), () -> runtime.getGroup().getStatus().clusterId());
+        closer.register(follower::close);
         replica.getChannels()
                 .setLocalAddress(config.local().host(), config.local().ports().sql());
         sqlServer = MySqlServer.start(engine, serverOptions.apply(replica.getChannels()));

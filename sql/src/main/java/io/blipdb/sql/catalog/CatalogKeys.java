@@ -18,6 +18,9 @@ public final class CatalogKeys {
     /** The keyspace of the locks of GET_LOCK. */
     public static final int NAMED_LOCK_KEYSPACE_ID = 3;
 
+    /** The keyspace of the settings and position of replication from an external source. */
+    public static final int FOLLOWER_KEYSPACE_ID = 8;
+
     static final byte ACCOUNT_KIND = 'a';
     static final byte DATABASE_KIND = 'd';
     static final byte GLOBAL_VARIABLE_KIND = 'g';

@@ -108,6 +108,8 @@ public enum ErrorCode {
             "Can't execute the given command because you have active locked tables or an active transaction"),
     UNKNOWN_SYSTEM_VARIABLE(1193, "HY000", "Unknown system variable '%s'"),
     TRANS_CACHE_FULL(1197, "HY000", "Transaction size exceeds the limit of %s bytes"),
+    REPLICA_MUST_STOP(1198, "HY000", "This operation cannot be performed with a running replica; run STOP REPLICA first"),
+    BAD_REPLICA(1200, "HY000", "The server is not configured as a replica; set %s with CHANGE REPLICATION SOURCE TO"),
     LOCK_WAIT_TIMEOUT(1205, "HY000", "Lock wait timeout exceeded; try restarting transaction"),
     WRONG_ARGUMENTS(1210, "HY000", "Incorrect arguments to %s"),
     LOCK_DEADLOCK(1213, "40001", "Deadlock found when trying to get lock; try restarting transaction"),
@@ -123,6 +125,7 @@ public enum ErrorCode {
     WRONG_VALUE_FOR_VAR(1231, "42000", "Variable '%s' can't be set to the value of '%s'"),
     WRONG_TYPE_FOR_VAR(1232, "42000", "Incorrect argument type to variable '%s'"),
     NOT_SUPPORTED_YET(1235, "42000", "This version of BlipDB doesn't yet support '%s'"),
+    SOURCE_FATAL_ERROR_READING_BINLOG(1236, "HY000", "%s"),
     INCORRECT_GLOBAL_LOCAL_VAR(1238, "HY000", "Variable '%s' is a %s variable"),
     WRONG_FK_DEF(1239, "42000", "Incorrect foreign key definition for '%s': %s"),
     OPERAND_COLUMNS(1241, "21000", "Operand should contain %s column(s)"),
@@ -217,6 +220,7 @@ public enum ErrorCode {
     CANT_CHANGE_TX_CHARACTERISTICS(
             1568, "25001", "Transaction characteristics can't be changed while a transaction is in progress"),
     WRONG_PARAMCOUNT_TO_NATIVE_FCT(1582, "42000", "Incorrect parameter count in the call to native function '%s'"),
+    REPLICA_CONVERSION_FAILED(1677, "HY000", "%s"),
     DATA_OUT_OF_RANGE(1690, "22003", "%s value is out of range in '%s'"),
     TRUNCATE_ILLEGAL_FK(1701, "42000", "Cannot truncate a table referenced in a foreign key constraint (%s)"),
     MULTI_UPDATE_KEY_CONFLICT(
@@ -225,6 +229,7 @@ public enum ErrorCode {
             "Primary key/partition key update is not allowed since the table is updated both as '%s' and '%s'."),
     FOREIGN_DUPLICATE_KEY_WITH_CHILD_INFO(
             1761, "23000", "Foreign key constraint would lead to a duplicate entry in table '%s', key '%s'"),
+    MALFORMED_GTID_SET_SPECIFICATION(1772, "HY000", "Malformed GTID set specification '%s'."),
     CANT_EXECUTE_IN_READ_ONLY_TRANSACTION(1792, "25006", "Cannot execute statement in a READ ONLY transaction."),
     FK_CANNOT_OPEN_PARENT(1824, "HY000", "Failed to open the referenced table '%s'"),
     FK_DUP_NAME(1826, "HY000", "Duplicate foreign key constraint name '%s'"),

@@ -82,7 +82,7 @@ public interface StatementContext extends EvaluationContext {
      * Checks a change of {@code catalog} by a DEFINITION statement against {@code read_only} and LOCK TABLES. Returns false
      * if it has to wait for another session's lock on one of {@code changedTables}.
      */
-    boolean admitDefinition(Catalog catalog, Set<QualifiedName> changedTables);
+    boolean admitDefinition(Transaction editTransaction, Catalog catalog, Set<QualifiedName> changedTables);
 
     /** Runs {@code action}, which completes the pending change of {@code table}, under a lock like that of LOCK TABLES. */
     void runWithTableLock(QualifiedName table, boolean exclusive, Runnable action);

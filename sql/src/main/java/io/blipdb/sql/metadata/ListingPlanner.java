@@ -1,5 +1,7 @@
 package io.blipdb.sql.metadata;
 
+import io.blipdb.sql.parser.tree.ShowStatement.ListingKind;
+import io.blipdb.sql.follower.ReplicaStatus;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -44,7 +46,13 @@ final class ListingPlanner {
         QualifiedName tableName = findSystemTableName(listing);
         if (tableName == null) {
             String[] names = getProjection(listing).stream().map(Element::name).toArray(String[]::new);
-            return new ShowPlan(Kind.LOCAL, ShowPlanner.createTextColumns(names), (_, _) -> {});
+            TransactionManager manager = listing.kind() == ListingKind.REPLICA_STATUS ? planning.getTransactionManager() : null;
+            return new ShowPlan(Kind.LOCAL, ShowPlanner.createTextColumns(names), (context, rows) -> {
+                @Nullable Object[] row = manager == null ? null : ReplicaStatus.findRow(List.of(names), manager, context);
+                if (row != null) {
+                    rows.addRow(row);
+                }
+            });
         }
         String database = resolveDatabase(listing, planning);
         Catalog catalog = planning.getCatalog();
@@ -88,7 +96,7 @@ final class ListingPlanner {
         });
     }
 
-    /** Returns null for a listing that is always empty, as on a MySQL server without replication. */
+    /** Returns null for a listing without a system table. All but REPLICA_STATUS are always empty. */
     private static @Nullable QualifiedName findSystemTableName(ShowListing listing) {
         String scope = listing.scope() == VariableScope.GLOBAL ? "global_" : "session_";
         String name = switch (listing.kind()) {

@@ -54,7 +54,7 @@ final class SessionParser {
 
     static SessionStatement parseReset(TokenCursor tokens) {
         if (!tokens.accept("PERSIST")) {
-            throw SqlException.unsupported("RESET statements other than RESET PERSIST");
+            throw SqlException.unsupported("RESET statements other than RESET PERSIST and RESET REPLICA ALL");
         }
         boolean ifExists = tokens.acceptSequence("IF", "EXISTS");
         return new SessionStatement.ResetPersist(

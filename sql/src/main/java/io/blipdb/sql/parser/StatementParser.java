@@ -19,7 +19,8 @@ final class StatementParser {
     private static final ImmutableSet<String> DATA_STATEMENTS =
             Keywords.splitWords("SELECT INSERT UPDATE DELETE REPLACE WITH TABLE VALUES (");
     private static final ImmutableSet<String> UNSUPPORTED_STATEMENTS = Keywords.splitWords(
-            "BINLOG CACHE CALL CHANGE CHECKSUM CLONE GET HANDLER HELP IMPORT INSTALL PURGE RESIGNAL RESTART SHUTDOWN SIGNAL STOP UNINSTALL XA");
+            "BINLOG CACHE CALL CHECKSUM CLONE GET HANDLER HELP IMPORT INSTALL PURGE RESIGNAL RESTART SHUTDOWN SIGNAL STOP UNINSTALL XA");
+    private static final ImmutableSet<String> REPLICA_VERBS = Keywords.splitWords("START STOP RESET");
 
     private StatementParser() {}
 
@@ -53,7 +54,11 @@ final class StatementParser {
     /** Returns the rule that parses what follows the current keyword. */
     private static Function<TokenCursor, Statement> findRule(TokenCursor tokens) {
         String keyword = tokens.peekKeyword();
+        if (REPLICA_VERBS.contains(keyword) && ReplicaParser.isReplicaKeywordNext(tokens)) {
+            return _ -> ReplicaParser.parseControl(tokens, keyword);
+        }
         return switch (keyword) {
+            case "CHANGE" -> ReplicaParser::parseChange;
             case "BEGIN" -> TransactionParser::parseBegin;
             case "START" -> TransactionParser::parseStart;
             case "COMMIT", "ROLLBACK" -> _ -> TransactionParser.parseCompletion(tokens, keyword.equals("COMMIT"));

@@ -20,7 +20,7 @@ final class TransactionParser {
     }
 
     static Begin parseStart(TokenCursor tokens) {
-        tokens.rejectUnsupported("START ", "REPLICA", "GROUP_REPLICATION");
+        tokens.rejectUnsupported("START ", "GROUP_REPLICATION");
         tokens.expect("TRANSACTION");
         Boolean readOnly = null;
         boolean consistentSnapshot = false;

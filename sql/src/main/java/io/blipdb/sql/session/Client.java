@@ -1,5 +1,9 @@
 package io.blipdb.sql.session;
 
+import java.util.Set;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.replication.Transaction;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.plan.ResultDescription;
@@ -72,6 +76,9 @@ public interface Client {
      * call it while a worker uses the output.
      */
     void disconnectWithError(SqlException error);
+
+    /** Runs on a worker, inside the {@code transaction} in which a statement changes {@code originalCatalog}. */
+    default void onDefinition(Transaction transaction, Catalog originalCatalog, Set<QualifiedName> changedTables) {}
 
     /** Closes the connection without a reply. */
     void disconnect();

@@ -498,9 +498,10 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
-    public boolean admitDefinition(Catalog catalog, Set<QualifiedName> changedTables) {
+    public boolean admitDefinition(Transaction editTransaction, Catalog catalog, Set<QualifiedName> changedTables) {
         session.getEngine().getClusterVariables().applyCatalog(catalog);
         PlanPreconditions.checkWritable(state, getAccount());
+        session.getClient().onDefinition(editTransaction, catalog, changedTables);
         return Sets.union(changedTables, Set.of(TableLocks.ALL_TABLES)).stream()
                 .noneMatch(table -> getTableLockWait().isExcluded(catalog, new TableUse(table, true)));
     }

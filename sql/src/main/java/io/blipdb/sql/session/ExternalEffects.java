@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.parser.tree.ReplicaStatement;
 import io.blipdb.sql.parser.tree.AccountStatement;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.SessionStatement;
@@ -16,6 +17,7 @@ final class ExternalEffects {
         return switch (plan.syntax()) {
             case SchemaStatement _,
                     AccountStatement _,
+ReplicaStatement _,
                     SessionStatement.Kill _,
                     SessionStatement.ResetPersist _,
                     SessionStatement.LockTables _,

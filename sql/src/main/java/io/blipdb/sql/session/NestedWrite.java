@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Transaction;
@@ -33,7 +34,7 @@ final class NestedWrite implements ResultSink {
                 });
     }
 
-    void executeIn(Transaction transaction, WriteStatement statement, ResultSink sink) {
+    void executeIn(Transaction transaction, Statement statement, ResultSink sink) {
         SqlEngine engine = session.getEngine();
         Catalog catalog = engine.getLocalCatalog().getAtSnapshot(transaction);
         control.checkInterruption();

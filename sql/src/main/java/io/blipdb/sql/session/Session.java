@@ -668,7 +668,7 @@ public final class Session implements AutoCloseable {
     }
 
     /** Counts the session as a connection of {@code identity}, or throws error 1226. */
-    private void setAccountIdentity(AccountIdentity identity, int maxConnectionCount) {
+    void setAccountIdentity(AccountIdentity identity, int maxConnectionCount) {
         engine.getSessions().countConnection(this, identity, maxConnectionCount);
         accountIdentity = identity;
     }

@@ -1,5 +1,8 @@
 package io.blipdb.sql.session;
 
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.function.LongSupplier;
+import io.blipdb.sql.follower.Follower;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Credential;
@@ -90,6 +93,17 @@ public final class SqlEngine implements AutoCloseable {
         Session session = new Session(id, this, client);
         sessions.register(session);
         return session;
+    }
+
+    /** Lets this node take its turn at following an external source. Close the result before the engine. */
+    public Follower startFollower(String nodeName, LongSupplier clusterId) {
+        // Its thread ends when it is idle, so it needs no shutdown.
+        var eventLoop = new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().name("source-session").daemon().factory());
+        eventLoop.setKeepAliveTime(1, TimeUnit.MINUTES);
+        eventLoop.allowCoreThreadTimeOut(true);
+        return Follower.start(
+                transactionManager, account -> new InternalSession(this, eventLoop, account), nodeName, clusterId);
     }
 
     public SystemVariables getGlobalVariables() {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.parser.tree.ReplicaStatement;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.catalog.Catalog;
@@ -206,6 +207,7 @@ final class StatementRequest {
         Plan currentPlan = plan;
         if (currentPlan == null
                 || currentPlan.syntax() instanceof AccountStatement
+|| currentPlan.syntax() instanceof ReplicaStatement
                 || currentPlan.syntax() instanceof SessionStatement.Prepare) {
             return "<redacted>";
         }

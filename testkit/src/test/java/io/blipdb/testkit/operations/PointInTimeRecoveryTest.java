@@ -1,5 +1,7 @@
 package io.blipdb.testkit.operations;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.formatConfigOption;
 import static io.blipdb.testkit.operations.Operator.runBlipDb;
@@ -30,7 +32,8 @@ class PointInTimeRecoveryTest {
         List<String> expectedRows;
         long seqno;
         Instant time;
-        try (LocalCluster original = Operator.createCluster(directory.resolve("original"), 3)) {
+        try (LocalCluster original = Operator.createCluster(directory.resolve("original"), 3);
+                ServerSocket silentSource = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             LocalNode node = original.getNode("node1");
             Path configFile = node.getConfig().file();
             Files.writeString(configFile, "archive_dir = '" + archive + "'\n" + Files.readString(configFile));
@@ -46,6 +49,9 @@ class PointInTimeRecoveryTest {
                 node.start();
                 node.awaitReady(Duration.ofMinutes(1));
             }
+            executeSql(node, "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_USER = 'u', SOURCE_GTID_SET = '', SOURCE_PORT = " + silentSource.getLocalPort());
+            executeSql(node, "START REPLICA");
+            Operator.waitUntil("a node applies", () -> !executeSql(node, "SHOW REPLICA STATUS").getFirst().isEmpty());
             executeSql(node, "ALTER TABLE shop.bookings ADD note LONGTEXT");
             executeSql(node, "INSERT INTO shop.bookings VALUES (0, REPEAT('fragmented', 600000))");
             expectedRows = executeSql(node, ROWS_QUERY);
@@ -71,6 +77,7 @@ class PointInTimeRecoveryTest {
                 assertThat(executeSql(restored.getNodes().getLast(), ROWS_QUERY))
                         .isEqualTo(expectedRows);
                 executeSql(restored.getNodes().getLast(), "INSERT INTO shop.bookings (id) VALUES (-1)");
+                Operator.waitUntil("replication from the source stops", () -> executeSql(restored.getNode("node1"), "SHOW REPLICA STATUS").toString().contains("The cluster was restored"));
                 runBlipDb(0, "verify", config);
             }
         }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.parser.tree;
 
+import io.blipdb.sql.binlog.RowEvent;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,8 @@ public sealed interface Statement
                 SchemaStatement,
                 AccountStatement,
                 ShowStatement,
+                ReplicaStatement,
+                Statement.ApplyRows,
                 SessionStatement {
     /** {@code SELECT ... INTO @a, @b}. */
     record SelectInto(Query query, List<String> variableNames) implements Statement {}
@@ -21,4 +24,7 @@ public sealed interface Statement
     record Explain(Statement statement, @Nullable String format) implements Statement {}
 
     record ExplainAnalyze(Query query) implements Statement {}
+
+    /** Row events of a source's binary log. No SQL text parses to it. */
+    record ApplyRows(List<RowEvent> events) implements Statement {}
 }

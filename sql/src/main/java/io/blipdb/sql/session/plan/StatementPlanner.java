@@ -1,5 +1,8 @@
 package io.blipdb.sql.session.plan;
 
+import io.blipdb.sql.executor.write.RowEventStatement;
+import io.blipdb.sql.follower.ReplicaCommand;
+import io.blipdb.sql.parser.tree.ReplicaStatement;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.ddl.CatalogService;
@@ -123,6 +126,8 @@ public final class StatementPlanner {
             case WriteStatement write -> WritePlanner.plan(write, context);
             case SchemaStatement schema -> new TemporaryTablePlanner(context, catalogService).planStatement(schema);
             case AccountStatement account -> catalogService.plan(account, context);
+            case ReplicaStatement replica -> new ReplicaCommand(replica, context);
+            case Statement.ApplyRows apply -> new RowEventStatement(apply.events(), context);
             case ShowStatement show -> ShowPlanner.plan(show, context);
             case SessionStatement command -> SessionCommandPlanner.planCommand(command, context);
         };

@@ -1,0 +1,261 @@
+package io.blipdb.sql.binlog;
+
+import com.github.shyiko.mysql.binlog.BinaryLogClient;
+import com.github.shyiko.mysql.binlog.GtidSet;
+import com.github.shyiko.mysql.binlog.MariadbGtidSet;
+import com.github.shyiko.mysql.binlog.event.Event;
+import com.github.shyiko.mysql.binlog.event.EventHeaderV4;
+import com.github.shyiko.mysql.binlog.event.EventType;
+import com.github.shyiko.mysql.binlog.event.LRUCache;
+import com.github.shyiko.mysql.binlog.event.TableMapEventData;
+import com.github.shyiko.mysql.binlog.event.deserialization.EventDataDeserializer;
+import com.github.shyiko.mysql.binlog.event.deserialization.EventDeserializer;
+import com.github.shyiko.mysql.binlog.event.deserialization.EventHeaderV4Deserializer;
+import com.github.shyiko.mysql.binlog.event.deserialization.FormatDescriptionEventDataDeserializer;
+import com.github.shyiko.mysql.binlog.event.deserialization.GtidEventDataDeserializer;
+import com.github.shyiko.mysql.binlog.event.deserialization.MariadbGtidEventDataDeserializer;
+import com.github.shyiko.mysql.binlog.event.deserialization.NullEventDataDeserializer;
+import com.github.shyiko.mysql.binlog.event.deserialization.RotateEventDataDeserializer;
+import com.github.shyiko.mysql.binlog.event.deserialization.TableMapEventDataDeserializer;
+import com.github.shyiko.mysql.binlog.network.SSLMode;
+import com.github.shyiko.mysql.binlog.network.ServerException;
+import com.google.common.base.Throwables;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to a source. A thread of its own reads ahead of the consumer, within a bound. */
+public final class BinlogReader implements AutoCloseable {
+    /** The library logs several lines for each connection attempt. The reference keeps the logger and its level. */
+    private static final Logger LIBRARY_LOGGER = Logger.getLogger(BinaryLogClient.class.getPackageName());
+
+    private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
+    private static final int MAX_QUEUED_BYTES = 4 << 20;
+    private static final int MAX_BATCH_BYTES = 512 << 10;
+    private static final int MIN_CHARGED_BYTES = 64;
+    private static final int MAX_TABLE_MAP_COUNT = 10_000;
+
+    /** Decoded rows and their writes take many times their size in the log. */
+    private static final int HEAP_BYTES_PER_LOG_BYTE = 64;
+
+    static {
+        LIBRARY_LOGGER.setLevel(Level.SEVERE);
+    }
+
+    private final BlockingQueue<SourceTransaction> queue = new LinkedBlockingQueue<>();
+    private final Semaphore queueSpace = new Semaphore(MAX_QUEUED_BYTES);
+    private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
+    private final Socket socket = new Socket();
+    private final TransactionAssembler assembler;
+    private final BinaryLogClient client;
+    private volatile boolean isConnected;
+    private long eventEndOffset;
+
+    private BinlogReader(SourceSettings source, SourcePosition start) {
+        assembler = new TransactionAssembler(start, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_LOG_BYTE);
+        client = new BinaryLogClient(source.host(), source.port(), source.user(), source.password());
+        client.setServerId(source.serverId());
+        client.setSSLMode(source.requiresTls() ? SSLMode.REQUIRED : SSLMode.PREFERRED);
+        // The library would reconnect in the middle of a transaction.
+        client.setKeepAlive(false);
+        client.setHeartbeatInterval(HEARTBEAT_INTERVAL.toMillis());
+        client.setConnectTimeout(SILENCE_TIMEOUT.toMillis());
+        client.setSocketFactory(() -> {
+            socket.setSoTimeout((int) SILENCE_TIMEOUT.toMillis());
+            return socket;
+        });
+        if (start.usesGtids()) {
+            client.setGtidSet(start.gtidSet());
+        } else {
+            client.setBinlogFilename(start.file());
+            client.setBinlogPosition(start.offset());
+        }
+    }
+
+    public static BinlogReader open(SourceSettings source, SourcePosition start) {
+        var reader = new BinlogReader(source, start);
+        Thread.ofPlatform().name("source-reader").daemon().start(reader::readEvents);
+        return reader;
+    }
+
+    /** Returns the canonical form of a GTID set of MySQL or a GTID position of MariaDB, or throws error 1772. */
+    public static String normalizeGtidSet(String text) {
+        String compact = text.replaceAll("\\s", "");
+        if (MariadbGtidSet.isMariaGtidSet(compact)) {
+            return compact;
+        }
+        if (!compact.matches("(\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}(:\\d{1,18}(-\\d{1,18})?)++,?)*+")) {
+            throw new SqlException(ErrorCode.MALFORMED_GTID_SET_SPECIFICATION, text);
+        }
+        return new GtidSet(compact).toString();
+    }
+
+    public boolean isConnected() {
+        return isConnected && failure.get() == null;
+    }
+
+    /**
+     * Returns the next transactions, or none after {@code timeout}. One with a definition is returned alone. A failure
+     * is thrown once everything before it has been returned.
+     *
+     * @throws IOException if a new connection may succeed
+     * @throws SqlException if the log cannot be followed
+     */
+    public List<SourceTransaction> pollBatch(Duration timeout) throws IOException, InterruptedException {
+        Exception earlierFailure = failure.get();
+        SourceTransaction first = queue.poll(earlierFailure == null ? timeout.toNanos() : 0, TimeUnit.NANOSECONDS);
+        if (first == null) {
+            if (earlierFailure != null) {
+                Throwables.throwIfInstanceOf(earlierFailure, SqlException.class);
+                throw new IOException(earlierFailure);
+            }
+            return List.of();
+        }
+        List<SourceTransaction> batch = new ArrayList<>(List.of(first));
+        int batchBytes = getChargedBytes(first);
+        for (SourceTransaction next = queue.peek();
+                first.definition() == null
+                        && next != null
+                        && next.definition() == null
+                        && batchBytes + getChargedBytes(next) <= MAX_BATCH_BYTES;
+                next = queue.peek()) {
+            batch.add(queue.remove());
+            batchBytes += getChargedBytes(next);
+        }
+        queueSpace.release(batchBytes);
+        return batch;
+    }
+
+    @Override
+    public void close() {
+        reportFailure(new EOFException("The connection was closed"));
+        queueSpace.release(MAX_QUEUED_BYTES);
+    }
+
+    private static int getChargedBytes(SourceTransaction transaction) {
+        return Math.clamp(transaction.sizeBytes(), MIN_CHARGED_BYTES, MAX_QUEUED_BYTES);
+    }
+
+    private void readEvents() {
+        client.setEventDeserializer(createDeserializer());
+        client.registerEventListener(this::onEvent);
+        client.registerLifecycleListener(new BinaryLogClient.AbstractLifecycleListener() {
+            @Override
+            public void onCommunicationFailure(BinaryLogClient source, Exception cause) {
+                onConnectionFailure(cause);
+            }
+
+            @Override
+            public void onEventDeserializationFailure(BinaryLogClient source, Exception cause) {
+                Throwable root = Throwables.getRootCause(cause);
+                boolean isNetworkFailure = root instanceof SocketTimeoutException
+                        || root instanceof SocketException
+                        || root instanceof SSLException
+                        || root instanceof EOFException;
+                reportFailure(isNetworkFailure ? cause : createEventError(root));
+            }
+        });
+        try {
+            client.connect();
+        } catch (IOException | RuntimeException cause) {
+            onConnectionFailure(cause);
+        } finally {
+            reportFailure(new EOFException("The source closed the connection"));
+        }
+    }
+
+    private void onConnectionFailure(Exception cause) {
+        ErrorCode fatalCode = ErrorCode.SOURCE_FATAL_ERROR_READING_BINLOG;
+        reportFailure(
+                cause instanceof ServerException refusal && refusal.getErrorCode() == fatalCode.getNumber()
+                        ? new SqlException(fatalCode, "The source cannot send its binary log: " + refusal.getMessage())
+                        : cause);
+    }
+
+    /** The library skips an event that fails, so nothing after a failure may be used. */
+    private void onEvent(Event event) {
+        if (failure.get() != null) {
+            return;
+        }
+        isConnected = true;
+        try {
+            SourceTransaction transaction = assembler.addEvent(event);
+            if (transaction != null) {
+                queueSpace.acquireUninterruptibly(getChargedBytes(transaction));
+                queue.add(transaction);
+            }
+        } catch (RuntimeException cause) {
+            reportFailure(createEventError(cause));
+        }
+    }
+
+    private SqlException createEventError(Throwable cause) {
+        return SqlException.withMessage(
+                cause instanceof SqlException error ? error.getCode() : ErrorCode.SOURCE_FATAL_ERROR_READING_BINLOG,
+                "Cannot read the event at %s: %s"
+                        .formatted(
+                                assembler.describeEvent(eventEndOffset),
+                                cause instanceof SqlException ? cause.getMessage() : cause));
+    }
+
+    private void reportFailure(Exception cause) {
+        failure.compareAndSet(null, cause);
+        try {
+            socket.close();
+        } catch (IOException closeFailure) {
+            cause.addSuppressed(closeFailure);
+        }
+    }
+
+    @SuppressWarnings("rawtypes") // The library's constructor takes a map of the raw type.
+    private EventDeserializer createDeserializer() {
+        Map<Long, TableMapEventData> tables = new LRUCache<>(100, 0.75f, MAX_TABLE_MAP_COUNT);
+        Map<EventType, EventDataDeserializer> byType = new EnumMap<>(EventType.class);
+        byType.put(EventType.FORMAT_DESCRIPTION, new FormatDescriptionEventDataDeserializer());
+        byType.put(EventType.ROTATE, new RotateEventDataDeserializer());
+        byType.put(EventType.TABLE_MAP, new TableMapEventDataDeserializer());
+        byType.put(EventType.GTID, new GtidEventDataDeserializer());
+        byType.put(EventType.MARIADB_GTID, new MariadbGtidEventDataDeserializer());
+        byType.put(EventType.QUERY, QueryEvent::deserialize);
+        byType.put(EventType.TRANSACTION_PAYLOAD, _ -> {
+            throw SqlException.unsupported("binlog_transaction_compression");
+        });
+        for (EventType type : EventType.values()) {
+            if (EventType.isRowMutation(type)) {
+                RowEvent.Kind kind = EventType.isWrite(type)
+                        ? RowEvent.Kind.INSERT
+                        : EventType.isUpdate(type) ? RowEvent.Kind.UPDATE : RowEvent.Kind.DELETE;
+                byType.put(type, new RowEventDeserializer(tables, kind, type.name().startsWith("EXT_")));
+            }
+        }
+        var headers = new EventHeaderV4Deserializer();
+        return new EventDeserializer(
+                input -> {
+                    EventHeaderV4 header = headers.deserialize(input);
+                    eventEndOffset = header.getNextPosition();
+                    return header;
+                },
+                new NullEventDataDeserializer(),
+                byType,
+                tables);
+    }
+}

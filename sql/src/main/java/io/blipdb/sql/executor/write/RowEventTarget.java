@@ -1,0 +1,196 @@
+package io.blipdb.sql.executor.write;
+
+import com.github.shyiko.mysql.binlog.event.TableMapEventData;
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.Cursor;
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.LockMode;
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.binlog.RowEvent;
+import io.blipdb.sql.binlog.SourceColumn;
+import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.IndexLayout;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.write.constraint.KeyConflict;
+import io.blipdb.sql.executor.write.table.ColumnWriter;
+import io.blipdb.sql.executor.write.table.StoredRow;
+import io.blipdb.sql.executor.write.table.TableWriter;
+import io.blipdb.sql.executor.write.table.TableWriters;
+import io.blipdb.sql.executor.write.table.WriteContext;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The local table of a source's table. Cascades run here, because InnoDB does not log them. */
+final class RowEventTarget {
+    private final TableMapEventData tableMap;
+    private final Table table;
+    private final TableWriter writer;
+    private final @Nullable AutoIncrementColumn autoIncrement;
+
+    /** The local position of each column of the source. */
+    private final int[] positions;
+
+    private final List<SourceColumn> sourceColumns;
+
+    RowEventTarget(TableMapEventData tableMap, PlanningContext planning) {
+        this.tableMap = tableMap;
+        table = planning.getCatalog().getTable(new QualifiedName(tableMap.getDatabase(), tableMap.getTable()));
+        for (Privilege privilege : List.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE)) {
+            planning.requirePrivilege(RequiredPrivilege.ofTable(privilege, table.getDatabaseName(), table.getName()));
+        }
+        writer = TableWriters.createWriter(table, planning);
+        autoIncrement = AutoIncrementColumn.find(table);
+        List<Column> columns = table.getColumns();
+        positions = IntStream.range(0, columns.size())
+                .filter(position -> !columns.get(position).isHidden())
+                .toArray();
+        if (positions.length != tableMap.getColumnTypes().length) {
+            throw new SqlException(
+                    ErrorCode.REPLICA_CONVERSION_FAILED,
+                    "Table %s has %d columns here, but %d on the source"
+                            .formatted(table.getQualifiedName(), positions.length, tableMap.getColumnTypes().length));
+        }
+        sourceColumns = IntStream.range(0, positions.length)
+                .mapToObj(index -> {
+                    Column column = columns.get(positions[index]);
+                    return new SourceColumn(tableMap, index, column.name(), column.type());
+                })
+                .toList();
+    }
+
+    boolean matchesTableMap(TableMapEventData other) {
+        return tableMap.getTable().equals(other.getTable())
+                && tableMap.getDatabase().equals(other.getDatabase())
+                && Arrays.equals(tableMap.getColumnTypes(), other.getColumnTypes())
+                && Arrays.equals(tableMap.getColumnMetadata(), other.getColumnMetadata());
+    }
+
+    @Nullable
+    AutoIncrementColumn findAutoIncrementColumn() {
+        return autoIncrement;
+    }
+
+    void requireCurrentSchema(WriteContext context) {
+        writer.requireCurrentSchema(context);
+    }
+
+    void applyEvent(RowEvent event, @Nullable IdGenerator ids, WriteContext context) {
+        for (RowEvent.Change change : event.changes()) {
+            context.getStatement().countExaminedRow();
+            StoredRow oldRow =
+                    event.kind() == RowEvent.Kind.INSERT ? null : lockRow(event.beforeColumns(), change.before(), context);
+            if (oldRow != null && event.kind() == RowEvent.Kind.DELETE) {
+                writer.deleteRow(oldRow, context);
+                continue;
+            }
+            context.startRow(oldRow == null ? WriteContext.RowOrigin.SINGLE_INSERT : WriteContext.RowOrigin.UPDATE, 1);
+            @Nullable Object[] row = oldRow == null ? createEmptyRow() : oldRow.values().clone();
+            copyImage(event.afterColumns(), change.after(), row);
+            if (oldRow == null) {
+                fillDefaults(event.afterColumns(), row, context);
+            }
+            writer.getRules().completeRow(row, context);
+            if (oldRow != null) {
+                writer.updateRow(oldRow, row, context);
+            } else {
+                KeyConflict conflict = writer.insertRow(row, context);
+                if (conflict != null) {
+                    throw conflict.createError(table, row, context.getStatement());
+                }
+            }
+            if (ids != null) {
+                ids.recordRow(row);
+            }
+        }
+    }
+
+    private @Nullable Object[] createEmptyRow() {
+        return new Object[table.getColumns().size()];
+    }
+
+    private void copyImage(BitSet columns, @Nullable Object[] cells, @Nullable Object[] row) {
+        int cellIndex = 0;
+        for (int index = columns.nextSetBit(0); index >= 0; index = columns.nextSetBit(index + 1)) {
+            Column column = table.getColumns().get(positions[index]);
+            row[positions[index]] = sourceColumns.get(index).convertCell(cells[cellIndex++]);
+            if (row[positions[index]] == null && !column.nullable() && !column.isGenerated()) {
+                throw new SqlException(ErrorCode.BAD_NULL_ERROR, column.name());
+            }
+        }
+    }
+
+    /** Fills the hidden row id, and the columns that a minimal image omits. */
+    private void fillDefaults(BitSet columns, @Nullable Object[] row, WriteContext context) {
+        for (ColumnWriter column : writer.getRules().getColumns()) {
+            int index = Arrays.binarySearch(positions, column.getPosition());
+            if ((index < 0 || !columns.get(index)) && !column.getColumn().isGenerated()) {
+                row[column.getPosition()] = column.computeDefault(row, context);
+            }
+        }
+    }
+
+    private StoredRow lockRow(BitSet columns, @Nullable Object[] cells, WriteContext context) {
+        @Nullable Object[] image = createEmptyRow();
+        copyImage(columns, cells, image);
+        StoredRow row = containsAll(columns, table.getLayout().getPrimaryLayout())
+                ? writer.lockRow(table.getLayout().encodePrimaryKey(image), context)
+                : searchRow(columns, image, context);
+        if (row == null) {
+            throw new SqlException(ErrorCode.KEY_NOT_FOUND, table.getQualifiedName());
+        }
+        return row;
+    }
+
+    private boolean containsAll(BitSet columns, IndexLayout index) {
+        for (int position : index.getIndex().getColumnPositions()) {
+            int sourceIndex = Arrays.binarySearch(positions, position);
+            if (sourceIndex < 0 || !columns.get(sourceIndex)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Without a primary key, any row that equals the image is the right one. */
+    private @Nullable StoredRow searchRow(BitSet columns, @Nullable Object[] image, WriteContext context) {
+        IndexLayout index = table.getLayout().getSecondaryLayouts().stream()
+                .filter(candidate -> containsAll(columns, candidate)
+                        && candidate.getIndex().getColumnPositions().stream()
+                                .noneMatch(position -> table.getColumns().get(position).isGenerated()))
+                .findFirst()
+                .orElse(null);
+        @Nullable
+        Object[] values = index == null
+                ? new Object[0]
+                : index.getIndex().getColumnPositions().stream().map(position -> image[position]).toArray();
+        byte[] prefix = (index == null ? table.getLayout().getPrimaryLayout() : index).encodePrefix(values, values.length);
+        try (Cursor cursor = context.getTransaction()
+                .scan(prefix, Keys.getPrefixEnd(prefix), false, ColumnMask.ALL, LockMode.PLAIN)) {
+            while (cursor.next()) {
+                context.getStatement().countExaminedRow();
+                byte[] key = index == null ? cursor.getKey() : index.getPrimaryKey(cursor.getKey(), cursor.getValue());
+                byte[] value = index == null ? cursor.getValue() : context.getTransaction().getUncertified(key);
+                if (value != null && equalsImage(table.getLayout().decodeRow(value), columns, image)) {
+                    return writer.lockRow(key, context);
+                }
+            }
+        }
+        return null;
+    }
+
+    private boolean equalsImage(@Nullable Object[] row, BitSet columns, @Nullable Object[] image) {
+        return columns.stream()
+                .map(index -> positions[index])
+                .allMatch(position ->
+                        table.getColumns().get(position).isGenerated() || Objects.deepEquals(row[position], image[position]));
+    }
+}

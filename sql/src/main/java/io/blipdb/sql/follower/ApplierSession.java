@@ -1,0 +1,29 @@
+package io.blipdb.sql.follower;
+
+import io.blipdb.replication.Transaction;
+import io.blipdb.sql.binlog.RowEvent;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.QualifiedName;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** A session without a client. Its methods block, and throw a SqlException or a TransactionException. */
+public interface ApplierSession extends AutoCloseable {
+    /** Runs inside the transaction in which a statement changes the catalog. */
+    interface DefinitionListener {
+        void onDefinition(Transaction transaction, Catalog originalCatalog, Set<QualifiedName> changedTables);
+    }
+
+    /** Commits {@code events} in one transaction with the writes of {@code bookkeeping}, which may run repeatedly. */
+    void applyRows(List<RowEvent> events, Consumer<Transaction> bookkeeping);
+
+    void executeText(String sql, DefinitionListener listener);
+
+    /** Returns the catalog after a read barrier. */
+    Catalog readCatalog();
+
+    /** Also interrupts {@link #executeText}. */
+    @Override
+    void close();
+}
