@@ -1,5 +1,6 @@
 package io.blipdb.sql.binlog;
 
+import io.blipdb.sql.type.BinaryFormat;
 import com.github.shyiko.mysql.binlog.event.TableMapEventData;
 import com.github.shyiko.mysql.binlog.event.deserialization.ColumnType;
 import io.blipdb.sql.error.ErrorCode;
@@ -43,6 +44,10 @@ public final class SourceColumn {
         if (cell == null) {
             return null;
         }
+        BinaryFormat format = type.collation().findBinaryFormat();
+        if (format != null) {
+            return format.findCanonicalText(Arrays.copyOf((byte[]) cell, format.getSizeBytes()), "");
+        }
         return switch (type.kind()) {
             case TINYINT -> convertInteger(cell, 8);
             case SMALLINT -> convertInteger(cell, 16);
@@ -65,7 +70,8 @@ public final class SourceColumn {
     }
 
     private boolean matchesType(int metadata) {
-        long lengthBytes = type.length() * type.collation().getCharacterSet().getMaxBytesPerCharacter();
+        BinaryFormat format = type.collation().findBinaryFormat();
+        long lengthBytes = format != null ? format.getSizeBytes() : type.length() * type.collation().getCharacterSet().getMaxBytesPerCharacter();
         return switch (type.kind()) {
             case NULL -> false;
             case TINYINT -> sourceType == ColumnType.TINY;

@@ -127,7 +127,7 @@ final class SequenceOperations implements SequenceAccess {
     private @Nullable SequenceState tryUpdateState(UnaryOperator<SequenceState> change, Transaction transaction) {
         Catalog catalog = session.getEngine().getLocalCatalog().getAtSnapshot(transaction);
         Table table = getSequence(catalog);
-        if (!context.admitDefinition(catalog, Set.of(name))) {
+        if (!context.admitDefinition(transaction, catalog, Set.of(name))) {
             return null;
         }
         transaction.requireUnchanged(table.getDescriptorKey());

@@ -29,6 +29,10 @@ public enum BinaryFormat implements StringOrder {
         this.maxTextLength = maxTextLength;
     }
 
+    public int getSizeBytes() {
+        return sizeBytes;
+    }
+
     public int getMaxTextLength() {
         return maxTextLength;
     }

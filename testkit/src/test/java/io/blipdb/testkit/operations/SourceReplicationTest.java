@@ -146,6 +146,22 @@ class SourceReplicationTest {
         assertThat(executeSql(node, "SELECT name FROM shop.parent WHERE id > 5000")).containsExactly("local");
     }
 
+    @Test
+    void typesAndSequencesOfMariaDbFollowTheSource() throws Exception {
+        startReplication(Product.MARIADB, true);
+        source.executeSql("""
+                USE shop;
+                CREATE SEQUENCE numbers CACHE 10;
+                CREATE TABLE hosts (n BIGINT, id UUID PRIMARY KEY, v4 INET4, v6 INET6);
+                INSERT INTO hosts VALUES (NEXTVAL(numbers), '123e4567-e89b-12d3-a456-426614174000', '10.1.0.0', '2001:db8::'),
+                  (NEXTVAL(numbers), '018f4e2a-7b3c-7d4e-8f50-616263646500', '0.0.0.0', '::1'), (NEXTVAL(numbers), UUID(), NULL, NULL);
+                UPDATE hosts SET n = SETVAL(numbers, 500) WHERE n = 1""");
+
+        assertSameRows("SELECT n, CONCAT(id), CONCAT(v4), CONCAT(v6) FROM shop.hosts ORDER BY n");
+        assertSameRows("SELECT next_not_cached_value FROM shop.numbers");
+        assertThat(Long.parseLong(executeSql(node, "SELECT NEXTVAL(shop.numbers)").getFirst())).isGreaterThan(500);
+    }
+
     /** The tables have no key, so a repeated transaction would add a row, and a repeated rename would swap them back. */
     @ParameterizedTest
     @CsvSource({"MYSQL, false", "MARIADB, true"})

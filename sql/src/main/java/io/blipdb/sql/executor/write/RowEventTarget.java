@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.write;
 
+import io.blipdb.sql.catalog.SequenceState;
 import com.github.shyiko.mysql.binlog.event.TableMapEventData;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
@@ -34,6 +35,7 @@ final class RowEventTarget {
     private final TableMapEventData tableMap;
     private final Table table;
     private final TableWriter writer;
+    private final boolean isSequence;
     private final @Nullable AutoIncrementColumn autoIncrement;
 
     /** The local position of each column of the source. */
@@ -48,6 +50,7 @@ final class RowEventTarget {
             planning.requirePrivilege(RequiredPrivilege.ofTable(privilege, table.getDatabaseName(), table.getName()));
         }
         writer = TableWriters.createWriter(table, planning);
+        isSequence = SequenceState.isSequence(table);
         autoIncrement = AutoIncrementColumn.find(table);
         List<Column> columns = table.getColumns();
         positions = IntStream.range(0, columns.size())
@@ -86,8 +89,10 @@ final class RowEventTarget {
     void applyEvent(RowEvent event, @Nullable IdGenerator ids, WriteContext context) {
         for (RowEvent.Change change : event.changes()) {
             context.getStatement().countExaminedRow();
-            StoredRow oldRow =
-                    event.kind() == RowEvent.Kind.INSERT ? null : lockRow(event.beforeColumns(), change.before(), context);
+            // MariaDB logs the new state of a sequence as an insert. Its empty before-image matches the only row.
+            StoredRow oldRow = event.kind() == RowEvent.Kind.INSERT && !isSequence
+                    ? null
+                    : lockRow(event.beforeColumns(), change.before(), context);
             if (oldRow != null && event.kind() == RowEvent.Kind.DELETE) {
                 writer.deleteRow(oldRow, context);
                 continue;
