@@ -33,6 +33,8 @@ Debezium's `mysql-binlog-connector-java` does the connection, authentication and
 
 - Heartbeats first advanced the position. One that is sent during a slow rotation may carry the old file's offset, which would be
   stored with the new file's name. This came from review, not from a failure.
+- Any catalog transaction of a statement first counted as its start. `CREATE VIEW` has an earlier one that only reads, so a stop between
+  the two lost the view. The test that stops the replica within a backlog of definitions found it; only a transaction with changes counts now.
 - Account statements were expected to just work. MySQL logs `caching_sha2_password` hashes, which BlipDB cannot import.
 
 ## Measurements

@@ -1,6 +1,5 @@
 package io.blipdb.server.node;
 
-import io.blipdb.sql.follower.Follower;
 import com.google.common.io.Closer;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.StartMode;
@@ -24,6 +23,7 @@ import io.blipdb.server.monitor.StatusVariables;
 import io.blipdb.server.monitor.Timeline;
 import io.blipdb.server.warmup.ActivityCounter;
 import io.blipdb.server.warmup.WarmUp;
+import io.blipdb.sql.follower.Follower;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
 import io.netty.handler.ssl.SslContext;

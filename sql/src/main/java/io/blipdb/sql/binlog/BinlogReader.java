@@ -244,7 +244,8 @@ public final class BinlogReader implements AutoCloseable {
                 RowEvent.Kind kind = EventType.isWrite(type)
                         ? RowEvent.Kind.INSERT
                         : EventType.isUpdate(type) ? RowEvent.Kind.UPDATE : RowEvent.Kind.DELETE;
-                byType.put(type, new RowEventDeserializer(tables, kind, type.name().startsWith("EXT_")));
+                byType.put(
+                        type, new RowEventDeserializer(tables, kind, type.name().startsWith("EXT_")));
             }
         }
         var headers = new EventHeaderV4Deserializer();

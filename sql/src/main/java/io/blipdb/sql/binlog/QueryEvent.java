@@ -113,7 +113,8 @@ public record QueryEvent(
         return CharMatcher.ascii().matchesAllOf(text)
                 ? text
                 : Collation.findById(collationId)
-                        .orElseThrow(() -> SqlException.unsupported("statements in the collation with id " + collationId))
+                        .orElseThrow(
+                                () -> SqlException.unsupported("statements in the collation with id " + collationId))
                         .getCharacterSet()
                         .decode(bytes);
     }

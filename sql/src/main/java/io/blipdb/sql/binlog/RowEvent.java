@@ -26,5 +26,6 @@ public record RowEvent(
         DELETE
     }
 
-    public record Change(@Nullable Object[] before, @Nullable Object[] after) {}
+    public record Change(
+            @Nullable Object[] before, @Nullable Object[] after) {}
 }

@@ -63,8 +63,8 @@ final class RowEventDeserializer extends AbstractRowsEventDataDeserializer<RowEv
                         after.isEmpty() ? NO_CELLS : deserializeRow(tableId, after, input)));
             } while (input.available() > 0);
         } catch (DateTimeException invalid) {
-            throw SqlException.unsupported(
-                    "invalid dates, as in %s.%s: %s".formatted(table.getDatabase(), table.getTable(), invalid.getMessage()));
+            throw SqlException.unsupported("invalid dates, as in %s.%s: %s"
+                    .formatted(table.getDatabase(), table.getTable(), invalid.getMessage()));
         }
         return new RowEvent(table, kind, (flags & NO_FOREIGN_KEY_CHECKS_FLAG) == 0, before, after, changes);
     }

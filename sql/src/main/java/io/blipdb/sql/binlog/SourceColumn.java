@@ -1,10 +1,10 @@
 package io.blipdb.sql.binlog;
 
-import io.blipdb.sql.type.BinaryFormat;
 import com.github.shyiko.mysql.binlog.event.TableMapEventData;
 import com.github.shyiko.mysql.binlog.event.deserialization.ColumnType;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.BinaryFormat;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Members;
 import io.blipdb.sql.type.SqlType;
@@ -71,7 +71,9 @@ public final class SourceColumn {
 
     private boolean matchesType(int metadata) {
         BinaryFormat format = type.collation().findBinaryFormat();
-        long lengthBytes = format != null ? format.getSizeBytes() : type.length() * type.collation().getCharacterSet().getMaxBytesPerCharacter();
+        long lengthBytes = format != null
+                ? format.getSizeBytes()
+                : type.length() * type.collation().getCharacterSet().getMaxBytesPerCharacter();
         return switch (type.kind()) {
             case NULL -> false;
             case TINYINT -> sourceType == ColumnType.TINY;

@@ -61,12 +61,14 @@ final class TransactionAssembler {
             throw new SqlException(ErrorCode.TRANS_CACHE_FULL, maxTransactionBytes);
         }
         switch (header.getEventType()) {
-            case GTID -> beginTransaction(event.<GtidEventData>getData().getMySqlGtid().toString(), State.ANNOUNCED);
+            case GTID ->
+                beginTransaction(event.<GtidEventData>getData().getMySqlGtid().toString(), State.ANNOUNCED);
             case ANONYMOUS_GTID -> beginTransaction("", State.ANNOUNCED);
             case MARIADB_GTID -> {
                 MariadbGtidEventData data = event.getData();
                 beginTransaction(
-                        Integer.toUnsignedString((int) data.getDomainId()) + "-" + header.getServerId() + "-" + data.getSequence(),
+                        Integer.toUnsignedString((int) data.getDomainId()) + "-" + header.getServerId() + "-"
+                                + data.getSequence(),
                         (data.getFlags() & MariadbGtidEventData.FL_STANDALONE) == 0 ? State.OPEN : State.ANNOUNCED);
             }
             case QUERY -> {
@@ -160,7 +162,8 @@ final class TransactionAssembler {
         String gtidSet = position.gtidSet();
         if (position.usesGtids()) {
             if (executedGtids == null) {
-                executedGtids = MariadbGtidSet.isMariaGtidSet(gtid) ? new MariadbGtidSet(gtidSet) : new GtidSet(gtidSet);
+                executedGtids =
+                        MariadbGtidSet.isMariaGtidSet(gtid) ? new MariadbGtidSet(gtidSet) : new GtidSet(gtidSet);
             }
             executedGtids.add(gtid);
             gtidSet = executedGtids.toString();

@@ -126,7 +126,8 @@ record DefinitionContext(
                 return transactions.executeEdit(editor -> {
                     checkAccountExists(editor);
                     T result = body.apply(editor);
-                    if (!session.admitDefinition(editor.getTransaction(), editor.getOriginalCatalog(), editor.getChangedTableNames())) {
+                    if (!session.admitDefinition(
+                            editor.getTransaction(), editor.getOriginalCatalog(), editor.getChangedTableNames())) {
                         throw new PendingChangeException();
                     }
                     return result;

@@ -108,7 +108,8 @@ public enum ErrorCode {
             "Can't execute the given command because you have active locked tables or an active transaction"),
     UNKNOWN_SYSTEM_VARIABLE(1193, "HY000", "Unknown system variable '%s'"),
     TRANS_CACHE_FULL(1197, "HY000", "Transaction size exceeds the limit of %s bytes"),
-    REPLICA_MUST_STOP(1198, "HY000", "This operation cannot be performed with a running replica; run STOP REPLICA first"),
+    REPLICA_MUST_STOP(
+            1198, "HY000", "This operation cannot be performed with a running replica; run STOP REPLICA first"),
     BAD_REPLICA(1200, "HY000", "The server is not configured as a replica; set %s with CHANGE REPLICATION SOURCE TO"),
     LOCK_WAIT_TIMEOUT(1205, "HY000", "Lock wait timeout exceeded; try restarting transaction"),
     WRONG_ARGUMENTS(1210, "HY000", "Incorrect arguments to %s"),

@@ -76,17 +76,23 @@ final class DefinitionApplier {
         applySettings(query, timestampMillis);
         if (statement instanceof SchemaStatement.CreateDatabase) {
             Collation collation = Collation.findById(query.serverCollationId())
-                    .orElseThrow(() -> SqlException.unsupported("collation_server with id " + query.serverCollationId()));
+                    .orElseThrow(
+                            () -> SqlException.unsupported("collation_server with id " + query.serverCollationId()));
             executeSetting("SET collation_server = " + collation.getName());
         }
         session.executeText(sql, (transaction, catalog, changedTables) -> {
+            // CREATE VIEW looks up its definer in an edit that changes nothing, before the one that counts.
+            if (changedTables.isEmpty() && !transaction.hasWrites()) {
+                return;
+            }
             var records = new FollowerRecords(transaction);
             records.requireOwner(ownerToken);
             List<List<String>> names = changedTables.stream()
                     .map(name -> List.of(name.database(), name.name()))
                     .toList();
             records.putProgress(new Progress(
-                    records.getProgress().position(), new StartedDefinition(gtid, names, computeFingerprint(catalog, names))));
+                    records.getProgress().position(),
+                    new StartedDefinition(gtid, names, computeFingerprint(catalog, names))));
         });
     }
 
@@ -151,14 +157,15 @@ final class DefinitionApplier {
     /** Leaves out the counters that a failed change advances too. */
     private static String computeFingerprint(Catalog catalog, List<List<String>> names) {
         Hasher hasher = Hashing.sha256().newHasher();
-        findTables(catalog, names).forEach(table -> Stream.<List<? extends Record>>of(
-                        List.of(table.getQualifiedName()),
-                        table.getColumns(),
-                        table.getIndexes(),
-                        table.getForeignKeys(),
-                        table.getChecks())
-                .flatMap(List::stream)
-                .forEach(element -> hasher.putBytes(CatalogCodec.encodeRecord(element))));
+        findTables(catalog, names)
+                .forEach(table -> Stream.<List<? extends Record>>of(
+                                List.of(table.getQualifiedName()),
+                                table.getColumns(),
+                                table.getIndexes(),
+                                table.getForeignKeys(),
+                                table.getChecks())
+                        .flatMap(List::stream)
+                        .forEach(element -> hasher.putBytes(CatalogCodec.encodeRecord(element))));
         return hasher.hash().toString();
     }
 }

@@ -95,7 +95,9 @@ public final class Follower implements AutoCloseable {
             heartbeat = new FollowerRecords(snapshot).findHeartbeat();
         }
         RunningApplier current = running;
-        if (control != null && current != null && control.isOwnedBy(current.applier().getOwnerToken())) {
+        if (control != null
+                && current != null
+                && control.isOwnedBy(current.applier().getOwnerToken())) {
             SourceApplier applier = current.applier();
             writeHeartbeat(applier, heartbeat == null ? 0 : heartbeat.count() + 1);
             if (!current.thread().isAlive() && System.nanoTime() - current.startNanos() > RETRY_INTERVAL.toNanos()) {
@@ -146,7 +148,12 @@ public final class Follower implements AutoCloseable {
             records.putControl(control.withRun(new Run(run.account(), token, clusterId.getAsLong())));
             Progress progress = records.getProgress();
             return new SourceApplier(
-                    manager, () -> sessionFactory.apply(run.account()), control.source(), progress, token, previousError);
+                    manager,
+                    () -> sessionFactory.apply(run.account()),
+                    control.source(),
+                    progress,
+                    token,
+                    previousError);
         });
         if (applier != null && !executor.isShutdown()) {
             if (running == null) {

@@ -79,7 +79,9 @@ public final class ReplicaCommand implements ExecutableStatement {
 
     private static void startReplica(AccountIdentity account, @Nullable Control control, FollowerRecords records) {
         SourcePosition position = records.getProgress().position();
-        if (control == null || control.source().host().isEmpty() || control.source().user().isEmpty()) {
+        if (control == null
+                || control.source().host().isEmpty()
+                || control.source().user().isEmpty()) {
             throw new SqlException(ErrorCode.BAD_REPLICA, "SOURCE_HOST and SOURCE_USER");
         }
         if (!position.usesGtids() && position.file().isEmpty()) {
@@ -97,7 +99,12 @@ public final class ReplicaCommand implements ExecutableStatement {
         SourceSettings old = control != null
                 ? control.source()
                 : new SourceSettings(
-                        "", DEFAULT_PORT, "", "", false, ThreadLocalRandom.current().nextLong(MIN_SERVER_ID, 2 * MIN_SERVER_ID));
+                        "",
+                        DEFAULT_PORT,
+                        "",
+                        "",
+                        false,
+                        ThreadLocalRandom.current().nextLong(MIN_SERVER_ID, 2 * MIN_SERVER_ID));
         var source = new SourceSettings(
                 options.getOrDefault(SourceOption.HOST, old.host()),
                 (int) getNumber(options, SourceOption.PORT, old.port(), 1, MAX_PORT),
@@ -122,12 +129,14 @@ public final class ReplicaCommand implements ExecutableStatement {
         boolean hasFile = options.containsKey(SourceOption.LOG_FILE);
         boolean hasOffset = options.containsKey(SourceOption.LOG_POS);
         String gtidSet = options.get(SourceOption.GTID_SET);
-        boolean usesGtids = getFlag(options, SourceOption.AUTO_POSITION, gtidSet != null || (old.usesGtids() && !hasFile));
+        boolean usesGtids =
+                getFlag(options, SourceOption.AUTO_POSITION, gtidSet != null || (old.usesGtids() && !hasFile));
         if (usesGtids ? (hasFile || hasOffset) : gtidSet != null) {
             throw createArgumentError("a file position and GTIDs exclude each other");
         }
         if (usesGtids && !old.usesGtids() && gtidSet == null) {
-            throw createArgumentError("SOURCE_AUTO_POSITION needs SOURCE_GTID_SET, the transactions that the data includes");
+            throw createArgumentError(
+                    "SOURCE_AUTO_POSITION needs SOURCE_GTID_SET, the transactions that the data includes");
         }
         boolean keepsFile = isSameServer && !hasFile && gtidSet == null;
         return new SourcePosition(

@@ -1,7 +1,5 @@
 package io.blipdb.sql.follower;
 
-import io.blipdb.replication.BlockingTransactions;
-import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.AccessControl;

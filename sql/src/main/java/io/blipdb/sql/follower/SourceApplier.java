@@ -132,11 +132,15 @@ final class SourceApplier implements Runnable {
                 applyDefinition(definition, first);
             }
             session.applyRows(
-                    batch.stream().flatMap(transaction -> transaction.rowEvents().stream()).toList(), transaction -> {
+                    batch.stream()
+                            .flatMap(transaction -> transaction.rowEvents().stream())
+                            .toList(),
+                    transaction -> {
                         var records = new FollowerRecords(transaction);
                         records.requireOwner(ownerToken);
                         records.putProgress(new Progress(
-                                batch.getLast().end(), definition == null ? records.getProgress().definition() : null));
+                                batch.getLast().end(),
+                                definition == null ? records.getProgress().definition() : null));
                     });
         } catch (RuntimeException failure) {
             SqlException error = toEventError(failure);
@@ -149,7 +153,9 @@ final class SourceApplier implements Runnable {
                         "Cannot apply the transaction at %s%s: %s"
                                 .formatted(
                                         first.describe(),
-                                        definition == null ? "" : " (" + DefinitionApplier.describeStatement(definition) + ")",
+                                        definition == null
+                                                ? ""
+                                                : " (" + DefinitionApplier.describeStatement(definition) + ")",
                                         error.getMessage()));
             }
             applyBatch(batch.subList(0, batch.size() / 2), session);
@@ -158,8 +164,9 @@ final class SourceApplier implements Runnable {
     }
 
     private void applyDefinition(QueryEvent definition, SourceTransaction origin) throws InterruptedException {
-        StartedDefinition started =
-                manager.executeBlocking(transaction -> new FollowerRecords(transaction).getProgress()).definition();
+        StartedDefinition started = manager.executeBlocking(
+                        transaction -> new FollowerRecords(transaction).getProgress())
+                .definition();
         try (ApplierSession session = sessionFactory.get()) {
             var applier = new DefinitionApplier(session, ownerToken);
             if (started == null || !started.gtid().equals(origin.gtid()) || !applier.hasTakenEffect(started)) {
@@ -168,7 +175,8 @@ final class SourceApplier implements Runnable {
         } catch (SqlException failure) {
             if (!TRANSIENT_ERRORS.contains(failure.getCode())) {
                 // An operator's repair of the table must not pass for the statement's effect.
-                executeAsOwner(records -> records.putProgress(new Progress(records.getProgress().position(), null)));
+                executeAsOwner(records ->
+                        records.putProgress(new Progress(records.getProgress().position(), null)));
             }
             throw failure;
         }
@@ -189,7 +197,8 @@ final class SourceApplier implements Runnable {
 
     private void stopReplication(SqlException error) {
         String message = String.valueOf(error.getMessage());
-        executeAsOwner(records -> records.putControl(new Control(source, null, error.getCode().getNumber(), message)));
+        executeAsOwner(records ->
+                records.putControl(new Control(source, null, error.getCode().getNumber(), message)));
         LOG.error("Replication from {} has stopped: {}", source, message);
     }
 

@@ -1,7 +1,5 @@
 package io.blipdb.sql.metadata;
 
-import io.blipdb.sql.parser.tree.ShowStatement.ListingKind;
-import io.blipdb.sql.follower.ReplicaStatus;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -22,8 +20,10 @@ import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.VirtualTable;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.follower.ReplicaStatus;
 import io.blipdb.sql.metadata.ColumnListResource.Element;
 import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ShowStatement.ListingKind;
 import io.blipdb.sql.parser.tree.ShowStatement.ShowListing;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
@@ -46,9 +46,11 @@ final class ListingPlanner {
         QualifiedName tableName = findSystemTableName(listing);
         if (tableName == null) {
             String[] names = getProjection(listing).stream().map(Element::name).toArray(String[]::new);
-            TransactionManager manager = listing.kind() == ListingKind.REPLICA_STATUS ? planning.getTransactionManager() : null;
+            TransactionManager manager =
+                    listing.kind() == ListingKind.REPLICA_STATUS ? planning.getTransactionManager() : null;
             return new ShowPlan(Kind.LOCAL, ShowPlanner.createTextColumns(names), (context, rows) -> {
-                @Nullable Object[] row = manager == null ? null : ReplicaStatus.findRow(List.of(names), manager, context);
+                @Nullable
+                Object[] row = manager == null ? null : ReplicaStatus.findRow(List.of(names), manager, context);
                 if (row != null) {
                     rows.addRow(row);
                 }

@@ -1,14 +1,14 @@
 package io.blipdb.sql.session;
 
-import java.util.Set;
-import io.blipdb.sql.catalog.QualifiedName;
-import io.blipdb.sql.catalog.Catalog;
-import io.blipdb.replication.Transaction;
 import io.blipdb.replication.CommitTag;
+import io.blipdb.replication.Transaction;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.plan.ResultDescription;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;

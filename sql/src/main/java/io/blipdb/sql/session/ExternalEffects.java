@@ -1,7 +1,7 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.parser.tree.ReplicaStatement;
 import io.blipdb.sql.parser.tree.AccountStatement;
+import io.blipdb.sql.parser.tree.ReplicaStatement;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.SetItem;
@@ -17,7 +17,7 @@ final class ExternalEffects {
         return switch (plan.syntax()) {
             case SchemaStatement _,
                     AccountStatement _,
-ReplicaStatement _,
+                    ReplicaStatement _,
                     SessionStatement.Kill _,
                     SessionStatement.ResetPersist _,
                     SessionStatement.LockTables _,

@@ -1,11 +1,11 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.executor.ResultSink;
+import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.PlanRequest;

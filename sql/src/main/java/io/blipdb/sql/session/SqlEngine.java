@@ -1,8 +1,5 @@
 package io.blipdb.sql.session;
 
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.function.LongSupplier;
-import io.blipdb.sql.follower.Follower;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Credential;
@@ -14,6 +11,7 @@ import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.executor.spill.SpillDirectory;
 import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.executor.write.AutoIncrementAllocator;
+import io.blipdb.sql.follower.Follower;
 import io.blipdb.sql.session.digest.DigestTable;
 import io.blipdb.sql.session.lock.NamedLockService;
 import io.blipdb.sql.session.plan.PlanCache;
@@ -24,8 +22,10 @@ import io.blipdb.sql.session.variable.SystemVariables;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 

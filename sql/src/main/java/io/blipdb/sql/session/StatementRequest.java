@@ -1,6 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.sql.parser.tree.ReplicaStatement;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.catalog.Catalog;
@@ -11,6 +10,7 @@ import io.blipdb.sql.expression.PlanningMemory;
 import io.blipdb.sql.parser.LiteralRedaction;
 import io.blipdb.sql.parser.StatementShape;
 import io.blipdb.sql.parser.tree.AccountStatement;
+import io.blipdb.sql.parser.tree.ReplicaStatement;
 import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.session.digest.DigestTable;
 import io.blipdb.sql.session.digest.StatementDigest;
@@ -207,7 +207,7 @@ final class StatementRequest {
         Plan currentPlan = plan;
         if (currentPlan == null
                 || currentPlan.syntax() instanceof AccountStatement
-|| currentPlan.syntax() instanceof ReplicaStatement
+                || currentPlan.syntax() instanceof ReplicaStatement
                 || currentPlan.syntax() instanceof SessionStatement.Prepare) {
             return "<redacted>";
         }

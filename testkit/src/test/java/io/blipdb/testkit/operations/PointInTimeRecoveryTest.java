@@ -1,7 +1,5 @@
 package io.blipdb.testkit.operations;
 
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.formatConfigOption;
 import static io.blipdb.testkit.operations.Operator.runBlipDb;
@@ -9,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -49,9 +49,14 @@ class PointInTimeRecoveryTest {
                 node.start();
                 node.awaitReady(Duration.ofMinutes(1));
             }
-            executeSql(node, "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_USER = 'u', SOURCE_GTID_SET = '', SOURCE_PORT = " + silentSource.getLocalPort());
+            executeSql(
+                    node,
+                    "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_USER = 'u', SOURCE_GTID_SET = '', SOURCE_PORT = "
+                            + silentSource.getLocalPort());
             executeSql(node, "START REPLICA");
-            Operator.waitUntil("a node applies", () -> !executeSql(node, "SHOW REPLICA STATUS").getFirst().isEmpty());
+            Operator.waitUntil(
+                    "a node applies",
+                    () -> !executeSql(node, "SHOW REPLICA STATUS").getFirst().isEmpty());
             executeSql(node, "ALTER TABLE shop.bookings ADD note LONGTEXT");
             executeSql(node, "INSERT INTO shop.bookings VALUES (0, REPEAT('fragmented', 600000))");
             expectedRows = executeSql(node, ROWS_QUERY);
@@ -77,7 +82,11 @@ class PointInTimeRecoveryTest {
                 assertThat(executeSql(restored.getNodes().getLast(), ROWS_QUERY))
                         .isEqualTo(expectedRows);
                 executeSql(restored.getNodes().getLast(), "INSERT INTO shop.bookings (id) VALUES (-1)");
-                Operator.waitUntil("replication from the source stops", () -> executeSql(restored.getNode("node1"), "SHOW REPLICA STATUS").toString().contains("The cluster was restored"));
+                Operator.waitUntil(
+                        "replication from the source stops",
+                        () -> executeSql(restored.getNode("node1"), "SHOW REPLICA STATUS")
+                                .toString()
+                                .contains("The cluster was restored"));
                 runBlipDb(0, "verify", config);
             }
         }

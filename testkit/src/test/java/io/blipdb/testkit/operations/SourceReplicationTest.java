@@ -1,6 +1,5 @@
 package io.blipdb.testkit.operations;
 
-import java.sql.DriverManager;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +10,7 @@ import io.blipdb.testkit.operations.SourceServer.Product;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -59,7 +59,8 @@ class SourceReplicationTest {
 
     @AfterEach
     void resetReplication() throws Exception {
-        for (String sql : List.of("STOP REPLICA", "RESET REPLICA ALL", "SET GLOBAL read_only = OFF", "DROP DATABASE IF EXISTS shop")) {
+        for (String sql : List.of(
+                "STOP REPLICA", "RESET REPLICA ALL", "SET GLOBAL read_only = OFF", "DROP DATABASE IF EXISTS shop")) {
             executeSql(node, sql);
         }
         assertThat(executeSql(node, "SHOW REPLICA STATUS")).isEmpty();
@@ -104,7 +105,8 @@ class SourceReplicationTest {
                 CREATE INDEX by_text ON keyless (c(1), y);
                 DELETE FROM keyless ORDER BY id LIMIT 2""");
         if (product == Product.MYSQL) {
-            source.executeSql("UPDATE shop.typed SET j = JSON_ARRAY(1.50, DATE '2020-01-02', TIMESTAMP '2020-01-02 03:04:05.6') WHERE id = 1");
+            source.executeSql(
+                    "UPDATE shop.typed SET j = JSON_ARRAY(1.50, DATE '2020-01-02', TIMESTAMP '2020-01-02 03:04:05.6') WHERE id = 1");
         }
 
         assertSameRows("""
@@ -143,7 +145,8 @@ class SourceReplicationTest {
         assertSameRows("SHOW TABLES FROM shop");
         assertThat(readStatus("Executed_Gtid_Set")).isEqualTo(source.readGtidSet());
         executeSql(cluster.getNode("node2"), "INSERT INTO shop.parent (name) VALUES ('local')");
-        assertThat(executeSql(node, "SELECT name FROM shop.parent WHERE id > 5000")).containsExactly("local");
+        assertThat(executeSql(node, "SELECT name FROM shop.parent WHERE id > 5000"))
+                .containsExactly("local");
     }
 
     @Test
@@ -159,7 +162,9 @@ class SourceReplicationTest {
 
         assertSameRows("SELECT n, CONCAT(id), CONCAT(v4), CONCAT(v6) FROM shop.hosts ORDER BY n");
         assertSameRows("SELECT next_not_cached_value FROM shop.numbers");
-        assertThat(Long.parseLong(executeSql(node, "SELECT NEXTVAL(shop.numbers)").getFirst())).isGreaterThan(500);
+        assertThat(Long.parseLong(
+                        executeSql(node, "SELECT NEXTVAL(shop.numbers)").getFirst()))
+                .isGreaterThan(500);
     }
 
     /** The tables have no key, so a repeated transaction would add a row, and a repeated rename would swap them back. */
@@ -202,15 +207,19 @@ class SourceReplicationTest {
     @Test
     void interruptedDefinitionsApplyOnce() throws Exception {
         startReplication(Product.MARIADB, false);
-        source.executeSql("USE shop; CREATE TABLE a (n INT PRIMARY KEY); CREATE TABLE b LIKE a; INSERT INTO a SELECT seq FROM seq_1_to_100");
+        source.executeSql(
+                "USE shop; CREATE TABLE a (n INT PRIMARY KEY); CREATE TABLE b LIKE a; INSERT INTO a SELECT seq FROM seq_1_to_100");
         assertSameRows("SELECT * FROM shop.a ORDER BY n");
         executeSql(node, "STOP REPLICA");
         for (int round = 0; round < 60; round++) {
             source.executeSql("USE shop; ALTER TABLE a ADD INDEX extra (n DESC); RENAME TABLE a TO c, b TO a, c TO b; "
-                    + "ALTER TABLE b DROP INDEX extra; CREATE VIEW v AS SELECT 1; DROP VIEW v; INSERT INTO b VALUES (-" + round + ")");
+                    + "ALTER TABLE b DROP INDEX extra; CREATE VIEW v AS SELECT 1; DROP VIEW v; INSERT INTO b VALUES (-"
+                    + round + ")");
         }
         String endOffset = source.readLogEnd().getLast();
-        for (int stopCount = 0; stopCount < 25 && !readStatus("Exec_Source_Log_Pos").equals(endOffset); stopCount++) {
+        for (int stopCount = 0;
+                stopCount < 25 && !readStatus("Exec_Source_Log_Pos").equals(endOffset);
+                stopCount++) {
             String offset = readStatus("Exec_Source_Log_Pos");
             executeSql(node, "START REPLICA");
             Operator.waitUntil("the position moves", () -> {
@@ -233,7 +242,8 @@ class SourceReplicationTest {
         assertSameRows("SELECT * FROM shop.t");
         executeSql(node, "STOP REPLICA");
         executeSql(node, "INSERT INTO shop.t VALUES (3, 0)");
-        source.executeSql("INSERT INTO shop.t VALUES (1, 1); INSERT INTO shop.t VALUES (2, 1); INSERT INTO shop.t VALUES (5, 1), (3, 1)");
+        source.executeSql(
+                "INSERT INTO shop.t VALUES (1, 1); INSERT INTO shop.t VALUES (2, 1); INSERT INTO shop.t VALUES (5, 1), (3, 1)");
         String gtid = source.readGtidSet();
         source.executeSql("INSERT INTO shop.t VALUES (4, 1)");
         executeSql(node, "START REPLICA");
@@ -246,14 +256,19 @@ class SourceReplicationTest {
 
         assertStopsAt("SET binlog_format = STATEMENT; DELETE FROM shop.t WHERE id = 5", "binlog_format = ROW");
         assertStopsAt("CREATE TRIGGER shop.g BEFORE DELETE ON shop.t FOR EACH ROW SET @a = 'text'", "TRIGGER");
-        assertStopsAt("XA START 'x'; INSERT INTO shop.t VALUES (9, 9); XA END 'x'; XA PREPARE 'x'; XA COMMIT 'x'", "XA");
+        assertStopsAt(
+                "XA START 'x'; INSERT INTO shop.t VALUES (9, 9); XA END 'x'; XA PREPARE 'x'; XA COMMIT 'x'", "XA");
         executeSql(node, "DELETE FROM shop.t WHERE id = 1");
         assertStopsAt("UPDATE shop.t SET n = 2 WHERE id = 1", "Can't find record in 'shop.t'");
         executeSql(node, "UPDATE shop.t SET n = 8");
-        assertStopsAt("SET sql_log_bin = 0; UPDATE shop.t SET n = id; SET sql_log_bin = 1; ALTER TABLE shop.t ADD UNIQUE (n)", "Duplicate entry '8'");
+        assertStopsAt(
+                "SET sql_log_bin = 0; UPDATE shop.t SET n = id; SET sql_log_bin = 1; ALTER TABLE shop.t ADD UNIQUE (n)",
+                "Duplicate entry '8'");
         executeSql(node, "ALTER TABLE shop.t MODIFY n BIGINT");
         assertStopsAt("INSERT INTO shop.t VALUES (20, 20)", "Column shop.t.n is bigint here");
-        assertStopsAt("CREATE TABLE shop.d (d DATE); INSERT INTO shop.d VALUES ('2020-00-15')", "invalid dates, as in shop.d");
+        assertStopsAt(
+                "CREATE TABLE shop.d (d DATE); INSERT INTO shop.d VALUES ('2020-00-15')",
+                "invalid dates, as in shop.d");
     }
 
     @Test
@@ -262,15 +277,18 @@ class SourceReplicationTest {
         startReplication(Product.MYSQL, false);
         assertThatThrownBy(() -> changeSource("SOURCE_PORT = 1")).hasMessageContaining("STOP REPLICA first");
         executeSql(node, "CREATE USER visitor");
-        try (Connection visitor = DriverManager.getConnection("jdbc:mysql://" + node.getMember().getSqlAddress(), "visitor", "")) {
+        try (Connection visitor =
+                DriverManager.getConnection("jdbc:mysql://" + node.getMember().getSqlAddress(), "visitor", "")) {
             assertThatThrownBy(() -> executeSql(visitor, "STOP REPLICA")).hasMessageContaining("SUPER");
-            assertThatThrownBy(() -> executeSql(visitor, "SHOW REPLICA STATUS")).hasMessageContaining("REPLICATION CLIENT");
+            assertThatThrownBy(() -> executeSql(visitor, "SHOW REPLICA STATUS"))
+                    .hasMessageContaining("REPLICATION CLIENT");
         }
         executeSql(node, "STOP SLAVE");
         assertThatThrownBy(() -> changeSource("SOURCE_PORT = 70000")).hasMessageContaining("from 1 to 65535");
         assertThatThrownBy(() -> changeSource("SOURCE_DELAY = 5")).hasMessageContaining("SOURCE_DELAY");
         assertThatThrownBy(() -> changeSource("SOURCE_GTID_SET = 'x'")).hasMessageContaining("Malformed GTID");
-        assertThatThrownBy(() -> changeSource("SOURCE_AUTO_POSITION = 1")).hasMessageContaining("needs SOURCE_GTID_SET");
+        assertThatThrownBy(() -> changeSource("SOURCE_AUTO_POSITION = 1"))
+                .hasMessageContaining("needs SOURCE_GTID_SET");
 
         executeSql(node, "CHANGE MASTER TO MASTER_PASSWORD = '" + SourceServer.PASSWORD + "-wrong'");
         executeSql(node, "START SLAVE");
@@ -278,7 +296,8 @@ class SourceReplicationTest {
         assertThat(String.join(" ", executeSql(node, "SHOW REPLICA STATUS"))).doesNotContain(SourceServer.PASSWORD);
 
         executeSql(node, "STOP REPLICA");
-        changeSource("SOURCE_SSL = 1, SOURCE_PASSWORD = '" + SourceServer.PASSWORD + "', SOURCE_LOG_FILE = 'binlog.999999'");
+        changeSource(
+                "SOURCE_SSL = 1, SOURCE_PASSWORD = '" + SourceServer.PASSWORD + "', SOURCE_LOG_FILE = 'binlog.999999'");
         executeSql(node, "START REPLICA");
         assertThat(waitForError()).contains("Could not find first log file name");
     }
@@ -312,7 +331,8 @@ class SourceReplicationTest {
     }
 
     private String waitForError() throws Exception {
-        Operator.waitUntil("replication stops", () -> readStatus("Replica_SQL_Running").equals("No"));
+        Operator.waitUntil(
+                "replication stops", () -> readStatus("Replica_SQL_Running").equals("No"));
         return readStatus("Last_Error");
     }
 
@@ -336,21 +356,26 @@ class SourceReplicationTest {
 
     /** Waits until a node other than {@code previous} applies events, and returns it. */
     private LocalNode waitForOtherOwner(LocalNode previous) throws Exception {
-        node = cluster.getNodes().stream().filter(member -> !member.equals(previous)).findFirst().orElseThrow();
+        node = cluster.getNodes().stream()
+                .filter(member -> !member.equals(previous))
+                .findFirst()
+                .orElseThrow();
         Operator.waitUntil("another node applies", () -> {
             assertThat(readStatus("Last_Error")).isEmpty();
             return readStatus("Replica_IO_Running").equals("Yes")
                     && (previous == null || !readStatus("Replica_IO_State").endsWith(previous.getName()));
         });
         String offset = readStatus("Exec_Source_Log_Pos");
-        Operator.waitUntil("the position moves", () -> !readStatus("Exec_Source_Log_Pos").equals(offset));
+        Operator.waitUntil(
+                "the position moves", () -> !readStatus("Exec_Source_Log_Pos").equals(offset));
         return cluster.getNode(readStatus("Replica_IO_State").replace("Running on ", ""));
     }
 
     private void assertSameRows(String query) throws Exception {
         Operator.waitUntil("the cluster catches up", () -> {
             assertThat(readStatus("Last_Error")).isEmpty();
-            return List.of(readStatus("Source_Log_File"), readStatus("Exec_Source_Log_Pos")).equals(source.readLogEnd());
+            return List.of(readStatus("Source_Log_File"), readStatus("Exec_Source_Log_Pos"))
+                    .equals(source.readLogEnd());
         });
         try (Connection connection = source.openConnection()) {
             assertThat(executeSql(cluster.getNode("node3"), query)).isEqualTo(executeSql(connection, query));

@@ -59,7 +59,9 @@ final class SourceServer implements AutoCloseable {
                                 "--max-allowed-packet=64M",
                                 "--character-set-server=utf8mb4",
                                 "--performance-schema=OFF"),
-                        isMySql ? List.of("--mysqlx=OFF", "--gtid-mode=ON", "--enforce-gtid-consistency") : List.<String>of())
+                        isMySql
+                                ? List.of("--mysqlx=OFF", "--gtid-mode=ON", "--enforce-gtid-consistency")
+                                : List.<String>of())
                 .flatMap(List::stream)
                 .toList();
         process = startProcess();
@@ -86,7 +88,8 @@ final class SourceServer implements AutoCloseable {
     /** Returns the file and offset of the end of the binary log. */
     List<String> readLogEnd() throws SQLException {
         try (Connection connection = openConnection()) {
-            return Operator.executeSql(connection, product == Product.MYSQL ? "SHOW BINARY LOG STATUS" : "SHOW MASTER STATUS")
+            return Operator.executeSql(
+                            connection, product == Product.MYSQL ? "SHOW BINARY LOG STATUS" : "SHOW MASTER STATUS")
                     .subList(0, 2);
         }
     }
@@ -94,7 +97,8 @@ final class SourceServer implements AutoCloseable {
     String readGtidSet() throws SQLException {
         try (Connection connection = openConnection()) {
             return Operator.executeSql(
-                            connection, product == Product.MYSQL ? "SELECT @@gtid_executed" : "SELECT @@gtid_binlog_pos")
+                            connection,
+                            product == Product.MYSQL ? "SELECT @@gtid_executed" : "SELECT @@gtid_binlog_pos")
                     .getFirst();
         }
     }
@@ -116,7 +120,8 @@ final class SourceServer implements AutoCloseable {
                 .redirectOutput(logFile.toFile())
                 .start();
         Operator.waitUntil(
-                product + " starts", () -> !started.isAlive() || Files.readString(logFile).contains("ready for connections"));
+                product + " starts",
+                () -> !started.isAlive() || Files.readString(logFile).contains("ready for connections"));
         if (!started.isAlive()) {
             throw new IllegalStateException(Files.readString(logFile));
         }

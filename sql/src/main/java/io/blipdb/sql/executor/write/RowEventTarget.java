@@ -1,6 +1,5 @@
 package io.blipdb.sql.executor.write;
 
-import io.blipdb.sql.catalog.SequenceState;
 import com.github.shyiko.mysql.binlog.event.TableMapEventData;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
@@ -13,6 +12,7 @@ import io.blipdb.sql.binlog.SourceColumn;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.IndexLayout;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.SequenceState;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -98,7 +98,8 @@ final class RowEventTarget {
                 continue;
             }
             context.startRow(oldRow == null ? WriteContext.RowOrigin.SINGLE_INSERT : WriteContext.RowOrigin.UPDATE, 1);
-            @Nullable Object[] row = oldRow == null ? createEmptyRow() : oldRow.values().clone();
+            @Nullable
+            Object[] row = oldRow == null ? createEmptyRow() : oldRow.values().clone();
             copyImage(event.afterColumns(), change.after(), row);
             if (oldRow == null) {
                 fillDefaults(event.afterColumns(), row, context);
@@ -170,20 +171,26 @@ final class RowEventTarget {
         IndexLayout index = table.getLayout().getSecondaryLayouts().stream()
                 .filter(candidate -> containsAll(columns, candidate)
                         && candidate.getIndex().getColumnPositions().stream()
-                                .noneMatch(position -> table.getColumns().get(position).isGenerated()))
+                                .noneMatch(position ->
+                                        table.getColumns().get(position).isGenerated()))
                 .findFirst()
                 .orElse(null);
         @Nullable
         Object[] values = index == null
                 ? new Object[0]
-                : index.getIndex().getColumnPositions().stream().map(position -> image[position]).toArray();
-        byte[] prefix = (index == null ? table.getLayout().getPrimaryLayout() : index).encodePrefix(values, values.length);
+                : index.getIndex().getColumnPositions().stream()
+                        .map(position -> image[position])
+                        .toArray();
+        byte[] prefix =
+                (index == null ? table.getLayout().getPrimaryLayout() : index).encodePrefix(values, values.length);
         try (Cursor cursor = context.getTransaction()
                 .scan(prefix, Keys.getPrefixEnd(prefix), false, ColumnMask.ALL, LockMode.PLAIN)) {
             while (cursor.next()) {
                 context.getStatement().countExaminedRow();
                 byte[] key = index == null ? cursor.getKey() : index.getPrimaryKey(cursor.getKey(), cursor.getValue());
-                byte[] value = index == null ? cursor.getValue() : context.getTransaction().getUncertified(key);
+                byte[] value = index == null
+                        ? cursor.getValue()
+                        : context.getTransaction().getUncertified(key);
                 if (value != null && equalsImage(table.getLayout().decodeRow(value), columns, image)) {
                     return writer.lockRow(key, context);
                 }
@@ -195,7 +202,7 @@ final class RowEventTarget {
     private boolean equalsImage(@Nullable Object[] row, BitSet columns, @Nullable Object[] image) {
         return columns.stream()
                 .map(index -> positions[index])
-                .allMatch(position ->
-                        table.getColumns().get(position).isGenerated() || Objects.deepEquals(row[position], image[position]));
+                .allMatch(position -> table.getColumns().get(position).isGenerated()
+                        || Objects.deepEquals(row[position], image[position]));
     }
 }

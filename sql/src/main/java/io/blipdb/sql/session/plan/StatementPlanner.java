@@ -1,8 +1,5 @@
 package io.blipdb.sql.session.plan;
 
-import io.blipdb.sql.executor.write.RowEventStatement;
-import io.blipdb.sql.follower.ReplicaCommand;
-import io.blipdb.sql.parser.tree.ReplicaStatement;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.ddl.CatalogService;
@@ -10,12 +7,15 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.AnalyzedQueryStatement;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.MemoryAccount;
+import io.blipdb.sql.executor.write.RowEventStatement;
 import io.blipdb.sql.executor.write.WritePlanner;
 import io.blipdb.sql.expression.PlanningMemory;
+import io.blipdb.sql.follower.ReplicaCommand;
 import io.blipdb.sql.metadata.ShowPlanner;
 import io.blipdb.sql.parser.tree.AccountStatement;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.QueryBody;
+import io.blipdb.sql.parser.tree.ReplicaStatement;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.ShowStatement;
