@@ -7,7 +7,7 @@ import java.util.Map;
  * The body of {@code /activity}: what is happening now.
  *
  * @param symptomsByMember the terms of the blip log that apply to each member; a healthy one is absent
- * @param trafficByMember lacks the members that have not reported for a few seconds
+ * @param trafficByMember lacks the members that are unreachable or have not reported for a few seconds
  */
 public record Activity(
         List<Timeline.Event> openBlips,

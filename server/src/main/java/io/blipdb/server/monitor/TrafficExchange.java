@@ -30,12 +30,14 @@ final class TrafficExchange {
         messenger.getPeerIds().forEach(peerId -> messenger.sendMessage(peerId, payload));
     }
 
-    /** Returns the recent reports, by member name. */
+    /** Returns the recent reports of the reachable members, by name. */
     Map<String, Traffic> listTraffic(NodeStatus status) {
         Map<String, Traffic> trafficByMember = new TreeMap<>();
         for (NodeStatus.MemberState state : status.members()) {
             Report report = reportsByMemberId.get(state.member().id());
-            if (report != null && System.nanoTime() - report.receivedNanos() < MAX_REPORT_AGE_NANOS) {
+            if (state.reachable()
+                    && report != null
+                    && System.nanoTime() - report.receivedNanos() < MAX_REPORT_AGE_NANOS) {
                 trafficByMember.put(
                         state.member().name(), JsonMapper.shared().readValue(report.payload(), Traffic.class));
             }
