@@ -44,6 +44,7 @@ public final class RouterConfigGenerator {
             throws IOException {
         MemberConfig.checkName("router name", name);
         MemberConfig.checkName("zone", zone);
+        checkArgument(!listenAddress.equals(adminAddress), "--listen and --admin-listen are both %s", listenAddress);
         List<MemberConfig> members = ConfigGenerator.readMembers(outputDirectory);
         ConfigGenerator.checkNoRotation(outputDirectory);
         Path directory = outputDirectory.resolve(name);

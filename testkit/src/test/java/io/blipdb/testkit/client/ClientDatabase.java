@@ -1,5 +1,6 @@
 package io.blipdb.testkit.client;
 
+import com.google.common.net.HostAndPort;
 import io.blipdb.server.local.LocalCluster;
 import java.io.IOException;
 import java.sql.Connection;
@@ -14,11 +15,13 @@ import java.util.StringJoiner;
 /** A new database on a running cluster, and the ways in which tests reach it as root. */
 public final class ClientDatabase {
     private final LocalCluster cluster;
+    private final List<HostAndPort> endpoints;
     private final String name;
     private final String password;
 
-    ClientDatabase(LocalCluster cluster, String name) throws IOException, SQLException {
+    ClientDatabase(LocalCluster cluster, List<HostAndPort> endpoints, String name) throws IOException, SQLException {
         this.cluster = cluster;
+        this.endpoints = endpoints;
         this.name = name;
         password = cluster.readRootPassword();
         try (Connection connection =
@@ -59,7 +62,7 @@ public final class ClientDatabase {
     }
 
     int getPort(int nodeIndex) {
-        return cluster.getNodes().get(nodeIndex).getMember().ports().sql();
+        return endpoints.get(nodeIndex % endpoints.size()).getPort();
     }
 
     public String getName() {

@@ -76,8 +76,19 @@ final class Application {
                 + request.stream().map(step -> step.kind() + " " + step.sql()).toList();
     }
 
-    /** A login cannot move, so any of its requests may fail. */
+    /** A login cannot move, and a node that lacks a quorum confirms it only with the first statement. */
     private void onLogin(Response response) {
+        if (response.errorNumber() == 0) {
+            // A session is closed if it loses its named lock, which only a failed node may cause.
+            String sql = "USE test; SET @counter = 0"
+                    + (context.severity() == Severity.BLIPS ? "; DO GET_LOCK(CONNECTION_ID(), 0)" : "");
+            client.sendCommand(SimulatedClient.COM_QUERY, sql.getBytes(UTF_8), this::onConfirmation);
+        } else {
+            reconnect();
+        }
+    }
+
+    private void onConfirmation(Response response) {
         if (response.errorNumber() != 0) {
             reconnect();
             return;
@@ -85,18 +96,11 @@ final class Application {
         steps.clear();
         minCounter = 0;
         maxCounter = 0;
-        sendSetup(
-                SimulatedClient.COM_QUERY,
-                "USE test; SET @counter = 0",
-                () -> sendSetup(SimulatedClient.COM_STMT_PREPARE, Program.PREPARED_INSERT, this::sendRequest));
-    }
-
-    private void sendSetup(int command, String sql, Runnable nextAction) {
-        request = List.of(new Step(Kind.QUERY, sql, Program.Effect.NONE));
-        client.sendCommand(command, sql.getBytes(UTF_8), response -> {
-            checkError(response);
-            if (response.errorNumber() == 0) {
-                nextAction.run();
+        request = List.of(new Step(Kind.QUERY, Program.PREPARED_INSERT, Program.Effect.NONE));
+        client.sendCommand(SimulatedClient.COM_STMT_PREPARE, Program.PREPARED_INSERT.getBytes(UTF_8), prepared -> {
+            checkError(prepared);
+            if (prepared.errorNumber() == 0) {
+                sendRequest();
             } else {
                 reconnect();
             }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Range;
 import io.blipdb.testkit.history.checker.Violations.Kind;
 import io.blipdb.testkit.history.client.Event;
 import io.blipdb.testkit.history.client.Isolation;
@@ -145,6 +147,16 @@ class SyntheticHistoryTest {
         history.add(new Operation(1, 0, 0, 1, Outcome.ABORTED, errorCode, exchanges, List.of()));
         assertThat(collectViolations(violations -> ReplyChecker.checkReplies(
                                 history, ErrorPolicy.forDirectConnections(onlyBlips), violations))
+                        .isEmpty())
+                .isEqualTo(accepted);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, 5, false", "1047, 5, false", "-1, 15, true", "1047, 15, true"})
+    void routedClientMayFailOnlyDuringAnOutage(int errorCode, long endNanos, boolean accepted) {
+        var policy = new ErrorPolicy(false, true, ImmutableRangeSet.of(Range.closed(10L, 20L)));
+        history.add(new Operation(1, 0, 0, endNanos, Outcome.UNKNOWN, errorCode, List.of(), List.of()));
+        assertThat(collectViolations(violations -> ReplyChecker.checkReplies(history, policy, violations))
                         .isEmpty())
                 .isEqualTo(accepted);
     }
