@@ -31,6 +31,11 @@ A commit between the two snapshots made the second replay differ: once in 20,000
 | Replay again at the probe's snapshot | Needs a way to begin a transaction at another's snapshot. |
 | Keep the probe, and promote it after the fence | Chosen. It also saves a replay. |
 
+## Memory
+
+With default settings and 10,000 connections that each read 2 KB, the router's resident memory was 384 MiB, of which 333 MiB when idle. With another
+10,000 over TLS afterwards in the same process it was 522 MiB. One run each.
+
 ## Open
 
 On a machine with seven times more runnable threads than cores, the client tests through a router and three nodes showed what false suspicions cost: about

@@ -1,9 +1,5 @@
 package io.blipdb.testkit.operations;
 
-import java.io.IOException;
-
-import java.util.List;
-
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.formatConfigOption;
 import static io.blipdb.testkit.operations.Operator.runBlipDb;
@@ -15,12 +11,14 @@ import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import io.blipdb.server.local.LocalRouter;
 import io.blipdb.testkit.fault.LocalRouters;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,26 +42,26 @@ class RouterOperationsTest {
                             Operator.openConnection(router.getConfig().listenAddress())) {
                 executeSql(session, "SET @cart = 'kept'");
                 LocalNode second = enlarged.getNode("node2");
-second.start();
-Operator.waitForLogMessage(second, "waiting for node1");
+                second.start();
+                Operator.waitForLogMessage(second, "waiting for node1");
                 runBlipDb(0, "member", "add", formatConfigOption(first), "--id", 1, "--member", member);
                 Operator.waitUntil(
                         "the router uses node2",
                         () -> router.getAdminClient().fetchText("/metrics").contains("node_healthy{node=\"node2\"} 1"));
                 first.kill();
-Path memberFiles = Files.createDirectory(directory.resolve("saved"));
-copyCredentials(directory.resolve("node1/node"), memberFiles.resolve("node"));
-copyCredentials(directory.resolve("router1/router"), directory.resolve("node1/node"));
-first.start();
-Operator.waitForLogMessage(second, "OU=router");
+                Path memberFiles = Files.createDirectory(directory.resolve("saved"));
+                copyCredentials(directory.resolve("node1/node"), memberFiles.resolve("node"));
+                copyCredentials(directory.resolve("router1/router"), directory.resolve("node1/node"));
+                first.start();
+                Operator.waitForLogMessage(second, "OU=router");
 
-first.kill();
-copyCredentials(memberFiles.resolve("node"), directory.resolve("node1/node"));
-enlarged.start();
-runBlipDb(0, "member", "remove", formatConfigOption(second), "node1");
-first.kill();
+                first.kill();
+                copyCredentials(memberFiles.resolve("node"), directory.resolve("node1/node"));
+                enlarged.start();
+                runBlipDb(0, "member", "remove", formatConfigOption(second), "node1");
+                first.kill();
 
-assertThat(executeSql(session, "SELECT @@hostname, @cart")).containsExactly("node2", "kept");
+                assertThat(executeSql(session, "SELECT @@hostname, @cart")).containsExactly("node2", "kept");
             }
         }
     }
@@ -91,7 +89,10 @@ assertThat(executeSql(session, "SELECT @@hostname, @cart")).containsExactly("nod
 
     private static void copyCredentials(Path sourceStem, Path targetStem) throws IOException {
         for (String extension : List.of(".pem", ".key")) {
-            Files.copy(Path.of(sourceStem + extension), Path.of(targetStem + extension), StandardCopyOption.REPLACE_EXISTING);
+            Files.copy(
+                    Path.of(sourceStem + extension),
+                    Path.of(targetStem + extension),
+                    StandardCopyOption.REPLACE_EXISTING);
         }
     }
 
