@@ -9,7 +9,7 @@ round trips. With [locks in the log](locks-in-the-log.md), saturation fell to 15
 
 Five 8-core VMs with a round trip of about 3 ms, and five more with a router and `blipdb bench` each. Their speed and steal time vary, so
 **figures from different runs are not comparable to better than about 15%**. Each row is one run. Temporary timers measured each stage, and
-`/proc/PID/task/*/schedstat` each thread's wait for a core. Variants within one table changed every 4 s during one run, three or four times each.
+`/proc/PID/task/*/schedstat` each thread's wait for a core. Variants within one table changed every 4 s during one run, three or four times each. The p99 of a stage is the mean of the p99 of those intervals.
 The load exceeded the capacity, with 10,000 connections unless noted. Rates count committed writesets, about 10% fewer than transactions.
 
 ## Roofline
@@ -46,6 +46,16 @@ The lock table's search, its scan for a moved transaction's locks (70% of the th
 | One thread; all but the serial threads at nice 10 | 25,500 | 24, 55 | 11 | 24% |
 | Two stages; the same priorities | 26,500 | 21, 46 | 8 | 25% |
 
+| Within one run: closed loop, 15,000 connections | Writesets/s | Commit, mean and p99 in ms | Barrier's wait for apply | Apply thread waits for a core |
+|---|--:|--:|--:|--:|
+| Two stages | 20,000 | 60, 130 | 46 | 42% |
+| One thread; it and the write thread at nice -10 | 22,600 | 42, 94 | 22 | 23% |
+| **Two stages, both at nice -10 (chosen)** | 23,700 | 36, 78 | 17 | 23% |
+| The group thread and the log writer at nice -10 too | 23,400 | 28, 64 | 15 | 25% |
+
+Two stages gain nothing by themselves, and 4 to 5% once the threads get their cores. The last variant was not tried with the fault tests, and was left out: a member
+judges whether it is starved of CPU by its group thread.
+
 **Priority.** A thread that needs half of a core and shares it with an event loop gets no more than that half, and the kernel moved neither to an
 idle core. Nice -10 for the serial threads and nice 10 for all others gave the same (21,900 and 21,700 against 20,600, before the monitor was split), and
 `SCHED_BATCH` for the others nothing. The node raises its two apply threads, which needs a permission. Lowering the others needs none, but would let any
@@ -55,7 +65,7 @@ neighbouring process starve the event loops. [An earlier attempt](tail-latency.m
 publishes only the last of the batches that it finds. Without a backlog nothing changes threads.
 
 **The flush** stopped the apply thread for 16 to 21 ms, every 4 to 5 s. Encoding the window on the drain thread left 13 to 16, and deferring the routers' outcomes
-too left 7 to 11, plus 3 for the lock table. Most of the rest is probably the walk over 10,000 hash map nodes.
+too left 7 to 11, plus 3 for the lock table; with 15,000 connections it is 14 to 16, plus 4. Most of the rest is probably the walk over 10,000 hash map nodes.
 
 ## What failed
 
@@ -77,3 +87,4 @@ while the local apply thread is the one that is behind.
 Every node pays about 19 µs a writeset for certification and locks, 8 for the write buffer, 10 for the drain, 10 for compaction, 10 for the group and 7 for its log.
 **That cost did not fall**; the locks added to it. In the apply thread, 36% is the lock table, 31% searches of the window and their prefetch, and 10% additions to it. Nearly all of it is
 CPU cache misses, at 300 to 500 ns each on these VMs. The event loops wait for a core for as long as they run, with 1.6 to 1.9 cores idle.
+**Saturation was 22,300 to 27,900 transactions/s in the last two runs, against a target of 45,000.**
