@@ -116,3 +116,5 @@ instead charged their thread's CPU time against a shared rate of half of the cor
 
 With 200 concurrent sorts of 100,000 rows on a 1 GiB heap, the slowest point read took 18 s before, 10.3 s with that rate, and 1.4 s once a burst
 was also throttled from its first 1,000 rows. Seven sorts then got error 1038. These are single runs, the last two on a machine with twice as many runnable threads as cores.
+
+That rate was later replaced by leased slots; see [heavy-clients.md](heavy-clients.md).
