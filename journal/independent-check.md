@@ -82,3 +82,72 @@ All changes to existing tests up to `b28dc9c6` were read. Those not listed only 
 
 - The first autocommit append recorded its empty read before it withdrew the append, which gave 738 false invalid reads.
 - `FRESH_READ` alone reports `UNAVAILABLE` in a long blip, because only explicit write transactions count as progress. The check is unchanged, and the manual says so.
+
+# Checking the changes since `c513ed0`
+
+Recovery, locks, replay, ids, collations and the router changed. Someone who wrote none of them checked the promises from outside. Everything ran
+on one 32-core machine with a load average of 85 to 200, so nodes also stalled at random, and **no latency here means anything**. Each run was made once.
+
+## Promises
+
+| Promise | Checked by | Result |
+|---|---|---|
+| Durability, one order, fresh reads, strict serializability, truthful errors | The history check, and the clients below | Held |
+| No answer without a quorum; no view change in a blip of up to 8 s | The same; cuts of 1.5 and 13 s with changed accounts and half a transaction | Held |
+| No promise about data depends on a clock | Pauses of up to 10 s; clocks were not set | Held |
+| Recovery waits for proof, and says for whom | Empty disks with an old member list, a wiped founder, one disk of five rolled back with and without its witness, a failed fsync, changes of members without a quorum | Held |
+| No client ends a node | 900 MiB volumes filled, then a restart; 1.1 million rows updated beside 345 MiB heaps; statement caches and `IN` lists on 1 GiB | Held: errors 1114, 1197 and 1041 |
+| Through a router, only error 1213 and no unknown outcome | The clients below | Held for sessions that can move. One that waits in `GET_LOCK` cannot, and got 2013 or 1047 five times in nine faults. |
+| Locks exclude across nodes | Holders that think for up to 3 s; payments under `FOR UPDATE` | No two holders both committed, and no payment was repeated without a fault |
+| A moved session keeps its row locks | An idle holder with one waiter | **Not always**, see below |
+| `c513ed0` upgrades under load, and its data opens | See below | Held |
+
+## Runs
+
+The clients are scripts that are not in the repository: payments, long lock holders, a `SKIP LOCKED` queue, an outbox that checks the order of ids,
+and counters by increment, by read and write, and under a named lock. Their faults are pauses of 1 and 8 s, cuts of 2 and 12 s, kills and graceful restarts.
+
+| Commit | Check | Nodes | Faults | Operations | Violations |
+|---|---|--:|--:|--:|--:|
+| `796e3a6c` | History, direct, seed 753770 | 5 | 12 | 356,000 | 0 |
+| `1715fc90` | Clients, two routers | 3 | 9 | 31,000 commits | 0; one of 1,783 payments was repeated, at a kill |
+| `0796763c` | Clients, direct | 3 | 8 | 36,000 commits | 0 |
+| `0796763c` | History, two routers, seed 361404 | 3 | 21 | 376,000 | 0 |
+| `731b37e1` | History, direct, seed 635723 | 3 | 6 | 136,000 | 0 |
+| `731b37e1` | History, two routers, seed 332296 | 3 | 9 | 56,000 | 0 |
+
+The divergence marker, the independence from ICU and the relay's queues were not checked on processes.
+
+**A routed holder's locks.** They survived all 7 pauses, cuts and kills of other nodes than the sequencer, and a graceful restart. When the
+holder's node was the sequencer, they were lost in 1 of 10 pauses and 2 of 6 kills (`0796763c`), and the holder got 1213. The likely cause, by reading: the
+150 ms of silence include the election, so the revocation can be ordered before the takeover. A direct holder that was paused for 8 s lost its lock after 0.22 s, as documented.
+
+**Upgrade.** Three nodes of `c513ed0` ran the on-sale beside text primary, unique and foreign keys, `AUTO_INCREMENT`, new accounts, named locks,
+`LOCK TABLES` and `FOR UPDATE`. The first run (`796e3a6c`) also downgraded a node, and killed one during the collation migration. Its on-sale could not
+verify, since it ended while a node was down. The second (`0796763c`) verified 7,741 bookings. Both kept every acknowledged row and increment,
+with identical replicas. So did a backup taken under load, and three data directories that were left by `kill -9`.
+
+## Changed tests
+
+Changes up to `796e3a6c` were read. Those not listed only add cases or follow an interface.
+
+| Change | Verdict |
+|---|---|
+| The simulator's final drain got 40 s for each transaction instead of 40 s in all (`75bafbc7`) | **Weaker.** With the old limit, seed 1670 failed. That limit had become wrong, since clients pause for up to 1 s while they hold locks for which others now wait. It is 40 s in all again, without those pauses; 2,000 seeds pass. |
+| `InterleavingTest` excused a skipped row or error 3572 after any earlier transaction | **Too weak** once releases were awaited. Only an overlapping transaction counts now. Its other exemptions follow the documented behaviour. |
+| `DonorDiskTest` deletes instead of inserting | As strict: the insert is now rightly refused, and the deletion is a commit that the joiner must also get. |
+| `StaleSnapshotTest` has no `AUTO_INCREMENT` | As strict: such an insert no longer skips the barrier, and all eleven cases still assert that the stale snapshot was used. |
+| `ProtocolFuzzTest` allows 1235 | As strict: a mutated character set is now refused. |
+| `MonitoringTest`; the simulator's workload; `EnvironmentFaultTest` | Stricter, or as strict for the new behaviour. |
+| `commitWithoutReplay` | As strict where 1213 is expected, and stricter where a commit is. |
+| `PendingChangeTest` and `ConcurrentWriteTest` take another lock first | As strict: certification still decides alone. |
+| The simulator's restart phase is 800 ms; an operator confirms disks; `DiskFailureTest` confirms them | As strict for the new promise. The operator acts only if the test's own rule finds no proof, and `POWER_LOSS` still demands a bare quorum. |
+| The failure budget uses the configuration in force; a failed write is mostly no power loss | Stricter: more disks may be lost, and the page cache may survive. |
+| `SimulatedDiskLossTest` swaps kills and power losses | As strict: witnesses now vouch for the outdated nodes, and the broken variants still fail. |
+| `RowLockTest` | It follows the new design. A silent holder now blocks for 150 ms instead of 80, and waiters depend on an election. |
+
+## Mistakes
+
+- The first network cut left UDP open, so the isolated node still passed its barriers.
+- Three recovery scripts slept for a fixed time, tried the second sale before the nodes listened, and passed for that reason. They were run again.
+- A routed holder that read `@@wsrep_node_name` in its transaction failed every move, rightly: the answer differs on the next node.
