@@ -115,6 +115,8 @@ and counters by increment, by read and write, and under a named lock. Their faul
 | `0796763c` | History, two routers, seed 361404 | 3 | 21 | 376,000 | 0 |
 | `731b37e1` | History, direct, seed 635723 | 3 | 6 | 136,000 | 0 |
 | `731b37e1` | History, two routers, seed 332296 | 3 | 9 | 56,000 | 0 |
+| `94a19ba9` | History, direct, blips, handovers and kills, seed 980591 | 3 | 15 | 308,000 | 0 |
+| `94a19ba9` | The same, two routers, seed 224908 | 3 | 12 | 186,000 | 0 |
 
 The divergence marker, the independence from ICU and the relay's queues were not checked on processes.
 
