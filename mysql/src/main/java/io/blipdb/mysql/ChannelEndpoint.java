@@ -1,5 +1,7 @@
 package io.blipdb.mysql;
 
+import java.util.Set;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -196,7 +198,8 @@ final class ChannelEndpoint implements FrameListener {
         } else {
             abandonFencedStreams(requireNonNull(fence));
             if (silenceMillis > LOCK_RELEASE_SILENCE_MILLIS) {
-                listStreams().forEach(StreamTransport::releaseLocks);
+                Set<Long> blockingLockIds = loop.getResources().engine().listBlockingLockIds();
+                listStreams().forEach(stream -> stream.releaseLocks(blockingLockIds));
             }
             activity = new RouterActivity(
                     ChannelHandshake.parseRouterName(router.subject()),

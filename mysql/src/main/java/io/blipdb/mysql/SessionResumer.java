@@ -1,5 +1,9 @@
 package io.blipdb.mysql;
 
+import org.slf4j.LoggerFactory;
+
+import org.slf4j.Logger;
+
 import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.mysql.statement.StatementHandles;
 import io.blipdb.router.protocol.Fields;
@@ -17,6 +21,7 @@ import java.util.function.Consumer;
 
 /** Recreates a session that a router has moved here: its settings, its open transaction and its prepared statements. */
 final class SessionResumer {
+    private static final Logger LOG = LoggerFactory.getLogger(SessionResumer.class);
     private static final int STATEMENT_ID_OFFSET = PacketWriter.HEADER_BYTES + 1;
 
     enum Result {
@@ -139,6 +144,7 @@ final class SessionResumer {
     }
 
     private void handleImportError(SqlException error) {
+        LOG.info("Cannot resume connection {}: {}", session.getId(), error.getMessage());
         resultHandler.accept(error.getCode() == ErrorCode.UNKNOWN_COM_ERROR ? Result.NODE_UNAVAILABLE : Result.REFUSED);
     }
 

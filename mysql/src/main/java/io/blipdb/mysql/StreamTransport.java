@@ -1,5 +1,9 @@
 package io.blipdb.mysql;
 
+import io.blipdb.replication.Transaction;
+
+import java.util.Set;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -114,9 +118,10 @@ final class StreamTransport implements Transport {
         endStream();
     }
 
-    /** Rolls back an idle transaction that may block others. If the router returns, it replays the transaction. */
-    void releaseLocks() {
-        if (connection.isIdle() && exporter.isMovable() && mayHoldLocks()) {
+    /** Gives up an idle transaction that is among {@code blockingLockIds}, because its router is silent. */
+    void releaseLocks(Set<Long> blockingLockIds) {
+        Transaction transaction = session.getState().getTransaction().findTransaction();
+        if (connection.isIdle() && exporter.isMovable() && transaction != null && blockingLockIds.contains(transaction.getLockId())) {
             abandon();
         }
     }
@@ -303,10 +308,6 @@ final class StreamTransport implements Transport {
     }
 
     /** The locks of writes count too, although the client was not promised them. */
-    private boolean mayHoldLocks() {
-        return session.getState().getTransaction().hasSnapshot() && !session.hasOnlyRead();
-    }
-
     private void sendPartialOutput(ByteBuf bytes, Runnable onSent) {
         hasSentOutput = true;
         output.addBytes(bytes, onSent);

@@ -251,6 +251,29 @@ class RouterFailoverTest {
     }
 
     @Test
+    void silentRouterKeepsALockThatNobodyWaitsFor() throws Exception {
+        client.execute("BEGIN; SELECT sold FROM event WHERE id = 1 FOR UPDATE");
+        links.values().forEach(link -> link.holdTraffic(true, false));
+        Thread.sleep(800);
+        assertFailsWith(3572, () -> direct.execute("SELECT sold FROM event WHERE id = 1 FOR UPDATE NOWAIT"));
+        links.values().forEach(link -> link.holdTraffic(false, false));
+
+        client.execute("UPDATE event SET sold = 1 WHERE id = 1; COMMIT");
+        assertThat(queryText(direct, "SELECT sold FROM event WHERE id = 1")).isEqualTo("1");
+    }
+
+    @Test
+    void silentRouterLosesALockToAWaiter() throws Exception {
+        client.execute("BEGIN; SELECT sold FROM event WHERE id = 1 FOR UPDATE");
+        links.values().forEach(link -> link.holdTraffic(true, false));
+        direct.execute("UPDATE event SET sold = 7 WHERE id = 1");
+        links.values().forEach(link -> link.holdTraffic(false, false));
+
+        assertFailsWith(1213, () -> client.execute("UPDATE event SET sold = 1 WHERE id = 1; COMMIT"));
+        assertThat(queryText(direct, "SELECT sold FROM event WHERE id = 1")).isEqualTo("7");
+    }
+
+    @Test
     void drainingNodeHandsOverItsSessionsWithoutAnError() throws Exception {
         String firstNode = queryText(client, "SELECT @@hostname");
         direct.close();

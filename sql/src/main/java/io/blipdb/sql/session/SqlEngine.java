@@ -1,5 +1,9 @@
 package io.blipdb.sql.session;
 
+import java.util.stream.Collectors;
+
+import java.util.Set;
+
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Credential;
@@ -128,6 +132,13 @@ public final class SqlEngine implements AutoCloseable {
     /** Returns the number of statements that clients have sent. */
     public long getStatementCount() {
         return getCounter(StatusCounter.STATEMENTS).sum();
+    }
+
+    /** Returns the {@code Transaction.getLockId} of each transaction in the cluster that another one waits for. */
+    public Set<Long> listBlockingLockIds() {
+        return transactionManager.listLockWaits(Integer.MAX_VALUE).stream()
+                .map(wait -> wait.blocker().transactionId())
+                .collect(Collectors.toSet());
     }
 
     /** Waits until no statement runs on a worker thread, or until {@code timeout} has passed. */
