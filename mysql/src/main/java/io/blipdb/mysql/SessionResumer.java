@@ -1,9 +1,5 @@
 package io.blipdb.mysql;
 
-import org.slf4j.LoggerFactory;
-
-import org.slf4j.Logger;
-
 import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.mysql.statement.StatementHandles;
 import io.blipdb.router.protocol.Fields;
@@ -18,6 +14,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.Iterator;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Recreates a session that a router has moved here: its settings, its open transaction and its prepared statements. */
 final class SessionResumer {

@@ -1,15 +1,12 @@
 package io.blipdb.mysql;
 
-import io.blipdb.replication.Transaction;
-
-import java.util.Set;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Bytes;
 import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.replication.CommitTag;
+import io.blipdb.replication.Transaction;
 import io.blipdb.router.protocol.CommitOutcome;
 import io.blipdb.router.protocol.FrameCodec;
 import io.blipdb.router.protocol.FrameSink;
@@ -24,6 +21,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -121,7 +119,10 @@ final class StreamTransport implements Transport {
     /** Gives up an idle transaction that is among {@code blockingLockIds}, because its router is silent. */
     void releaseLocks(Set<Long> blockingLockIds) {
         Transaction transaction = session.getState().getTransaction().findTransaction();
-        if (connection.isIdle() && exporter.isMovable() && transaction != null && blockingLockIds.contains(transaction.getLockId())) {
+        if (connection.isIdle()
+                && exporter.isMovable()
+                && transaction != null
+                && blockingLockIds.contains(transaction.getLockId())) {
             abandon();
         }
     }

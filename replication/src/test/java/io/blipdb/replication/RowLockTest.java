@@ -454,6 +454,20 @@ class RowLockTest extends ClusterFixture {
         assertThat(List.of(waiter, write)).allMatch(CompletableFuture::isDone);
     }
 
+    @Test
+    void movableHolderOfASilentNodeKeepsItsLockForLongerThanAMoveTakes() {
+        cluster.executeStatement(beginAttempt(1, 0), lockRow(1, LockMode.EXCLUSIVE));
+        Transaction waiter = cluster.getNode(2).createTransaction(IsolationLevel.SERIALIZABLE);
+        CompletableFuture<Void> grant = cluster.startStatement(waiter, lockRow(1, LockMode.EXCLUSIVE));
+        cluster.advanceTime(Duration.ofMillis(500));
+
+        cluster.getNode(1).getGroup().setConnected(false);
+        cluster.advanceTime(Duration.ofMillis(350));
+        assertThat(grant).isNotDone();
+        cluster.advanceTime(Duration.ofMillis(80));
+        assertThat(grant).isCompleted();
+    }
+
     private Transaction beginAttempt(int nodeId, int attempt) {
         Transaction transaction = cluster.getNode(nodeId).createTransaction(IsolationLevel.SERIALIZABLE);
         transaction.setLockOwner(77, attempt);

@@ -21,8 +21,11 @@ import java.util.Set;
  * the log, where the holder's node learns of it. The monitor of the {@link LockManager} guards it.
  */
 final class HolderMonitor {
-    /** Long enough for a router to move a session with its locks, and short enough for the latency during a blip. */
+    /** Short enough for the latency during a blip. */
     static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
+
+    /** Covers a router's suspicion, an election, a fence and the takeover. Waiters pay it only if the move fails. */
+    private static final long MOVABLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
 
     private static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(15);
     private static final long HEARTBEAT_LINGER_NANOS = MILLISECONDS.toNanos(1000);
@@ -131,8 +134,10 @@ final class HolderMonitor {
     /** Only an old grant counts, since a node need not have sent heartbeats before it had seen a lock. */
     private boolean hasFailed(LockHolder holder, long nowNanos) {
         Progress heartbeat = heartbeats.get(holder.memberId);
+        boolean mayBeMoving = !holder.identity.equals(OwnerIdentity.NONE)
+                && isHeardWithin(holder.memberId, nowNanos, MOVABLE_TIMEOUT_NANOS);
         return holder.firstGrantSeqno <= overdueSeqno
-                && (isSilent(holder.memberId, nowNanos)
+                && ((isSilent(holder.memberId, nowNanos) && !mayBeMoving)
                         || (heartbeat != null && heartbeat.seqno() < holder.firstGrantSeqno));
     }
 
