@@ -58,7 +58,7 @@ public final class SqlSockets {
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
             throw new IOException(
-                    "Cannot listen for SQL clients on " + address + ": "
+                    "cannot listen for SQL clients on " + address + ": "
                             + binding.cause().getMessage(),
                     binding.cause());
         }
