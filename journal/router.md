@@ -58,3 +58,23 @@ is 78,000 statements a second for each of five routers, so the default stays at 
 With weights that fell with the square of the latency, a node whose apply lagged (95 ms against 33) kept 11% of the sessions, and set the
 p99. The fourth power leaves it about 1%. Every suspicion also reset a channel's weight for 5 s; the loss is now proportional to the
 length of the failure. The two changes were not measured apart.
+
+### The final series
+
+[The performance page](../docs/performance.md#through-routers) has the tables. The run at 20,000/s was on `d6787370`, the saturation and the open loop at 12,000/s on
+`fc2754cc`, and the rest on `5af013f7`. Links were cut with nftables on each machine, and processes paused with signals, at agreed wall-clock times.
+
+- Batching did not cut the nodes' CPU as multi-statement requests had suggested: 809 µs per transaction against 834 with direct connections on `c513ed0`, where the
+  target was 60%. With direct connections the same build needs 1,047, so the router saves 23%, and locks, replay and accounting cost about as much.
+- The blips that miss at 20,000/s are mostly slow after their first second. The guess is that the returning node's catch-up and the routers' false
+  suspicions take the remaining slack; no run separated them. A saturated run has 2,400 to 3,900 failover moves per router without any fault.
+- The comparison with a pool behind HAProxy has no figure: HAProxy did not start on the client machines, and the run was not repeated.
+
+## What the independent checks found
+
+| Fault | Fix |
+|---|---|
+| A statement on a worker could commit after its stream was abandoned, with an outcome that deleted the session's prepared statements | An ended stream commits nothing. |
+| A read-only transaction replayed twice, in the probe and in the move, and the second could differ | The probe becomes the stream. |
+| A router that was starved for half a second failed every transaction with a lock | Its locks are taken only for a waiter. |
+| When the sequencer failed, the 150 ms for moving a lock included the election: 3 of 16 holders lost theirs, and one payment of 1,783 ran twice | A routed holder gets 400 ms. The experiment was not repeated on processes. |
