@@ -115,8 +115,8 @@ class ArchitectureTest {
     }
 
     @Test
-    void packageTreesOutsideTheSqlModuleFormNoCycle() {
-        for (String module : List.of("group", "storage", "replication", "router", "mysql", "server")) {
+    void packageTreesFormNoCycle() {
+        for (String module : List.of("group", "storage", "replication", "sql", "router", "mysql", "server")) {
             slices().matching("io.blipdb." + module + ".(*)..")
                     .should()
                     .beFreeOfCycles()

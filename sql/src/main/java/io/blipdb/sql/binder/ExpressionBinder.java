@@ -39,6 +39,7 @@ import io.blipdb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 
 /** Resolves and type-checks the syntax tree of an expression, producing its evaluator. */
 public final class ExpressionBinder {
@@ -71,7 +72,8 @@ public final class ExpressionBinder {
     }
 
     /** Binds {@code call} with its arguments in this binder's scope. */
-    public Aggregate bindAggregate(ExpressionNode.AggregateCall call) {
+    public Aggregate bindAggregate(
+            ExpressionNode.AggregateCall call, Function<List<Expression>, Aggregate> distinctCountFactory) {
         List<Expression> arguments = bindAll(call.arguments());
         List<SortKey> sortKeys = call.orderBy().stream()
                 .map(item -> new SortKey(bindSortKey(item.expression(), arguments), item.descending()))
@@ -80,7 +82,8 @@ public final class ExpressionBinder {
                 createCall(call.name(), arguments),
                 call.distinct(),
                 sortKeys,
-                Objects.requireNonNullElse(call.separator(), ","));
+                Objects.requireNonNullElse(call.separator(), ","),
+                distinctCountFactory);
     }
 
     private Expression bindNode(ExpressionNode node) {

@@ -2,6 +2,7 @@ package io.blipdb.sql.ddl;
 
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.PrivilegeScope;
+import io.blipdb.sql.binder.table.SessionDependencies;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.QualifiedName;
@@ -13,7 +14,6 @@ import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.online.RowConverter;
 import io.blipdb.sql.ddl.online.SchemaChanges;
 import io.blipdb.sql.ddl.table.ConditionalActions;
-import io.blipdb.sql.ddl.table.SessionDependencies;
 import io.blipdb.sql.ddl.table.TableAlteration;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;

@@ -1,6 +1,7 @@
 package io.blipdb.sql.ddl;
 
 import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.binder.table.CollationVersions;
 import io.blipdb.sql.catalog.AutoIncrementCounter;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Column;
@@ -12,7 +13,6 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.TableEdits;
-import io.blipdb.sql.ddl.table.CollationVersions;
 import io.blipdb.sql.ddl.table.TableDraft;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;

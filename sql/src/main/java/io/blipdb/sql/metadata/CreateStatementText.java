@@ -7,12 +7,12 @@ import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.Index;
+import io.blipdb.sql.catalog.IndexPart;
 import io.blipdb.sql.catalog.PartitionScheme;
 import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.catalog.View;
-import io.blipdb.sql.ddl.table.IndexRules;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import java.time.ZoneId;
@@ -84,7 +84,7 @@ final class CreateStatementText {
         String kind = index.unique() ? "UNIQUE KEY " : "KEY ";
         return (index.isPrimary() ? "PRIMARY KEY" : kind + SqlQuoting.quoteIdentifier(index.name()))
                 + parts
-                + (IndexRules.isLongKey(index.parts(), table.getColumns()) ? " USING HASH" : "")
+                + (IndexPart.isLongKey(index.parts(), table.getColumns()) ? " USING HASH" : "")
                 + ColumnText.formatComment(" COMMENT ", index.comment())
                 + (index.visible() ? "" : " /*!80000 INVISIBLE */");
     }

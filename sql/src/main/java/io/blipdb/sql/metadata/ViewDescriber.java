@@ -3,15 +3,17 @@ package io.blipdb.sql.metadata;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.binder.table.SessionlessBindingContext;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SqlQuoting;
+import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
-import io.blipdb.sql.ddl.table.SessionlessBindingContext;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.VirtualTable;
+import io.blipdb.sql.executor.write.table.RowChangeListener;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.VariableScope;
@@ -74,6 +76,11 @@ public class ViewDescriber extends SessionlessBindingContext implements Planning
     @Override
     public @Nullable String getDefaultDatabase() {
         return defaultDatabase;
+    }
+
+    @Override
+    public @Nullable RowChangeListener createRowChangeListener(Table table) {
+        throw new IllegalStateException("The query of a view cannot write table " + table.getQualifiedName());
     }
 
     @Override

@@ -1,4 +1,5 @@
 /**
- * Turns queries into executable plans: {@code binder} resolves names and types, {@code optimizer} chooses operators.
+ * Turns statements into executable plans: {@code query} and {@code write} resolve names and types,
+ * {@code optimizer} chooses operators.
  */
 package io.blipdb.sql.planner;

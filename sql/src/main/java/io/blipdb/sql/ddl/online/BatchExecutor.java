@@ -6,6 +6,7 @@ import io.blipdb.replication.LockMode;
 import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
+import io.blipdb.sql.catalog.Progress;
 
 /**
  * Backfills or validates the next rows of a schema change, and adapts a batch to conflicts.

@@ -2,12 +2,14 @@ package io.blipdb.sql.ddl.online;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.sql.binder.table.CollationVersions;
 import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.Progress;
 import io.blipdb.sql.catalog.ResolvedForeignKey;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.ddl.table.CollationVersions;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.executor.write.table.RowChangeListener;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.StrictEvaluationContext;
 import java.time.Instant;

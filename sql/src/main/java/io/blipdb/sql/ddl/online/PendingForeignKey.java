@@ -13,6 +13,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.write.constraint.ParentCheck;
+import io.blipdb.sql.executor.write.table.RowChangeListener;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

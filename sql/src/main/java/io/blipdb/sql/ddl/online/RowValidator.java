@@ -2,11 +2,11 @@ package io.blipdb.sql.ddl.online;
 
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Transaction;
+import io.blipdb.sql.binder.table.CollationVersions;
+import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.ddl.table.CollationVersions;
-import io.blipdb.sql.ddl.table.TableExpressions;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.EvaluationContext;

@@ -4,7 +4,7 @@ import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.executor.StatementContext;
-import io.blipdb.sql.planner.optimizer.PlanningContext;
+import io.blipdb.sql.executor.write.table.RowChangeListener;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +18,12 @@ public final class SchemaChangeListeners implements RowChangeListener {
     }
 
     /** Returns the listener for writes of {@code table}, or null in the usual case that none is needed. */
-    public static @Nullable RowChangeListener create(Table table, PlanningContext context) {
+    public static @Nullable RowChangeListener create(Table table, Catalog sessionCatalog) {
         // Changes are matched by name, which a temporary table may share with a permanent one.
         if (table.isTemporary()) {
             return null;
         }
-        Catalog catalog = context.getCatalog().withTemporarySchema(TemporarySchema.EMPTY);
+        Catalog catalog = sessionCatalog.withTemporarySchema(TemporarySchema.EMPTY);
         List<RowChangeListener> listeners = new ArrayList<>();
         for (Table changingTable : catalog.getChangingTables()) {
             ChangePlan plan = new ChangePlan(changingTable, catalog);

@@ -10,6 +10,7 @@ import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.catalog.AutoIncrementCounter;
 import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.IndexLayout;
+import io.blipdb.sql.catalog.Progress;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.edit.CatalogEditor;

@@ -1,6 +1,7 @@
 package io.blipdb.sql.ddl.table;
 
 import com.google.common.collect.Iterables;
+import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.ForeignKey;

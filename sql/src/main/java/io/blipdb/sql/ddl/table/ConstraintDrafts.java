@@ -2,6 +2,8 @@ package io.blipdb.sql.ddl.table;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.blipdb.sql.binder.table.SessionDependencies;
+import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.Index;

@@ -3,6 +3,7 @@ package io.blipdb.sql.ddl.table;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.ForeignKey;

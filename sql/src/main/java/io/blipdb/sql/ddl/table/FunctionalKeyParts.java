@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl.table;
 
+import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.ValueSource;

@@ -16,7 +16,6 @@ import java.util.List;
 public final class IndexRules {
     private static final int MAX_INDEX_COUNT = 64;
     private static final int MAX_PART_COUNT = 16;
-    private static final int MAX_KEY_BYTES = 3072;
     private static final int UNASSIGNED_KEYSPACE_ID = -1;
 
     private IndexRules() {}
@@ -40,15 +39,6 @@ public final class IndexRules {
             throw new SqlException(ErrorCode.WRONG_AUTO_KEY);
         }
         return indexes;
-    }
-
-    /** Returns whether InnoDB could index {@code parts} only through a hash. */
-    public static boolean isLongKey(List<IndexPart> parts, List<Column> columns) {
-        return parts.stream()
-                        .mapToLong(part -> getStringBytes(
-                                part, columns.get(part.columnPosition()).type()))
-                        .sum()
-                > MAX_KEY_BYTES;
     }
 
     private static int getRank(Index index, List<Column> columns) {
@@ -77,8 +67,8 @@ public final class IndexRules {
         List<IndexPart> parts = draft.columns().stream()
                 .map(column -> resolvePart(column, columns, allowsLongKey))
                 .toList();
-        if (!allowsLongKey && isLongKey(parts, columns)) {
-            throw new SqlException(ErrorCode.TOO_LONG_KEY, MAX_KEY_BYTES);
+        if (!allowsLongKey && IndexPart.isLongKey(parts, columns)) {
+            throw new SqlException(ErrorCode.TOO_LONG_KEY, IndexPart.MAX_KEY_BYTES);
         }
         return new Index(
                 draft.name(),
@@ -110,13 +100,5 @@ public final class IndexRules {
             throw new SqlException(ErrorCode.WRONG_SUB_KEY);
         }
         return new IndexPart(position, prefixLength == type.length() ? 0 : prefixLength, column.descending());
-    }
-
-    private static long getStringBytes(IndexPart part, SqlType type) {
-        if (!type.isString() || type.hasMembers()) {
-            return 0;
-        }
-        long length = part.prefixLength() > 0 ? part.prefixLength() : type.length();
-        return length * type.collation().getCharacterSet().getMaxBytesPerCharacter();
     }
 }

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param frameOffset where the table's row is in the frame, so that a value sees the assignments to its left; or {@link
  *     #NOT_VISIBLE}
  */
-record Assignments(List<ColumnWriter> columns, @Nullable Expression[] values, int frameOffset) {
-    static final int NOT_VISIBLE = -1;
+public record Assignments(
+        List<ColumnWriter> columns, @Nullable Expression[] values, int frameOffset) {
+    public static final int NOT_VISIBLE = -1;
 
     /** Evaluates the values over {@code frame} from left to right, and stores them in {@code row}. */
     void assignValues(@Nullable Object[] frame, @Nullable Object[] row, WriteContext context) {

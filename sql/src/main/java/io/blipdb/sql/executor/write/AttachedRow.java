@@ -8,7 +8,7 @@ import io.blipdb.sql.type.SqlType;
 import org.jspecify.annotations.Nullable;
 
 /** A row that ON DUPLICATE KEY UPDATE can read beside the existing one. Each is one slot at the end of the frame. */
-enum AttachedRow {
+public enum AttachedRow {
     /** The row that was rejected as a duplicate. */
     INSERTED,
     /** The row of the query of INSERT ... SELECT. */
@@ -24,7 +24,7 @@ enum AttachedRow {
         frame[getSlot(frame)] = row;
     }
 
-    Expression bindColumn(int position, SqlType type) {
+    public Expression bindColumn(int position, SqlType type) {
         return new ColumnValue(this, position, type);
     }
 

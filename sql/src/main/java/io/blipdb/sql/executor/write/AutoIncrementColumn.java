@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxValue the maximum of the column's type, as an unsigned number
  * @param index an index that starts with the column
  */
-record AutoIncrementColumn(Table table, int position, long maxValue, IndexLayout index) {
-    static @Nullable AutoIncrementColumn find(Table table) {
+public record AutoIncrementColumn(Table table, int position, long maxValue, IndexLayout index) {
+    public static @Nullable AutoIncrementColumn find(Table table) {
         int position = table.findAutoIncrementPosition();
         if (position < 0) {
             return null;

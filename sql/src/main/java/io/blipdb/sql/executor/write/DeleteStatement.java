@@ -1,23 +1,22 @@
 package io.blipdb.sql.executor.write;
 
 import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.PlannedRows;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.write.table.StoredRow;
 import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.executor.write.table.WriteContext;
-import io.blipdb.sql.planner.binder.PlannedRows;
-import io.blipdb.sql.planner.optimizer.SourceTable;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A planned DELETE. It finds all rows before it deletes one, so that joins and subqueries see none of its changes. */
-record DeleteStatement(
+public record DeleteStatement(
         PlannedRows rows, List<Target> targets, boolean joined, boolean ignore, ReturningClause returning)
         implements ExecutableStatement {
-    record Target(SourceTable source, TableWriter writer) {}
+    public record Target(TargetSlots source, TableWriter writer) {}
 
     /** Rows beyond this size in all are read a second time, so that a deletion needs no memory for their values. */
     private static final long MAX_BUFFERED_VALUE_BYTES = 32 << 10;
@@ -70,7 +69,7 @@ record DeleteStatement(
             return deletion.row();
         }
         context.getStatement().countExaminedRow();
-        byte[] value = TargetTables.readLockedValue(deletion.key(), context.getStatement());
+        byte[] value = TargetSlots.readLockedValue(deletion.key(), context.getStatement());
         return new StoredRow(deletion.key(), writer.getTable().getLayout().decodeRow(value));
     }
 
@@ -87,7 +86,7 @@ record DeleteStatement(
                     valueBytes[0] += value == null ? 0 : value.length;
                     StoredRow row = value == null || valueBytes[0] > MAX_BUFFERED_VALUE_BYTES
                             ? null
-                            : TargetTables.bufferRow(target.source(), frame, context);
+                            : target.source().bufferRow(frame, context);
                     context.getMemoryAccount().reserve(BUFFERED_KEY_BYTES + key.length);
                     deletions.add(new Deletion(target.writer(), key, row));
                 }

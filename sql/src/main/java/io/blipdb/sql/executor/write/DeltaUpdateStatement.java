@@ -7,13 +7,12 @@ import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.PlannedRows;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.write.delta.DeltaTemplate;
 import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.executor.write.table.WriteContext;
-import io.blipdb.sql.planner.binder.PlannedRows;
-import io.blipdb.sql.planner.optimizer.SourceTable;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rows finds the row of {@code source} without locking it or reading a changed column
  */
-record DeltaUpdateStatement(
-        TableWriter writer, PlannedRows rows, SourceTable source, DeltaTemplate delta, UpdateStatement ordinaryUpdate)
+public record DeltaUpdateStatement(
+        TableWriter writer, PlannedRows rows, TargetSlots source, DeltaTemplate delta, UpdateStatement ordinaryUpdate)
         implements ExecutableStatement {
     @Override
     public Kind getKind() {

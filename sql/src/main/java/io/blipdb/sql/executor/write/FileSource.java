@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param format the delimiters, in the same representation
  */
-record FileSource(
+public record FileSource(
         LoadData statement,
         FileFormat format,
         CharacterSet characterSet,
@@ -43,12 +43,12 @@ record FileSource(
     private static final SqlType VARIABLE_TYPE = SqlType.LONGTEXT;
     private static final String BYTE_ORDER_MARK = new String("\uFEFF".getBytes(UTF_8), ISO_8859_1);
 
-    sealed interface FieldTarget {}
+    public sealed interface FieldTarget {}
 
-    record ColumnTarget(ColumnWriter column) implements FieldTarget {}
+    public record ColumnTarget(ColumnWriter column) implements FieldTarget {}
 
     /** As an expression it is the field's text, whatever type the variable had when the statement was planned. */
-    record VariableTarget(String name) implements FieldTarget, Expression {
+    public record VariableTarget(String name) implements FieldTarget, Expression {
         @Override
         public SqlType type() {
             return VARIABLE_TYPE;

@@ -4,7 +4,7 @@ import io.blipdb.sql.executor.write.table.WriteContext;
 import org.jspecify.annotations.Nullable;
 
 /** Where the rows of an {@link InsertStatement} come from. */
-interface InsertSource {
+public interface InsertSource {
     /** The rows of one execution. Their number is known in advance, so that their generated ids are consecutive. */
     record Rows(long rowCount, WriteContext.RowOrigin origin, RowReader reader) {}
 

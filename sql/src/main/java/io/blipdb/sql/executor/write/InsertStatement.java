@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A planned INSERT, REPLACE or LOAD DATA. */
-record InsertStatement(
+public record InsertStatement(
         TableWriter writer,
         InsertSource source,
         RowDefaults defaults,

@@ -1,7 +1,6 @@
 package io.blipdb.sql.executor.write;
 
 import io.blipdb.replication.RowKey;
-import io.blipdb.sql.planner.optimizer.SourceTable;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -9,10 +8,10 @@ import java.util.Set;
 final class MatchedRows {
     private final Set<MatchedRow> rows = new HashSet<>();
 
-    private record MatchedRow(SourceTable source, RowKey key) {}
+    private record MatchedRow(int keySlot, RowKey key) {}
 
     /** Returns false if {@code source} has already matched the row with {@code key}. */
-    boolean addRow(SourceTable source, byte[] key) {
-        return rows.add(new MatchedRow(source, new RowKey(key)));
+    boolean addRow(TargetSlots source, byte[] key) {
+        return rows.add(new MatchedRow(source.keySlot(), new RowKey(key)));
     }
 }

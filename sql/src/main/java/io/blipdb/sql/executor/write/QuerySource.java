@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columns the targets of the query's leading columns. ON DUPLICATE KEY UPDATE reads any further ones.
  */
-record QuerySource(ExecutableStatement query, List<ColumnWriter> columns) implements InsertSource {
+public record QuerySource(ExecutableStatement query, List<ColumnWriter> columns) implements InsertSource {
     @Override
     public Rows openRows(@Nullable Object[] frame, WriteContext context) {
         Deque<@Nullable Object[]> rows = new ArrayDeque<>();

@@ -4,27 +4,12 @@ import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.expression.Expression;
-import io.blipdb.sql.parser.tree.SelectItem;
-import io.blipdb.sql.planner.binder.RowSourcePlanner;
-import io.blipdb.sql.planner.optimizer.OutputColumn;
-import io.blipdb.sql.planner.optimizer.SourceTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** MariaDB's RETURNING: one result row for each row that is written or deleted. Without the clause it has no columns. */
-record ReturningClause(List<ResultColumn> columns, List<Expression> values, int frameOffset) {
-    static final ReturningClause NONE = new ReturningClause(List.of(), List.of(), 0);
-
-    static ReturningClause bind(List<SelectItem> items, SourceTable target, RowSourcePlanner planner) {
-        if (items.isEmpty()) {
-            return NONE;
-        }
-        List<OutputColumn> outputs = planner.bindSelectItems(items);
-        return new ReturningClause(
-                outputs.stream().map(output -> output.getColumn().description()).toList(),
-                outputs.stream().map(OutputColumn::getExpression).toList(),
-                target.getOffset());
-    }
+public record ReturningClause(List<ResultColumn> columns, List<Expression> values, int frameOffset) {
+    public static final ReturningClause NONE = new ReturningClause(List.of(), List.of(), 0);
 
     void addRow(@Nullable Object[] tableRow, int frameSize, StatementContext context, ResultSink sink) {
         if (values.isEmpty()) {

@@ -9,12 +9,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The defaults of the columns that an INSERT does not list. */
-final class RowDefaults {
+public final class RowDefaults {
     private final @Nullable Object[] constantValues;
     private final List<ColumnWriter> computedColumns;
     private final List<ColumnWriter> columnsWithoutDefault;
 
-    RowDefaults(List<ColumnWriter> allColumns, List<ColumnWriter> listedColumns) {
+    public RowDefaults(List<ColumnWriter> allColumns, List<ColumnWriter> listedColumns) {
         constantValues = new Object[allColumns.size()];
         for (ColumnWriter column : allColumns) {
             constantValues[column.getPosition()] = column.getConstantDefault();

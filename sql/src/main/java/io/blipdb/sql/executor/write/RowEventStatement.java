@@ -6,7 +6,7 @@ import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.write.table.WriteContext;
-import io.blipdb.sql.planner.optimizer.PlanningContext;
+import io.blipdb.sql.executor.write.table.WriterPlanningContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +19,7 @@ public final class RowEventStatement implements ExecutableStatement {
     private final List<Step> steps = new ArrayList<>();
 
     /** Events of system databases are skipped, as those databases are in a dump. */
-    public RowEventStatement(List<RowEvent> events, PlanningContext planning) {
+    public RowEventStatement(List<RowEvent> events, WriterPlanningContext planning) {
         // A source gives a table a new id whenever its definition changes.
         Map<Long, RowEventTarget> targetsByTableId = new HashMap<>();
         for (RowEvent event : events) {

@@ -22,7 +22,7 @@ import io.blipdb.sql.executor.write.table.StoredRow;
 import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.executor.write.table.TableWriters;
 import io.blipdb.sql.executor.write.table.WriteContext;
-import io.blipdb.sql.planner.optimizer.PlanningContext;
+import io.blipdb.sql.executor.write.table.WriterPlanningContext;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -43,7 +43,7 @@ final class RowEventTarget {
 
     private final List<SourceColumn> sourceColumns;
 
-    RowEventTarget(TableMapEventData tableMap, PlanningContext planning) {
+    RowEventTarget(TableMapEventData tableMap, WriterPlanningContext planning) {
         this.tableMap = tableMap;
         table = planning.getCatalog().getTable(new QualifiedName(tableMap.getDatabase(), tableMap.getTable()));
         for (Privilege privilege : List.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE)) {

@@ -12,8 +12,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The SET clause of UPDATE or ON DUPLICATE KEY UPDATE for one table. */
-record RowUpdate(TableWriter writer, Assignments assignments, List<ColumnWriter> updateTimeColumns) {
-    RowUpdate(TableWriter writer, Assignments assignments) {
+public record RowUpdate(TableWriter writer, Assignments assignments, List<ColumnWriter> updateTimeColumns) {
+    public RowUpdate(TableWriter writer, Assignments assignments) {
         this(writer, assignments, writer.getRules().findUpdateTimeColumns(assignments.columns()));
     }
 

@@ -5,14 +5,13 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.ExecutableStatement.Kind;
+import io.blipdb.sql.executor.PlannedRows;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.write.table.ColumnWriter;
 import io.blipdb.sql.executor.write.table.StoredRow;
 import io.blipdb.sql.executor.write.table.WriteContext;
 import io.blipdb.sql.executor.write.table.WriteContext.RowOrigin;
-import io.blipdb.sql.planner.binder.PlannedRows;
-import io.blipdb.sql.planner.optimizer.SourceTable;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,16 +20,16 @@ import org.jspecify.annotations.Nullable;
  * A planned UPDATE. It computes all new rows before it writes one, so that neither the scan nor a subquery sees the
  * statement's own changes.
  */
-record UpdateStatement(PlannedRows rows, List<Target> targets, boolean joined, boolean ignore)
+public record UpdateStatement(PlannedRows rows, List<Target> targets, boolean joined, boolean ignore)
         implements ExecutableStatement {
     /** A table that the SET clause changes; {@code autoIncrement} is null unless that column is assigned. */
-    record Target(
-            SourceTable source, RowUpdate update, @Nullable AutoIncrementColumn autoIncrement) {
-        Table getTable() {
+    public record Target(
+            TargetSlots source, RowUpdate update, @Nullable AutoIncrementColumn autoIncrement) {
+        public Table getTable() {
             return update.writer().getTable();
         }
 
-        boolean assignsPrimaryKey() {
+        public boolean assignsPrimaryKey() {
             List<Integer> keyPositions = getTable().getPrimaryIndex().getColumnPositions();
             return update.assignments().columns().stream()
                     .anyMatch(column -> keyPositions.contains(column.getPosition()));
@@ -80,7 +79,7 @@ record UpdateStatement(PlannedRows rows, List<Target> targets, boolean joined, b
                 byte[] key = target.source().getKey(frame);
                 if (key != null && (matchedRows == null || matchedRows.addRow(target.source(), key))) {
                     context.startRow(RowOrigin.UPDATE, changes.size() + 1L);
-                    StoredRow oldRow = TargetTables.bufferRow(target.source(), frame, context.getStatement());
+                    StoredRow oldRow = target.source().bufferRow(frame, context.getStatement());
                     // A join keeps an outer row in the frame while it reads inner ones, so assignments must not
                     // overwrite it.
                     @Nullable Object[] assignedFrame = joined ? frame.clone() : frame;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param overriddenColumns generated columns whose given values were discarded
  */
-record ValuesSource(
+public record ValuesSource(
         List<Assignments> rows,
         int frameOffset,
         List<ColumnWriter> overriddenColumns,

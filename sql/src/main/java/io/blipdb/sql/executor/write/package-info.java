@@ -1,2 +1,2 @@
-/** Plans and executes INSERT, REPLACE, UPDATE, DELETE and LOAD DATA. */
+/** Executes INSERT, REPLACE, UPDATE, DELETE and LOAD DATA. */
 package io.blipdb.sql.executor.write;

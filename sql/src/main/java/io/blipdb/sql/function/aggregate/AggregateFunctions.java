@@ -3,7 +3,6 @@ package io.blipdb.sql.function.aggregate;
 import com.google.common.base.Ascii;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.executor.operator.HashKey;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
@@ -17,6 +16,7 @@ import io.blipdb.sql.type.Values;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 
 /** Chooses the result type and the accumulator of an aggregate call. */
 public final class AggregateFunctions {
@@ -25,14 +25,22 @@ public final class AggregateFunctions {
 
     private AggregateFunctions() {}
 
-    /** Binds an aggregate; {@code sortKeys} and {@code separator} apply to GROUP_CONCAT only. */
-    public static Aggregate create(Call written, boolean distinct, List<SortKey> sortKeys, String separator) {
+    /**
+     * Binds an aggregate; {@code sortKeys} and {@code separator} apply to GROUP_CONCAT only.
+     *
+     * @param distinctCountFactory creates COUNT(DISTINCT), which needs the executor's spill files
+     */
+    public static Aggregate create(
+            Call written,
+            boolean distinct,
+            List<SortKey> sortKeys,
+            String separator,
+            Function<List<Expression>, Aggregate> distinctCountFactory) {
         Call call = distinct && (written.name().equals("sum") || written.name().equals("avg"))
                 ? convertToTerm(written)
                 : written;
         if (distinct && call.name().equals("count")) {
-            HashKey key = new HashKey(call.arguments());
-            return new Aggregate(SqlType.BIGINT, false, () -> new DistinctCountAccumulator(key));
+            return distinctCountFactory.apply(call.arguments());
         }
         Aggregate aggregate = switch (call.name()) {
             case "count" -> new Aggregate(SqlType.BIGINT, false, () -> new CountAccumulator(call.arguments()));

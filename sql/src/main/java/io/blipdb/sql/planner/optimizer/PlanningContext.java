@@ -6,12 +6,12 @@ import io.blipdb.sql.account.Accounts;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.account.RoleGrant;
-import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.VirtualTable;
+import io.blipdb.sql.executor.write.table.WriterPlanningContext;
 import io.blipdb.sql.expression.BindingContext;
 import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.TableName;
@@ -20,8 +20,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the planning of one statement depends on. The session provides one per planned statement. */
-public interface PlanningContext extends BindingContext {
-    Catalog getCatalog();
+public interface PlanningContext extends BindingContext, WriterPlanningContext {
 
     @Nullable
     String getDefaultDatabase();
@@ -37,9 +36,6 @@ public interface PlanningContext extends BindingContext {
     /** Returns the system table with this name, or null if there is none. */
     @Nullable
     VirtualTable findVirtualTable(String databaseName, String tableName);
-
-    /** Records a privilege that the session checks before each execution of the plan. */
-    void requirePrivilege(RequiredPrivilege privilege);
 
     /** Requires {@code privilege} from the definer of the last definer view of {@code views}, or else from the user. */
     default void requireTablePrivilege(RequiredPrivilege required, QualifiedName object, List<View> views) {
@@ -74,9 +70,6 @@ public interface PlanningContext extends BindingContext {
 
     /** Reports that the statement has a locking clause. */
     default void recordLockingRead() {}
-
-    /** Reports that the statement reads {@code table}, or if {@code exclusive} that it writes it or reads it FOR UPDATE. */
-    default void recordTableUse(QualifiedName table, boolean exclusive) {}
 
     /** Reports the {@code columns} to which {@code wildcard} expands. */
     default void recordWildcard(SelectItem.AllColumns wildcard, List<TableColumn> columns) {}

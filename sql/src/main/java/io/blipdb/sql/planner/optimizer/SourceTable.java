@@ -96,7 +96,7 @@ public final class SourceTable {
         outerJoined = true;
     }
 
-    /** Returns the base table, or null for any other kind of relation. The methods below need a base table. */
+    /** Returns the base table, or null for any other kind of relation. */
     public @Nullable Table getTable() {
         return relation instanceof StoredRelation stored ? stored.getTable() : null;
     }
@@ -104,15 +104,5 @@ public final class SourceTable {
     /** Returns the frame slot of the first column. The others follow it. */
     public int getOffset() {
         return relation.getColumns().getFirst().slot();
-    }
-
-    /** Returns the primary key of a target table's current row, or null if an outer join found none. */
-    public byte @Nullable [] getKey(@Nullable Object[] frame) {
-        return (byte[]) frame[((StoredRelation) relation).getAccess().keySlot()];
-    }
-
-    /** Returns the encoded current row of a target table, or null if an outer join found none. */
-    public byte @Nullable [] getStoredValue(@Nullable Object[] frame) {
-        return (byte[]) frame[((StoredRelation) relation).getAccess().valueSlot()];
     }
 }

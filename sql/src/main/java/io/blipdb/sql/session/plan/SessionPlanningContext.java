@@ -6,9 +6,12 @@ import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.ddl.online.SchemaChangeListeners;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.VirtualTable;
+import io.blipdb.sql.executor.write.table.RowChangeListener;
 import io.blipdb.sql.metadata.SystemTables;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
@@ -89,6 +92,11 @@ final class SessionPlanningContext implements PlanningContext {
     public CharacterSet getDatabaseCharacterSet() {
         dependsOnVariables = true;
         return request.state().getVariables().getCharacterSet(SystemVariable.CHARACTER_SET_DATABASE);
+    }
+
+    @Override
+    public @Nullable RowChangeListener createRowChangeListener(Table table) {
+        return SchemaChangeListeners.create(table, getCatalog());
     }
 
     @Override

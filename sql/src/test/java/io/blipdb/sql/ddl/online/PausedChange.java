@@ -11,6 +11,7 @@ import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.CatalogCache;
 import io.blipdb.sql.catalog.ForeignKey;
+import io.blipdb.sql.catalog.Progress;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;

@@ -2,11 +2,11 @@ package io.blipdb.sql.executor.write.table;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.HiddenRowId;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.ValueSource;
-import io.blipdb.sql.ddl.table.TableExpressions;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.type.SqlType;

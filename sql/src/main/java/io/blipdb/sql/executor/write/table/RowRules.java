@@ -1,12 +1,13 @@
 package io.blipdb.sql.executor.write.table;
 
+import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.CheckConstraint;
 import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.ddl.table.TableExpressions;
+import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Expression;
-import io.blipdb.sql.planner.optimizer.UpdatableView;
+import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.type.convert.Conversions;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,17 +57,14 @@ public final class RowRules {
                 TableExpressions.bindText(check.expression(), table.getColumns()), false, check::createViolation);
     }
 
-    /** Makes rows satisfy the condition of {@code view} if it has WITH CHECK OPTION. Call it only while planning. */
-    public void addCheckOption(UpdatableView view) {
-        if (view.view().checkOption() != null && view.condition() != null) {
+    /** Makes rows satisfy the {@code condition} of {@code view} if it has WITH CHECK OPTION. Call it only while planning. */
+    public void addCheckOption(View view, @Nullable ExpressionNode condition, Table table) {
+        if (view.checkOption() != null && condition != null) {
             checks.addFirst(new BoundCheck(
-                    TableExpressions.bindNode(
-                            view.condition(),
-                            view.table().getColumns(),
-                            view.view().getReportedCollation()),
+                    TableExpressions.bindNode(condition, table.getColumns(), view.getReportedCollation()),
                     true,
                     () -> new SqlException(
-                            ErrorCode.VIEW_CHECK_FAILED, view.view().name().toString())));
+                            ErrorCode.VIEW_CHECK_FAILED, view.name().toString())));
         }
     }
 

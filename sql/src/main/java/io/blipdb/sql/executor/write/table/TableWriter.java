@@ -9,14 +9,11 @@ import io.blipdb.sql.catalog.IndexEntry;
 import io.blipdb.sql.catalog.IndexLayout;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableLayout;
-import io.blipdb.sql.ddl.online.RowChangeListener;
-import io.blipdb.sql.ddl.online.SchemaChangeListeners;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.write.constraint.CascadePath;
 import io.blipdb.sql.executor.write.constraint.KeyConflict;
 import io.blipdb.sql.executor.write.constraint.ParentCheck;
-import io.blipdb.sql.planner.optimizer.PlanningContext;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +35,7 @@ public final class TableWriter {
     private final List<ChildAction> childActions;
     private final @Nullable RowChangeListener listener;
 
-    TableWriter(Table table, PlanningContext context, TableWriters writers) {
+    TableWriter(Table table, WriterPlanningContext context, TableWriters writers) {
         this.table = table;
         this.writers = writers;
         this.layout = table.getLayout();
@@ -55,7 +52,7 @@ public final class TableWriter {
         this.childActions = context.getCatalog().getIncomingForeignKeys(table).stream()
                 .map(foreignKey -> new ChildAction(foreignKey, writers))
                 .toList();
-        this.listener = SchemaChangeListeners.create(table, context);
+        this.listener = context.createRowChangeListener(table);
     }
 
     public Table getTable() {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.planner.optimizer.PlanningContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -20,7 +19,7 @@ public final class TableWriters {
 
     private TableWriters() {}
 
-    public static TableWriter createWriter(Table target, PlanningContext context) {
+    public static TableWriter createWriter(Table target, WriterPlanningContext context) {
         TableWriters reachable = new TableWriters();
         Deque<Table> pendingTables = new ArrayDeque<>(List.of(target));
         while (!pendingTables.isEmpty()) {

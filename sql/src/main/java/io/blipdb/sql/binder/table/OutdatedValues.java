@@ -1,0 +1,90 @@
+package io.blipdb.sql.binder.table;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.ValueSource;
+import io.blipdb.sql.parser.SqlParser;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.type.CollationVersion;
+import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
+import java.util.List;
+
+/**
+ * Finds the virtual columns and functional key parts for which release 0.1.0 may have stored other values than their
+ * expressions have today. Its differences include implicit conversions, so only the listed expressions are trusted.
+ */
+public final class OutdatedValues {
+    private OutdatedValues() {}
+
+    /** Returns whether the stored values of {@code column} must not be read until {@code table} has been migrated. */
+    public static boolean mayBeOutdated(Column column, Table table) {
+        if (table.getDefinition().collationVersion() != CollationVersion.VERSION_1
+                || column.source().kind() != ValueSource.Kind.GENERATED_VIRTUAL) {
+            return false;
+        }
+        ExpressionNode node =
+                SqlParser.parseExpression(requireNonNull(column.source().expression()));
+        SqlType type = column.type();
+        return !(type.isString() && isUnchangedText(node, table))
+                && !(type.isInteger() && isUnchangedInteger(node, table))
+                && !(type.kind() == TypeKind.DATE && isFieldOfDate(node, "date", table));
+    }
+
+    /** A migration has no session, so it cannot compute a value that depends on one. */
+    public static boolean isRecomputedByMigration(Column column, Table table) {
+        return CollationVersions.affectsValue(table, column)
+                || (mayBeOutdated(column, table)
+                        && !SessionDependencies.dependsOnTimeZone(column, table)
+                        && SessionDependencies.findSettings(column).isEmpty());
+    }
+
+    private static boolean isUnchangedText(ExpressionNode node, Table table) {
+        if (!(node instanceof ExpressionNode.FunctionCall call)) {
+            SqlType type = getOperandType(node, table);
+            return node instanceof ExpressionNode.Literal || type.isString() || type.kind() == TypeKind.JSON;
+        }
+        List<ExpressionNode> arguments = call.arguments();
+        return switch (Ascii.toLowerCase(call.name())) {
+            case "lower", "upper", "concat", "concat_ws", "reverse", "md5", "sha1", "unhex", "json_unquote" ->
+                arguments.stream().allMatch(argument -> isUnchangedText(argument, table));
+            case "left", "right", "substring", "substring_index", "sha2", "json_extract" ->
+                isUnchangedText(arguments.getFirst(), table)
+                        && arguments.stream()
+                                .skip(1)
+                                .allMatch(argument -> argument instanceof ExpressionNode.Literal literal
+                                        && !String.valueOf(literal.value()).contains("**"));
+            default -> false;
+        };
+    }
+
+    private static boolean isUnchangedInteger(ExpressionNode node, Table table) {
+        return switch (node) {
+            case ExpressionNode.Literal literal -> literal.value() instanceof Long;
+            case ExpressionNode.Arithmetic arithmetic ->
+                isUnchangedInteger(arithmetic.left(), table) && isUnchangedInteger(arithmetic.right(), table);
+            default ->
+                getOperandType(node, table).isInteger()
+                        || isFieldOfDate(node, "year", table)
+                        || isFieldOfDate(node, "month", table);
+        };
+    }
+
+    private static boolean isFieldOfDate(ExpressionNode node, String functionName, Table table) {
+        return node instanceof ExpressionNode.FunctionCall call
+                && call.name().equalsIgnoreCase(functionName)
+                && getOperandType(call.arguments().getFirst(), table).hasDate();
+    }
+
+    /** Returns the type of a column whose stored values are current, and that of NULL for any other node. */
+    private static SqlType getOperandType(ExpressionNode node, Table table) {
+        if (!(node instanceof ExpressionNode.ColumnReference reference)) {
+            return SqlType.NULL;
+        }
+        Column column = table.getColumns().get(table.findColumnPosition(reference.name()));
+        return mayBeOutdated(column, table) ? SqlType.NULL : column.type();
+    }
+}

@@ -1,0 +1,81 @@
+package io.blipdb.sql.binder.table;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.ValueSource;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.IntervalUnit;
+import io.blipdb.sql.type.TypeKind;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds what the expressions of a table definition read from the session that evaluates them. */
+public final class SessionDependencies {
+    private static final CharMatcher NAME_SPECIFIERS = CharMatcher.anyOf("abMW");
+
+    private SessionDependencies() {}
+
+    /** Returns whether the expression of {@code column} converts between an instant and a local time. */
+    public static boolean dependsOnTimeZone(Column column, Table table) {
+        return listNodes(column).stream()
+                .anyMatch(node -> isCallOf(node, "unix_timestamp")
+                        || isCallOf(node, "from_unixtime")
+                        || (node instanceof ExpressionNode.ColumnReference reference
+                                && isZoneDependentOperand(
+                                        table.getColumns().get(table.findColumnPosition(reference.name())), table)));
+    }
+
+    /** Returns the names of the system variables that the expression of {@code column} reads. */
+    public static List<String> findSettings(Column column) {
+        return listNodes(column).stream()
+                .flatMap(node -> Stream.ofNullable(findSetting(node)))
+                .toList();
+    }
+
+    /** Like MySQL, refuses UNIX_TIMESTAMP in a new expression. Tables of release 0.1.0 can have it. */
+    public static void checkNewExpression(String text, ErrorCode error, String objectName) {
+        if (TableExpressions.listNodes(text).stream().anyMatch(node -> isCallOf(node, "unix_timestamp"))) {
+            throw new SqlException(error, objectName, "unix_timestamp");
+        }
+    }
+
+    private static boolean isZoneDependentOperand(Column operand, Table table) {
+        return operand.type().kind() == TypeKind.TIMESTAMP
+                || (operand.source().kind() == ValueSource.Kind.GENERATED_VIRTUAL && dependsOnTimeZone(operand, table));
+    }
+
+    private static @Nullable String findSetting(ExpressionNode node) {
+        if (!(node instanceof ExpressionNode.FunctionCall call)) {
+            return node instanceof ExpressionNode.Extract extract && extract.unit() == IntervalUnit.WEEK
+                    ? "default_week_format"
+                    : null;
+        }
+        return switch (Ascii.toLowerCase(call.name())) {
+            case "week" -> call.arguments().size() == 1 ? "default_week_format" : null;
+            case "aes_encrypt", "aes_decrypt" -> "block_encryption_mode";
+            case "dayname", "monthname" -> "lc_time_names";
+            case "date_format", "from_unixtime" ->
+                call.arguments().size() == 2 && mayFormatNames(call.arguments().getLast()) ? "lc_time_names" : null;
+            default -> null;
+        };
+    }
+
+    private static boolean mayFormatNames(ExpressionNode format) {
+        return !(format instanceof ExpressionNode.Literal literal && literal.value() instanceof String text)
+                || NAME_SPECIFIERS.matchesAnyOf(text);
+    }
+
+    private static List<ExpressionNode> listNodes(Column column) {
+        String text = column.source().expression();
+        return text == null ? List.of() : TableExpressions.listNodes(text);
+    }
+
+    private static boolean isCallOf(ExpressionNode node, String name) {
+        return node instanceof ExpressionNode.FunctionCall call && call.name().equalsIgnoreCase(name);
+    }
+}

@@ -1,0 +1,64 @@
+package io.blipdb.sql.binder.table;
+
+import com.google.common.collect.Iterables;
+import io.blipdb.sql.binder.ExpressionBinder;
+import io.blipdb.sql.binder.Scope;
+import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.parser.SqlParser;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
+import io.blipdb.sql.parser.tree.ExpressionNodes;
+import io.blipdb.sql.type.Collation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Binds the expressions of a table definition to rows of that table, independently of any session. */
+public final class TableExpressions {
+    private TableExpressions() {}
+
+    public static Expression bindText(String text, List<Column> columns) {
+        return bindNode(SqlParser.parseExpression(text), columns);
+    }
+
+    /** Returns the case-insensitive set of the columns that the expression {@code text} refers to. */
+    public static Set<String> findColumnNames(String text) {
+        Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        for (ExpressionNode node : listNodes(text)) {
+            if (node instanceof ColumnReference column) {
+                names.add(column.name());
+            }
+        }
+        return names;
+    }
+
+    public static List<ExpressionNode> listNodes(String text) {
+        List<ExpressionNode> nodes = new ArrayList<>(List.of(SqlParser.parseExpression(text)));
+        for (int i = 0; i < nodes.size(); i++) {
+            nodes.addAll(ExpressionNodes.getChildren(nodes.get(i)));
+        }
+        return nodes;
+    }
+
+    public static Expression bindNode(ExpressionNode root, List<Column> columns) {
+        return bindNode(root, columns, Collation.DEFAULT);
+    }
+
+    public static Expression bindNode(ExpressionNode root, List<Column> columns, Collation literalCollation) {
+        Scope scope = node -> node instanceof ColumnReference column ? bindColumn(column.name(), columns) : null;
+        return new ExpressionBinder(new SessionlessBindingContext(), scope, literalCollation).bind(root);
+    }
+
+    private static Expression bindColumn(String name, List<Column> columns) {
+        int position = Iterables.indexOf(columns, column -> column.name().equalsIgnoreCase(name));
+        if (position < 0) {
+            throw new SqlException(ErrorCode.BAD_FIELD_ERROR, name, "generated column function");
+        }
+        return new RowValue(position, columns.get(position).type(), true);
+    }
+}

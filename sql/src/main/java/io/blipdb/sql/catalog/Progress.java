@@ -1,0 +1,55 @@
+package io.blipdb.sql.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.LockMode;
+import io.blipdb.replication.Transaction;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a schema change has come. Each batch commits it with its rows, so any node can continue from it. It is stored
+ * outside keyspace 0, so that a batch invalidates no cached catalog or plan.
+ *
+ * @param nextKey the primary key at which the phase continues, or empty at its start
+ * @param rowCount the rows visited in this phase
+ * @param batchCount the batches committed in all phases
+ * @param failure the error with which the change was cancelled, kept for the session that started it
+ */
+public record Progress(
+        Phase phase,
+        byte[] nextKey,
+        long rowCount,
+        long batchCount,
+        @Nullable Failure failure) {
+    /** The phases, in order. */
+    public enum Phase {
+        BACKFILL,
+        VALIDATE,
+        PUBLISH
+    }
+
+    /** A stored {@link SqlException}. */
+    public record Failure(ErrorCode code, String message) {}
+
+    public static Progress startPhase(Phase phase, long batchCount) {
+        return new Progress(phase, new byte[0], 0, batchCount, null);
+    }
+
+    /** Returns null once the change is published. */
+    public static @Nullable Progress readFrom(Transaction transaction, int changeId) {
+        byte[] stored = transaction.get(CatalogKeys.encodeProgressKey(changeId), ColumnMask.ALL, LockMode.PLAIN);
+        return stored == null ? null : CatalogCodec.decodeRecord(stored, Progress.class);
+    }
+
+    public void writeTo(Transaction transaction, int changeId) {
+        transaction.put(CatalogKeys.encodeProgressKey(changeId), CatalogCodec.encodeRecord(this), ColumnMask.ALL);
+    }
+
+    public Progress withFailure(SqlException error) {
+        return new Progress(
+                phase, nextKey, rowCount, batchCount, new Failure(error.getCode(), requireNonNull(error.getMessage())));
+    }
+}

@@ -1,0 +1,22 @@
+package io.blipdb.sql.executor.write.table;
+
+import io.blipdb.sql.account.RequiredPrivilege;
+import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Table;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a statement's planning context that the creation of a {@link TableWriter} depends on. */
+public interface WriterPlanningContext {
+    Catalog getCatalog();
+
+    /** Records a privilege that the session checks before each execution of the plan. */
+    void requirePrivilege(RequiredPrivilege privilege);
+
+    /** Reports that the statement reads {@code table}, or if {@code exclusive} that it writes it or reads it FOR UPDATE. */
+    default void recordTableUse(QualifiedName table, boolean exclusive) {}
+
+    /** Returns the listener for writes of {@code table}, or null if no pending schema change needs one. */
+    @Nullable
+    RowChangeListener createRowChangeListener(Table table);
+}

@@ -1,0 +1,295 @@
+package io.blipdb.sql.planner.query;
+
+import com.google.common.base.Joiner;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.binder.ExpressionBinder;
+import io.blipdb.sql.binder.Scope;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.View;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.Operand;
+import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.expression.Variability;
+import io.blipdb.sql.expression.operator.Casts;
+import io.blipdb.sql.expression.operator.Logic;
+import io.blipdb.sql.function.SessionFunctions;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
+import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.planner.optimizer.Conjunct;
+import io.blipdb.sql.planner.optimizer.Dependencies;
+import io.blipdb.sql.planner.optimizer.PlanningState;
+import io.blipdb.sql.planner.optimizer.SourceTable;
+import io.blipdb.sql.planner.optimizer.TableColumn;
+import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.TypeKind;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the columns and subqueries in the expressions of one query block, and records what they depend on. */
+class BlockScope implements Scope {
+    private final QueryBinder queries;
+    private final Environment environment;
+    private final IdentityHashMap<ColumnReference, TableColumn> generatedReferences = new IdentityHashMap<>();
+    private final IdentityHashMap<ExpressionNode, Conjunct.Operand> boundSubqueries = new IdentityHashMap<>();
+    private final SubqueryBinder subqueries = new SubqueryBinder(this);
+    private final ScaledFloatConstants floatConstants = new ScaledFloatConstants(this);
+    private Namespace namespace = Namespace.EMPTY;
+    private Clause clause = Clause.VALUES;
+    private @Nullable View definingView;
+    private long dependencies;
+    private @Nullable TableColumn deferredColumn;
+    private BitSet boundSlots = new BitSet();
+
+    /** The result of a binding step and the {@link Dependencies} that it recorded. */
+    record Tracked<T>(T value, long dependencies) {}
+
+    BlockScope(QueryBinder queries, Environment environment) {
+        this.queries = queries;
+        this.environment = environment;
+        this.definingView =
+                environment.views().isEmpty() ? null : environment.views().getLast();
+    }
+
+    final QueryBinder getQueryBinder() {
+        return queries;
+    }
+
+    final SubqueryBinder getSubqueryBinder() {
+        return subqueries;
+    }
+
+    final ExpressionBinder createExpressionBinder() {
+        return new ExpressionBinder(getState().getContext(), this, getLiteralCollation());
+    }
+
+    /** Declares that the next expressions come from the definition of {@code view}, or with null from the statement. */
+    final void setDefiningView(@Nullable View view) {
+        definingView = view;
+    }
+
+    final Collation getLiteralCollation() {
+        Collation stored = definingView == null ? null : definingView.collation();
+        return stored == null ? getState().getContext().getConnectionCollation() : stored;
+    }
+
+    final PlanningState getState() {
+        return queries.getState();
+    }
+
+    final Environment getEnvironment() {
+        return environment;
+    }
+
+    final Namespace getNamespace() {
+        return namespace;
+    }
+
+    final void setNamespace(Namespace namespace) {
+        this.namespace = namespace;
+    }
+
+    final Clause getClause() {
+        return clause;
+    }
+
+    final void setClause(Clause clause) {
+        this.clause = clause;
+    }
+
+    /** While {@code column} is set, its uses are not recorded as reads. The caller is responsible for that. */
+    final void setDeferredColumn(@Nullable TableColumn column) {
+        deferredColumn = column;
+    }
+
+    /** Returns the slots of the columns that were bound since the previous call. */
+    @CanIgnoreReturnValue
+    final BitSet takeBoundSlots() {
+        BitSet slots = boundSlots;
+        boundSlots = new BitSet();
+        return slots;
+    }
+
+    final void addDependencies(long added) {
+        dependencies |= added;
+    }
+
+    final <T> Tracked<T> trackDependencies(Supplier<T> step) {
+        long enclosing = dependencies;
+        dependencies = Dependencies.NONE;
+        Tracked<T> tracked = new Tracked<>(step.get(), dependencies);
+        dependencies |= enclosing;
+        return tracked;
+    }
+
+    final Expression bindExpression(ExpressionNode node) {
+        Expression expression = createExpressionBinder().bind(node);
+        if (expression.variability() == Variability.VOLATILE) {
+            queries.markVolatile();
+        }
+        return expression;
+    }
+
+    final Conjunct.Operand bindOperand(ExpressionNode node) {
+        Tracked<Expression> tracked = trackDependencies(() -> bindExpression(node));
+        return new Conjunct.Operand(tracked.value, tracked.dependencies);
+    }
+
+    @Override
+    public @Nullable Expression bindSpecial(ExpressionNode node) {
+        if (node instanceof ColumnReference reference) {
+            return bindName(reference);
+        }
+        Expression floatConstant = floatConstants.bindIfCompared(node);
+        if (floatConstant != null) {
+            return floatConstant;
+        }
+        if (node instanceof ExpressionNode.DefaultValue(ColumnReference column) && column != null) {
+            return getColumn(column).bindDefault();
+        }
+        if (node instanceof ExpressionNode.IsNull test && matchesZeroDate(test)) {
+            return Logic.createIsNull(
+                    Operand.asDateTime(bindExpression(test.operand())).expression());
+        }
+        if (node instanceof ExpressionNode.FunctionCall call && call.name().equalsIgnoreCase("current_user")) {
+            AccountName definer = environment.findDefiner();
+            return definer == null ? null : SessionFunctions.createCurrentUser(definer);
+        }
+        if (!SubqueryBinder.isSubquery(node)) {
+            return null;
+        }
+        // A node is bound more than once when a condition is analyzed, but each subquery is planned only once.
+        Conjunct.Operand bound = boundSubqueries.get(node);
+        if (bound == null) {
+            if (node instanceof ExpressionNode.ScalarSubquery(Query query)) {
+                getState().disableRounding(query);
+            }
+            Tracked<Expression> tracked = trackDependencies(() -> subqueries.bindSubquery(node));
+            bound = new Conjunct.Operand(tracked.value, tracked.dependencies);
+            boundSubqueries.put(node, bound);
+        }
+        queries.markDependencies(this, bound.dependencies());
+        return bound.expression();
+    }
+
+    /** In WHERE, MySQL's IS NULL also finds the zero date in a DATE or DATETIME column that is NOT NULL. */
+    final boolean matchesZeroDate(ExpressionNode.IsNull test) {
+        TableColumn column = clause == Clause.WHERE && !test.negated() ? findColumn(test.operand()) : null;
+        if (column == null || column.getDescription().nullable()) {
+            return false;
+        }
+        TypeKind kind = column.getDescription().type().kind();
+        return kind == TypeKind.DATE || kind == TypeKind.DATETIME;
+    }
+
+    private Expression bindName(ColumnReference reference) {
+        for (BlockScope scope = this; scope != null; scope = scope.environment.outerScope()) {
+            Expression expression = scope.bindLocalName(reference, !scope.equals(this));
+            if (expression != null) {
+                return expression;
+            }
+        }
+        throw createNameError(ErrorCode.BAD_FIELD_ERROR, reference);
+    }
+
+    /** Binds a name of this block, or returns null if it has none such. */
+    @Nullable
+    Expression bindLocalName(ColumnReference reference, boolean isInSubquery) {
+        TableColumn column = findColumn(reference);
+        return column == null ? null : bindColumn(column);
+    }
+
+    Expression bindColumn(TableColumn column) {
+        return bindStoredColumn(column);
+    }
+
+    /** Returns whether expressions see exactly the value that {@code column} has in its table and indexes. */
+    final boolean isReadUnchanged(TableColumn column) {
+        return !getState().getExplicitCollationSlots().get(column.toValue().index())
+                && !VirtualColumns.isComputedOnRead(column);
+    }
+
+    private Expression bindStoredColumn(TableColumn column) {
+        if (!column.equals(deferredColumn)) {
+            column.markRead();
+        }
+        queries.markDependencies(this, column.table().getMask());
+        RowValue value = column.toValue();
+        boundSlots.set(value.index());
+        if (getState().getExplicitCollationSlots().get(value.index())) {
+            return Casts.createCollate(value, value.type().collation());
+        }
+        if (VirtualColumns.isComputedOnRead(column)) {
+            return VirtualColumns.bindColumn(column, this::bindStoredColumn);
+        }
+        // Unlike a plain column, a derived expression is rounded where it is grouped or returned.
+        return getState().getUnroundedSlots().get(value.index())
+                ? Derivation.of(value.type()).withInheritedNullability().build(List.of(value), value::evaluate)
+                : getState().roundIfAggregate(value);
+    }
+
+    /** Returns a node that denotes {@code column} even if its name is ambiguous. */
+    final ColumnReference createReference(TableColumn column) {
+        ColumnReference reference = new ColumnReference(null, column.table().getAlias(), column.getName());
+        generatedReferences.put(reference, column);
+        return reference;
+    }
+
+    /** Returns the columns of this block's tables that {@code node} can name. */
+    final List<TableColumn> findMatches(ExpressionNode node) {
+        if (!(node instanceof ColumnReference reference)) {
+            return List.of();
+        }
+        TableColumn generated = generatedReferences.get(reference);
+        return generated == null ? namespace.findMatches(reference) : List.of(generated);
+    }
+
+    /** Returns the column of this block's tables that {@code node} names, or null. An ambiguous name is an error. */
+    final @Nullable TableColumn findColumn(ExpressionNode node) {
+        List<TableColumn> matches = findMatches(node);
+        if (matches.size() > 1) {
+            throw createNameError(ErrorCode.NON_UNIQ_ERROR, (ColumnReference) node);
+        }
+        return matches.isEmpty() ? null : matches.getFirst();
+    }
+
+    final TableColumn getColumn(ColumnReference reference) {
+        TableColumn column = findColumn(reference);
+        if (column == null) {
+            throw createNameError(ErrorCode.BAD_FIELD_ERROR, reference);
+        }
+        return column;
+    }
+
+    /** Returns whether {@code node} is one of the columns that {@code reference} can name. */
+    final boolean mayDenote(ColumnReference reference, ExpressionNode node) {
+        return node instanceof ColumnReference other
+                && other.name().equalsIgnoreCase(reference.name())
+                && !Collections.disjoint(findMatches(reference), findMatches(node));
+    }
+
+    /** Requires SELECT on a base table. A view requires it when it is expanded. */
+    final void requireSelectPrivilege(SourceTable source) {
+        Table table = source.getTable();
+        if (table != null) {
+            environment.requireSelectPrivilege(
+                    table.getQualifiedName(), getState().getContext());
+        }
+    }
+
+    final SqlException createNameError(ErrorCode code, ColumnReference reference) {
+        String name = Joiner.on('.')
+                .skipNulls()
+                .join(Arrays.asList(reference.database(), reference.table(), reference.name()));
+        return new SqlException(code, name, clause.getLabel());
+    }
+}

@@ -1,0 +1,207 @@
+package io.blipdb.sql.planner.query;
+
+import io.blipdb.sql.catalog.Database;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.ResultColumn;
+import io.blipdb.sql.expression.CaseSelection;
+import io.blipdb.sql.expression.Coercibility;
+import io.blipdb.sql.expression.Coercions;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.RowValue;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
+import io.blipdb.sql.parser.tree.ExpressionNodes;
+import io.blipdb.sql.parser.tree.LiteralKind;
+import io.blipdb.sql.parser.tree.SelectItem;
+import io.blipdb.sql.parser.tree.TableName;
+import io.blipdb.sql.planner.optimizer.Conjunct;
+import io.blipdb.sql.planner.optimizer.Dependencies;
+import io.blipdb.sql.planner.optimizer.OutputColumn;
+import io.blipdb.sql.planner.optimizer.RelationColumn;
+import io.blipdb.sql.planner.optimizer.TableColumn;
+import io.blipdb.sql.type.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The select items of a query block with {@code *} expanded, and their lookup by name and by position. */
+final class SelectList {
+    private static final int MAXIMUM_ITEM_COUNT = 4096;
+    private static final Pattern TABLES_WITH_WRITTEN_LABELS =
+            Pattern.compile("ENGINES|PLUGINS|PROCESSLIST|\\w+_PRIVILEGES", Pattern.CASE_INSENSITIVE);
+
+    private final BlockScope scope;
+    private final List<ExpressionNode> nodes = new ArrayList<>();
+    private final List<String> names = new ArrayList<>();
+    private final List<OutputColumn> outputs = new ArrayList<>();
+
+    private final List<Conjunct.Operand> unroundedValues = new ArrayList<>();
+    private boolean keepsBranchScales;
+
+    SelectList(BlockScope scope) {
+        this.scope = scope;
+    }
+
+    /** Makes an item that is a DECIMAL CASE or IF display the scale of the selected branch. */
+    void setKeepsBranchScales(boolean keepsBranchScales) {
+        this.keepsBranchScales = keepsBranchScales;
+    }
+
+    void addItem(SelectItem item) {
+        switch (item) {
+            case SelectItem.SingleColumn single -> addNode(single.expression(), getLabel(single));
+            case SelectItem.AllColumns all -> expandWildcard(all);
+        }
+    }
+
+    /** MySQL labels the columns of most information_schema tables in upper case, however they are written. */
+    private String getLabel(SelectItem.SingleColumn item) {
+        TableColumn column = item.alias() == null ? scope.findColumn(item.expression()) : null;
+        return column != null
+                        && Database.INFORMATION_SCHEMA.equalsIgnoreCase(
+                                column.table().getDatabaseName())
+                        && !TABLES_WITH_WRITTEN_LABELS
+                                .matcher(column.table().getAlias())
+                                .matches()
+                ? column.getName()
+                : item.label();
+    }
+
+    private void expandWildcard(SelectItem.AllColumns wildcard) {
+        TableName qualifier = wildcard.table();
+        List<TableColumn> columns = scope.getNamespace()
+                .streamQualifiedColumns(qualifier)
+                .filter(TableColumn::isVisible)
+                .toList();
+        if (columns.isEmpty()) {
+            throw qualifier == null
+                    ? new SqlException(ErrorCode.NO_TABLES_USED)
+                    : new SqlException(ErrorCode.BAD_TABLE_ERROR, qualifier.name());
+        }
+        scope.getState().getContext().recordWildcard(wildcard, columns);
+        columns.forEach(column -> addNode(scope.createReference(column), column.getName()));
+    }
+
+    private void addNode(ExpressionNode node, String name) {
+        if (nodes.size() == MAXIMUM_ITEM_COUNT) {
+            throw new SqlException(ErrorCode.TOO_MANY_FIELDS);
+        }
+        nodes.add(node);
+        names.add(name);
+    }
+
+    List<ExpressionNode> getNodes() {
+        return nodes;
+    }
+
+    String getName(int index) {
+        return names.get(index);
+    }
+
+    /** Returns the items that are bound so far. */
+    List<OutputColumn> getOutputs() {
+        return outputs;
+    }
+
+    /** Returns the item at {@code index} with all its digits if it is a DECIMAL computed from aggregates, or else null. */
+    Conjunct.@Nullable Operand findUnroundedAggregate(int index) {
+        Conjunct.Operand bound = unroundedValues.get(index);
+        return bound.expression().type().kind() == TypeKind.DECIMAL
+                        && outputs.get(index).isComputed()
+                        && (bound.dependencies() & Dependencies.VOLATILE) == 0
+                        && SelectBinder.containsAggregate(nodes.get(index))
+                ? bound
+                : null;
+    }
+
+    /** Records the bound form of the next item, which reads {@code inputColumns}. */
+    void addOutput(Conjunct.Operand bound, Set<TableColumn> inputColumns, boolean isRounded) {
+        Expression expression = isRounded ? Coercions.materialize(bound.expression()) : bound.expression();
+        unroundedValues.add(bound);
+        if (keepsBranchScales
+                && bound.expression() instanceof CaseSelection selection
+                && selection.type().kind() == TypeKind.DECIMAL) {
+            expression = selection.keepBranchScales();
+        }
+        int slot = expression instanceof RowValue value && (bound.dependencies() & Dependencies.OUTER) == 0
+                ? value.index()
+                : scope.getState().allocateSlot();
+        if (!isRounded && !Coercions.materialize(expression).equals(expression)) {
+            scope.getState().getUnroundedSlots().set(slot);
+        }
+        if (expression.coercibility() == Coercibility.EXPLICIT
+                && expression.type().isString()) {
+            scope.getState().getExplicitCollationSlots().set(slot);
+        }
+        if (ExpressionNodes.combinesRows(nodes.get(outputs.size()))) {
+            scope.getState().addAggregateOutput(slot);
+        }
+        ResultColumn description = new ResultColumn(
+                names.get(outputs.size()),
+                expression.type(),
+                expression.nullable(),
+                describeOrigin(nodes.get(outputs.size())));
+        boolean isDeterministic = (bound.dependencies() & (Dependencies.COMPUTED | Dependencies.VOLATILE)) == 0;
+        outputs.add(new OutputColumn(
+                new RelationColumn(description, slot), expression, isDeterministic ? inputColumns : null));
+    }
+
+    private ResultColumn.@Nullable Origin describeOrigin(ExpressionNode node) {
+        TableColumn column = scope.findColumn(node);
+        if (column == null) {
+            return null;
+        }
+        String alias = column.table().getAlias();
+        ResultColumn.Origin origin = column.getDescription().origin();
+        return origin == null
+                ? new ResultColumn.Origin("", alias, "", column.getName(), false, false, false, false)
+                : new ResultColumn.Origin(
+                        origin.databaseName(),
+                        alias,
+                        origin.tableName(),
+                        origin.columnName(),
+                        origin.primaryKey(),
+                        origin.uniqueKey(),
+                        origin.multipleKey(),
+                        origin.autoIncrement());
+    }
+
+    /** Returns the index of the item that an ORDER BY or GROUP BY {@code key} denotes by position or name, or -1. */
+    int findItem(ExpressionNode key) {
+        if (key instanceof ExpressionNode.Literal(LiteralKind kind, Long position)
+                && (kind == LiteralKind.INTEGER || kind == LiteralKind.UNSIGNED_INTEGER)) {
+            if (position < 1 || position > nodes.size()) {
+                throw new SqlException(
+                        ErrorCode.BAD_FIELD_ERROR, position, scope.getClause().getLabel());
+            }
+            return position.intValue() - 1;
+        }
+        if (!(key instanceof ColumnReference reference)) {
+            return -1;
+        }
+        int index = reference.table() == null
+                ? findUniqueItem(reference, item -> names.get(item).equalsIgnoreCase(reference.name()))
+                : -1;
+        return index >= 0 ? index : findUniqueItem(reference, item -> scope.mayDenote(reference, nodes.get(item)));
+    }
+
+    private int findUniqueItem(ColumnReference reference, IntPredicate matches) {
+        int[] indexes = IntStream.range(0, nodes.size()).filter(matches).toArray();
+        for (int other = 0; other < indexes.length; other++) {
+            // The first computed item wins, so only columns can be ambiguous.
+            if (!(nodes.get(indexes[other]) instanceof ColumnReference)) {
+                return indexes[other];
+            }
+            if (other > 0
+                    && !new NodeEquivalence(scope).areEquivalent(nodes.get(indexes[0]), nodes.get(indexes[other]))) {
+                throw scope.createNameError(ErrorCode.NON_UNIQ_ERROR, reference);
+            }
+        }
+        return indexes.length == 0 ? -1 : indexes[0];
+    }
+}

@@ -1,0 +1,157 @@
+package io.blipdb.sql.planner.query;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.expression.operator.Comparisons;
+import io.blipdb.sql.expression.operator.Logic;
+import io.blipdb.sql.expression.operator.RowInLists;
+import io.blipdb.sql.parser.tree.ComparisonOperator;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.Query;
+import io.blipdb.sql.parser.tree.QueryBody;
+import io.blipdb.sql.parser.tree.SelectItem;
+import io.blipdb.sql.planner.optimizer.Dependencies;
+import io.blipdb.sql.planner.optimizer.Explanation;
+import io.blipdb.sql.planner.optimizer.Relation;
+import io.blipdb.sql.planner.optimizer.SubqueryPlanner;
+import io.blipdb.sql.type.SqlType;
+import java.util.IdentityHashMap;
+import java.util.List;
+
+/** Binds the subqueries in the expressions of one query block. */
+final class SubqueryBinder {
+    private static final List<SelectItem> CONSTANT_ITEM =
+            List.of(new SelectItem.SingleColumn(ExpressionNode.Literal.ofInteger(1), null, "1"));
+
+    private final BlockScope scope;
+    private final IdentityHashMap<Query, SubqueryPlanner> planners = new IdentityHashMap<>();
+
+    SubqueryBinder(BlockScope scope) {
+        this.scope = scope;
+    }
+
+    static boolean isSubquery(ExpressionNode node) {
+        return switch (node) {
+            case ExpressionNode.ScalarSubquery _,
+                    ExpressionNode.Exists _,
+                    ExpressionNode.InSubquery _,
+                    ExpressionNode.QuantifiedComparison _ -> true;
+            case ExpressionNode.Comparison(ComparisonOperator _, ExpressionNode left, ExpressionNode right) ->
+                (left instanceof ExpressionNode.ScalarSubquery && mayBeRow(right))
+                        || (right instanceof ExpressionNode.ScalarSubquery && mayBeRow(left));
+            case ExpressionNode.InList in ->
+                in.operand() instanceof ExpressionNode.ScalarSubquery
+                        && in.values().getFirst() instanceof ExpressionNode.RowConstructor;
+            default -> false;
+        };
+    }
+
+    private static boolean mayBeRow(ExpressionNode node) {
+        return node instanceof ExpressionNode.RowConstructor || node instanceof ExpressionNode.ScalarSubquery;
+    }
+
+    /** Binds a node for which {@link #isSubquery} holds. */
+    Expression bindSubquery(ExpressionNode node) {
+        return switch (node) {
+            case ExpressionNode.ScalarSubquery(Query query) -> bindScalar(query);
+            case ExpressionNode.Exists(Query query) -> {
+                planners.put(query, bindQuery(removeSelectList(query)));
+                yield getPlanner(query).planExists();
+            }
+            case ExpressionNode.InSubquery in -> Logic.negateIf(in.negated(), bindMembership(in.operand(), in.query()));
+            case ExpressionNode.QuantifiedComparison comparison -> bindQuantifiedComparison(comparison);
+            case ExpressionNode.Comparison(ComparisonOperator operator, ExpressionNode left, ExpressionNode right) ->
+                Comparisons.createRowComparison(operator, bindRow(left), bindRow(right));
+            case ExpressionNode.InList in ->
+                Logic.negateIf(
+                        in.negated(),
+                        RowInLists.create(
+                                bindRow(in.operand()),
+                                in.values().stream().map(this::bindRow).toList()));
+            default -> throw new IllegalArgumentException("node is not a subquery: " + node);
+        };
+    }
+
+    /** Returns the planner of the already bound {@code query}. */
+    SubqueryPlanner getPlanner(Query query) {
+        return requireNonNull(planners.get(query));
+    }
+
+    /** Only a subquery without tables keeps a truth value, which in JSON is a boolean. */
+    private Expression bindScalar(Query query) {
+        SubqueryPlanner planner = bindQuery(query);
+        Expression value = planner.planValues(1).getFirst();
+        return planner.getFirstColumnType().equals(SqlType.PREDICATE)
+                        && query.body() instanceof QueryBody.Select select
+                        && select.from().isEmpty()
+                ? Derivation.of(SqlType.PREDICATE).build(List.of(value), value::evaluate)
+                : value;
+    }
+
+    private Expression bindQuantifiedComparison(ExpressionNode.QuantifiedComparison comparison) {
+        if (comparison.operator() == (comparison.all() ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL)) {
+            return Logic.negateIf(comparison.all(), bindMembership(comparison.operand(), comparison.query()));
+        }
+        Expression operand = scope.bindExpression(comparison.operand());
+        return bindQuery(comparison.query()).planQuantifiedComparison(comparison.operator(), operand, comparison.all());
+    }
+
+    private Expression bindMembership(ExpressionNode operand, Query query) {
+        BlockScope.Tracked<List<Expression>> operands = scope.trackDependencies(() -> bindRow(operand));
+        if (query.body() instanceof QueryBody.Select select
+                && select.items().stream()
+                        .allMatch(item -> item instanceof SelectItem.SingleColumn column
+                                && SelectBinder.containsAggregate(column.expression()))) {
+            // MySQL compares a quotient of aggregates with all its digits.
+            scope.getState().disableRounding(query);
+        }
+        return bindQuery(query)
+                .planMembership(operands.value(), (operands.dependencies() & Dependencies.VOLATILE) != 0);
+    }
+
+    private List<Expression> bindRow(ExpressionNode node) {
+        if (node instanceof ExpressionNode.ScalarSubquery(Query query)) {
+            SubqueryPlanner planner = bindQuery(query);
+            return planner.planValues(planner.getColumnCount());
+        }
+        return ConditionBinder.getElements(node).stream()
+                .map(scope::bindExpression)
+                .toList();
+    }
+
+    private SubqueryPlanner bindQuery(Query query) {
+        BlockScope.Tracked<Relation> bound = scope.trackDependencies(() -> scope.getQueryBinder()
+                .bindBody(query, scope.getEnvironment().enterSubquery(scope), Explanation.SelectType.SUBQUERY));
+        SubqueryPlanner planner =
+                new SubqueryPlanner(scope.getState(), bound.value(), bound.dependencies() != Dependencies.NONE);
+        planners.put(query, planner);
+        return planner;
+    }
+
+    /** Keeps {@code EXISTS (SELECT * ...)} from reading, and so certifying, every column. */
+    private static Query removeSelectList(Query query) {
+        if (!(query.body() instanceof QueryBody.Select select)
+                || !select.items().equals(List.of(new SelectItem.AllColumns(null)))
+                || select.distinct()
+                || select.having() != null
+                || select.groupBy().stream().anyMatch(ExpressionNode.Literal.class::isInstance)) {
+            return query;
+        }
+        QueryBody body = new QueryBody.Select(
+                false,
+                select.straightJoin(),
+                false,
+                0,
+                CONSTANT_ITEM,
+                select.from(),
+                select.where(),
+                select.groupBy(),
+                select.withRollup(),
+                null,
+                select.windows(),
+                select.locking());
+        return new Query(query.with(), body, List.of(), query.limit());
+    }
+}

@@ -1,0 +1,66 @@
+package io.blipdb.sql.planner.query;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.sql.binder.ExpressionBinder;
+import io.blipdb.sql.binder.Scope;
+import io.blipdb.sql.binder.table.OutdatedValues;
+import io.blipdb.sql.binder.table.SessionDependencies;
+import io.blipdb.sql.binder.table.SessionlessBindingContext;
+import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.ValueSource;
+import io.blipdb.sql.expression.Coercibility;
+import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.parser.SqlParser;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.planner.optimizer.TableColumn;
+import io.blipdb.sql.type.convert.ColumnAssigner;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Virtual columns are stored. One is computed again when it is read if its value depends on the reader's time zone, or
+ * if an earlier release may have stored another.
+ */
+final class VirtualColumns {
+    private VirtualColumns() {}
+
+    static boolean isComputedOnRead(TableColumn column) {
+        Table table = column.table().getTable();
+        if (table == null) {
+            return false;
+        }
+        Column definition = table.getColumns().get(column.position());
+        return definition.source().kind() == ValueSource.Kind.GENERATED_VIRTUAL
+                && (SessionDependencies.dependsOnTimeZone(definition, table)
+                        || OutdatedValues.mayBeOutdated(definition, table));
+    }
+
+    /** Binds the expression of {@code column}, with {@code columnBinder} for the columns that it reads. */
+    static Expression bindColumn(TableColumn column, Function<TableColumn, Expression> columnBinder) {
+        Table table = requireNonNull(column.table().getTable());
+        Column definition = table.getColumns().get(column.position());
+        Scope scope = node -> node instanceof ExpressionNode.ColumnReference reference
+                ? columnBinder.apply(new TableColumn(column.table(), table.findColumnPosition(reference.name())))
+                : null;
+        Expression value = new ExpressionBinder(new SessionlessBindingContext(), scope)
+                .bind(SqlParser.parseExpression(
+                        requireNonNull(definition.source().expression())));
+        // The primary key is NULL only in the rows that an outer join adds, where the column is NULL too.
+        TableColumn keyColumn = new TableColumn(
+                column.table(), table.getPrimaryIndex().getColumnPositions().getFirst());
+        keyColumn.markRead();
+        Expression key = keyColumn.toValue();
+        ColumnAssigner assigner = new ColumnAssigner(definition.name(), definition.type());
+        return Derivation.of(definition.type())
+                .withNullable(column.toValue().nullable())
+                .withCoercibility(Coercibility.IMPLICIT)
+                .build(
+                        List.of(key, value),
+                        (row, context) -> key.evaluate(row, context) == null
+                                ? null
+                                : assigner.assign(value.evaluate(row, context), value.type(), 1, context));
+    }
+}

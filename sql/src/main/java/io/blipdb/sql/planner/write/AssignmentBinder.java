@@ -1,0 +1,36 @@
+package io.blipdb.sql.planner.write;
+
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.write.Assignments;
+import io.blipdb.sql.executor.write.table.ColumnWriter;
+import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.parser.tree.ExpressionNode;
+import io.blipdb.sql.parser.tree.ExpressionNode.DefaultValue;
+import io.blipdb.sql.planner.query.RowSourcePlanner;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the values that a statement assigns to columns, which may be the keyword DEFAULT. */
+record AssignmentBinder(RowSourcePlanner planner) {
+    /** See {@link Assignments} for {@code frameOffset}. */
+    Assignments bindAssignments(List<ColumnWriter> columns, List<ExpressionNode> values, int frameOffset) {
+        @Nullable Expression[] expressions = new Expression[values.size()];
+        for (int index = 0; index < expressions.length; index++) {
+            if (!(values.get(index) instanceof DefaultValue keyword && keyword.column() == null)) {
+                requireAssignable(columns.get(index));
+                expressions[index] = planner.bindExpression(values.get(index));
+            }
+        }
+        return new Assignments(columns, expressions, frameOffset);
+    }
+
+    static void requireAssignable(ColumnWriter column) {
+        if (column.getColumn().isGenerated()) {
+            throw new SqlException(
+                    ErrorCode.NON_DEFAULT_VALUE_FOR_GENERATED_COLUMN,
+                    column.getColumn().name(),
+                    column.getTableName());
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package io.blipdb.sql.planner.write;
+
+import com.google.common.collect.Lists;
+import io.blipdb.replication.LockMode;
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.ExecutableStatement;
+import io.blipdb.sql.executor.write.Assignments;
+import io.blipdb.sql.executor.write.AutoIncrementColumn;
+import io.blipdb.sql.executor.write.DeltaUpdateStatement;
+import io.blipdb.sql.executor.write.RowUpdate;
+import io.blipdb.sql.executor.write.UpdateStatement;
+import io.blipdb.sql.executor.write.UpdateStatement.Target;
+import io.blipdb.sql.executor.write.delta.DeltaDetector;
+import io.blipdb.sql.executor.write.delta.DeltaTemplate;
+import io.blipdb.sql.executor.write.table.ColumnWriter;
+import io.blipdb.sql.executor.write.table.TableWriter;
+import io.blipdb.sql.parser.tree.WriteStatement.Assignment;
+import io.blipdb.sql.parser.tree.WriteStatement.Update;
+import io.blipdb.sql.planner.optimizer.PlanningContext;
+import io.blipdb.sql.planner.optimizer.SourceTable;
+import io.blipdb.sql.planner.query.RowSourcePlanner;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Plans UPDATE of one or several tables. */
+final class UpdatePlanner {
+    private UpdatePlanner() {}
+
+    static ExecutableStatement planUpdate(Update update, PlanningContext context) {
+        boolean joined = TargetTables.isJoin(update.tables());
+        if (joined && (!update.orderBy().isEmpty() || update.limit() != null)) {
+            throw new SqlException(
+                    ErrorCode.WRONG_USAGE, "UPDATE", update.orderBy().isEmpty() ? "LIMIT" : "ORDER BY");
+        }
+        RowSourcePlanner planner = new RowSourcePlanner(context, update.with(), update.tables());
+        AssignmentBinder binder = new AssignmentBinder(planner);
+
+        Map<SourceTable, List<Assignment>> assignmentsByTable = new LinkedHashMap<>();
+        for (Assignment assignment : update.assignments()) {
+            assignmentsByTable
+                    .computeIfAbsent(planner.resolveColumn(assignment.column()).table(), _ -> new ArrayList<>())
+                    .add(assignment);
+        }
+        List<Target> targets = new ArrayList<>();
+        assignmentsByTable.forEach(
+                (source, assignments) -> targets.add(planTarget(source, assignments, binder, context)));
+        targets.stream().filter(Target::assignsPrimaryKey).forEach(target -> requireOnlyTargetOfTable(target, targets));
+        UpdateStatement statement = new UpdateStatement(
+                planner.plan(update.where(), update.orderBy(), update.limit()),
+                List.copyOf(targets),
+                joined,
+                update.ignore());
+        return joined || planner.getTables().getFirst().getView() != null
+                ? statement
+                : addDeltaForm(statement, update, context);
+    }
+
+    /** Rows are found again by primary key, so another alias would miss those whose key {@code target} changes. */
+    private static void requireOnlyTargetOfTable(Target target, List<Target> targets) {
+        for (Target other : targets) {
+            if (!other.source().equals(target.source())
+                    && other.getTable()
+                            .getQualifiedName()
+                            .equals(target.getTable().getQualifiedName())) {
+                throw new SqlException(
+                        ErrorCode.MULTI_UPDATE_KEY_CONFLICT,
+                        target.source().alias(),
+                        other.source().alias());
+            }
+        }
+    }
+
+    private static Target planTarget(
+            SourceTable source, List<Assignment> assignments, AssignmentBinder binder, PlanningContext context) {
+        TableWriter writer = TargetTables.markTarget(source, Privilege.UPDATE, binder.planner(), context);
+        List<ColumnWriter> columns = assignments.stream()
+                .map(assignment -> writer.getRules()
+                        .getColumns()
+                        .get(binder.planner().resolveColumn(assignment.column()).position()))
+                .toList();
+        // MySQL updates the first table of a join as it reads it, and computes the others from their old rows.
+        boolean isFirstTable = source.equals(binder.planner().getTables().getFirst());
+        Assignments bound = binder.bindAssignments(
+                columns,
+                Lists.transform(assignments, Assignment::value),
+                isFirstTable ? source.getOffset() : Assignments.NOT_VISIBLE);
+        boolean assignsAutoIncrement =
+                columns.stream().anyMatch(column -> column.getColumn().isAutoIncrement());
+        return new Target(
+                TargetTables.getSlots(source),
+                new RowUpdate(writer, bound),
+                assignsAutoIncrement ? AutoIncrementColumn.find(writer.getTable()) : null);
+    }
+
+    private static ExecutableStatement addDeltaForm(UpdateStatement statement, Update update, PlanningContext context) {
+        RowUpdate rowUpdate = statement.targets().getFirst().update();
+        DeltaTemplate delta =
+                DeltaDetector.detectDelta(update, rowUpdate.writer(), rowUpdate.updateTimeColumns(), context);
+        if (delta == null) {
+            return statement;
+        }
+        RowSourcePlanner planner = new RowSourcePlanner(context, null, update.tables());
+        SourceTable source = planner.getTables().getFirst();
+        planner.markTarget(source, LockMode.PLAIN);
+        return new DeltaUpdateStatement(
+                rowUpdate.writer(),
+                planner.plan(delta.getRowCondition(), List.of(), null),
+                TargetTables.getSlots(source),
+                delta,
+                statement);
+    }
+}

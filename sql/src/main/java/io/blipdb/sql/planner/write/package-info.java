@@ -1,0 +1,2 @@
+/** Plans INSERT, REPLACE, UPDATE, DELETE and LOAD DATA. */
+package io.blipdb.sql.planner.write;
