@@ -27,7 +27,13 @@ import tools.jackson.databind.json.JsonMapper;
 /** The {@code bench} command. */
 @Command(
         name = "bench",
-        subcommands = {HotEventCommand.class, AbortsCommand.class, StatementsCommand.class, MergeCommand.class},
+        subcommands = {
+            HotEventCommand.class,
+            AbortsCommand.class,
+            StatementsCommand.class,
+            NeighborCommand.class,
+            MergeCommand.class
+        },
         sortOptions = false,
         description =
                 "Runs the on-sale against any MySQL-protocol cluster and verifies every node. Exits with 1 after a failed request or a wrong answer.")
