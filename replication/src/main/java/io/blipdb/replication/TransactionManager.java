@@ -42,6 +42,9 @@ public interface TransactionManager {
 
     int getLocalMemberId();
 
+    /** Returns the id that a restore from a backup, or a forced recovery, replaces. */
+    long getClusterId();
+
     /** Returns whether this node is in the primary component. */
     boolean isPrimary();
 

@@ -10,6 +10,7 @@ import io.blipdb.group.DeliveryBatch;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.Group;
 import io.blipdb.replication.DeltaEvaluator;
+import io.blipdb.replication.capture.ChangeCapture;
 import io.blipdb.replication.certification.CatalogHistory;
 import io.blipdb.replication.certification.Certifier;
 import io.blipdb.replication.certification.ConflictWindow;
@@ -74,6 +75,7 @@ public final class Applier {
     private final Queue<DeliveryBatch> receiveQueue = new ConcurrentLinkedQueue<>();
     private final AtomicLong receiveQueueLength = new AtomicLong();
     private final StoreWriter writer;
+    private final ChangeCapture capture;
     private final WritesetDecoder decoder = new WritesetDecoder();
     private volatile Certifier certifier;
     private DeliveryPosition position;
@@ -95,10 +97,12 @@ public final class Applier {
             long windowCapacityBytes,
             Counters counters,
             Executor writeExecutor,
+            ChangeCapture capture,
             Ticker ticker) {
         this.store = store;
         this.group = group;
         this.locks = locks;
+        this.capture = capture;
         this.writer = new StoreWriter(store::write, writeExecutor);
         this.mutations = new MutationBatch(writer::startWrite, this::awaitCurrentSnapshot);
         this.counters = counters;
@@ -112,6 +116,7 @@ public final class Applier {
         this.snapshot = new SharedSnapshot(
                 store.createSnapshot(), position.seqno(), certifier.getCatalogVersion(), certifier.getClusterVersion());
         this.appliedState = new AppliedState(snapshot, certifier.getWindow());
+        capture.startCapture(appliedState::acquireSnapshot, state.captureState().get());
     }
 
     /** Thread-safe. */
@@ -158,6 +163,7 @@ public final class Applier {
         if (receiveQueue.isEmpty()) {
             return;
         }
+        capture.awaitCapacity();
         long sizeBytes = 0;
         while (sizeBytes + (long) certifiedDeliveryCount * DELIVERY_WEIGHT_BYTES < MAX_BATCH_WEIGHT_BYTES
                 && !receiveQueue.isEmpty()) {
@@ -195,13 +201,15 @@ public final class Applier {
     private CompletableFuture<DeliveryPosition> startPacedFlush() {
         writer.finishWrites();
         isFlushNeeded = false;
-        return flushScheduler.startFlush(new PersistentState(position, viewMemberIds, certifier, locks.encodeTable()));
+        return flushScheduler.startFlush(
+                new PersistentState(position, viewMemberIds, certifier, locks.encodeTable(), capture.captureState()));
     }
 
     /** Replaces the store, the certifier and the position by those of a checkpoint. Delivery must be suspended. */
     public void installCheckpoint(Path directory) {
         checkState(receiveQueue.isEmpty(), "A checkpoint cannot be installed while deliveries are queued");
         writer.finishWrites();
+        capture.suspendCapture();
         store.installCheckpoint(directory);
         mutations = new MutationBatch(writer::startWrite, this::awaitCurrentSnapshot);
         flushScheduler.reportCompletedFlushes();
@@ -211,6 +219,7 @@ public final class Applier {
         viewMemberIds = state.viewMemberIds();
         locks.installTable(state.lockTable(), certifier.getClusterVersion());
         publishIdleState();
+        capture.startCapture(appliedState::acquireSnapshot, state.captureState().get());
     }
 
     /** Returns the size of the payloads in bytes. */
@@ -279,7 +288,13 @@ public final class Applier {
         if (message.context() != null) {
             localVerdicts.add(new LocalVerdict(message.context(), message.seqno(), verdict));
         }
-        if (mutations.isOverflowed()) {
+        if (verdict.outcome() == Verdict.Outcome.COMMITTED
+                && capture.addCommit(
+                        message.seqno(), message.payload(), certifier.getCatalogVersion() == message.seqno())) {
+            endBatch(listener);
+            writer.finishWrites();
+            capture.startCapture(appliedState::acquireSnapshot, new byte[0]);
+        } else if (mutations.isOverflowed()) {
             endBatch(listener);
         }
     }

@@ -13,7 +13,11 @@ import java.util.function.Supplier;
 
 /** What a flush stores with the data, and a checkpoint carries: a position in the log and the state there. */
 public record PersistentState(
-        DeliveryPosition position, List<Integer> viewMemberIds, Certifier certifier, byte[] lockTable) {
+        DeliveryPosition position,
+        List<Integer> viewMemberIds,
+        Certifier certifier,
+        byte[] lockTable,
+        Supplier<byte[]> captureState) {
     /** {@code windowCapacityBytes} applies only to an empty store; afterwards it is part of the state. */
     static PersistentState decode(RecoveryPoint point, DeltaEvaluator deltaEvaluator, long windowCapacityBytes) {
         if (point.seqno() == 0) {
@@ -21,17 +25,20 @@ public record PersistentState(
                     DeliveryPosition.INITIAL,
                     List.of(),
                     new Certifier(deltaEvaluator, windowCapacityBytes),
-                    new byte[0]);
+                    new byte[0],
+                    () -> new byte[0]);
         }
         var reader = new BinaryReader(point.state());
         // The cluster version also fixes the format of the rest.
         int clusterVersion = reader.readByte();
         VersionRange.checkSupported(clusterVersion);
-        return new PersistentState(
-                new DeliveryPosition(point.seqno(), reader.readArray()),
-                reader.readList(reader::readByte),
-                Certifier.readFrom(reader, deltaEvaluator, clusterVersion),
-                clusterVersion >= VersionRange.VERSION_3 ? reader.readArray() : new byte[0]);
+        var position = new DeliveryPosition(point.seqno(), reader.readArray());
+        List<Integer> viewMemberIds = reader.readList(reader::readByte);
+        Certifier certifier = Certifier.readFrom(reader, deltaEvaluator, clusterVersion);
+        boolean isVersion3 = clusterVersion >= VersionRange.VERSION_3;
+        byte[] lockTable = isVersion3 ? reader.readArray() : new byte[0];
+        byte[] captureState = isVersion3 ? reader.readArray() : new byte[0];
+        return new PersistentState(position, viewMemberIds, certifier, lockTable, () -> captureState);
     }
 
     /** Returns the position of the store that holds {@code point}, which must not be empty. */
@@ -53,7 +60,7 @@ public record PersistentState(
                     .writeList(viewMemberIds, writer::writeByte);
             certifierState.writeTo(writer);
             if (clusterVersion >= VersionRange.VERSION_3) {
-                writer.writeArray(lockTable);
+                writer.writeArray(lockTable).writeArray(captureState.get());
             }
             return new RecoveryPoint(position.seqno(), writer.toByteArray());
         };

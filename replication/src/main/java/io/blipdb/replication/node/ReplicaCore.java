@@ -12,6 +12,7 @@ import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.PeerMessenger;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.apply.Applier;
+import io.blipdb.replication.capture.ChangeCapture;
 import io.blipdb.replication.certification.Verdict;
 import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.replication.commit.Committer;
@@ -61,6 +62,7 @@ public final class ReplicaCore {
     private final Executor controlExecutor;
     private final Executor transferExecutor;
     private final Counters counters = new Counters();
+    private final ChangeCapture capture;
     private final Applier applier;
     private final AppliedState appliedState;
     private final TransactionServices services;
@@ -94,6 +96,7 @@ public final class ReplicaCore {
 
         var contention = new ContentionTracker(ticker);
         var locks = new LockManager(group, contention, counters, ticker);
+        capture = new ChangeCapture(options.changeSink(), evaluator, guard::reportFailure);
         applier = new Applier(
                 store,
                 group,
@@ -102,6 +105,7 @@ public final class ReplicaCore {
                 options.windowCapacityBytes(),
                 counters,
                 guard.guardExecutor(environment.writeExecutor()),
+                capture,
                 ticker);
         appliedState = applier.getAppliedState();
         var validator = new Validator(appliedState, evaluator, contention, workers, counters);
@@ -205,6 +209,7 @@ public final class ReplicaCore {
 
     /** Releases the latest snapshot, after {@link #stop()} and once the apply and write executors are idle. */
     public void releaseSnapshot() {
+        capture.close();
         appliedState.close();
     }
 

@@ -69,6 +69,11 @@ record ReplicaTransactionManager(
     }
 
     @Override
+    public long getClusterId() {
+        return group.getStatus().clusterId();
+    }
+
+    @Override
     public boolean isPrimary() {
         return services.appliedState().isPrimary();
     }

@@ -6,6 +6,7 @@ import io.blipdb.group.Delivery;
 import io.blipdb.group.DeliveryBatch;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.replication.apply.Applier;
+import io.blipdb.replication.capture.ChangeCapture;
 import io.blipdb.replication.certification.ConflictWindow;
 import io.blipdb.replication.certification.Verdict;
 import io.blipdb.replication.lock.ContentionTracker;
@@ -65,6 +66,7 @@ final class ApplyBenchmark {
                 ConflictWindow.DEFAULT_CAPACITY_BYTES,
                 new Counters(),
                 createExecutor("store-write", 1),
+                new ChangeCapture(null, new Rows(), _ -> {}),
                 Ticker.systemTicker());
     }
 

@@ -1,0 +1,37 @@
+package io.blipdb.replication;
+
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+
+/**
+ * Derives output from the commits in their total order. Its state is stored with each flush and travels with full
+ * copies, so output that depends on the commits alone is the same on every node. One thread calls it, and an exception
+ * stops the node.
+ */
+public interface ChangeSink {
+    /** The data of one snapshot. */
+    interface Contents {
+        void readKeyspace(int keyspaceId, BiConsumer<byte[], byte[]> entryConsumer);
+    }
+
+    /** Returns the catalog key that exists while the sink needs commits. Each write of it restarts the sink. */
+    byte[] getSwitchKey();
+
+    /**
+     * Discards all output after {@code seqno}, and continues from there.
+     *
+     * @param state the result of {@link #captureState} at {@code seqno}; empty to begin anew
+     */
+    void startOutput(long seqno, Contents contents, byte[] state);
+
+    /** Discards all output, because the switch key is absent. */
+    void deleteOutput();
+
+    void addCommit(CommittedWrites writes);
+
+    /** Reports that every commit up to {@code seqno} was added. It is called every few milliseconds. */
+    void advanceTo(long seqno);
+
+    /** Another thread later calls the result, which makes the output so far durable and returns the state. */
+    Supplier<byte[]> captureState();
+}

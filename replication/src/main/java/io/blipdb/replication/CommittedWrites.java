@@ -1,0 +1,18 @@
+package io.blipdb.replication;
+
+import org.jspecify.annotations.Nullable;
+
+/** The writes of one committed transaction, each of a different key. A deleted range appears as its first key. */
+public interface CommittedWrites {
+    long getSeqno();
+
+    int getCount();
+
+    byte[] getKey(int index);
+
+    /** Returns null for a deletion. */
+    byte @Nullable [] getValue(int index);
+
+    /** Reads the value before this transaction, perhaps from the disk. It is undefined within a deleted range. */
+    byte @Nullable [] readPreviousValue(int index);
+}
