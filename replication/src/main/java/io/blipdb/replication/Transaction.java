@@ -267,6 +267,9 @@ public interface Transaction extends AutoCloseable {
     /** Returns the id in a {@link LockWait}, or 0 before the first lock or write. On another thread it may be outdated. */
     long getLockId();
 
+    /** Makes the transaction's end keep its locks for as long as a later attempt may need to take them over. */
+    void prepareMove();
+
     /** Takes the locks of an earlier attempt, or fails with LOCK_LOST. It precedes the first statement. */
     CompletableFuture<@Nullable Void> takeOverLocks();
 

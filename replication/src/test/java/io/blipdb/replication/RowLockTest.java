@@ -454,18 +454,68 @@ class RowLockTest extends ClusterFixture {
         assertThat(List.of(waiter, write)).allMatch(CompletableFuture::isDone);
     }
 
-    @Test
-    void movableHolderOfASilentNodeKeepsItsLockForLongerThanAMoveTakes() {
+    @ParameterizedTest(name = "election of {0} ms")
+    @ValueSource(ints = {0, 2000})
+    void movableHolderOfASilentNodeKeepsItsLockUntilTheLogHasRunForTheMoveTimeout(int electionMillis) {
         cluster.executeStatement(beginAttempt(1, 0), lockRow(1, LockMode.EXCLUSIVE));
-        Transaction waiter = cluster.getNode(2).createTransaction(IsolationLevel.SERIALIZABLE);
-        CompletableFuture<Void> grant = cluster.startStatement(waiter, lockRow(1, LockMode.EXCLUSIVE));
+        CompletableFuture<Void> waiter = startIncrement(2);
         cluster.advanceTime(Duration.ofMillis(500));
 
         cluster.getNode(1).getGroup().setConnected(false);
-        cluster.advanceTime(Duration.ofMillis(350));
-        assertThat(grant).isNotDone();
+        cluster.stallLog(Duration.ofMillis(electionMillis));
+        cluster.advanceTime(Duration.ofMillis(270));
+        assertThat(waiter).isNotDone();
         cluster.advanceTime(Duration.ofMillis(80));
-        assertThat(grant).isCompleted();
+        assertThat(waiter).isCompleted();
+    }
+
+    @Test
+    void movableHolderKeepsAGrantThatFollowsItsNodesLastHeartbeat() {
+        Transaction first = executeOn(0, incrementRow(2));
+        cluster.advanceTime(Duration.ofMillis(500));
+        assertCommits(first);
+        cluster.executeStatement(beginAttempt(1, 0), lockRow(1, LockMode.EXCLUSIVE));
+        cluster.getNode(1).getGroup().setConnected(false);
+        CompletableFuture<Void> waiter = startIncrement(2);
+        cluster.advanceTime(Duration.ofMillis(250));
+
+        cluster.awaitSuccess(beginAttempt(0, 1).takeOverLocks());
+        assertThat(waiter).isNotDone();
+    }
+
+    @Test
+    void takeoversUnderWayExtendTheMoveTimeout() {
+        cluster.executeStatement(beginAttempt(1, 0), lockRow(1, LockMode.EXCLUSIVE));
+        Transaction other = cluster.getNode(1).createTransaction(IsolationLevel.SERIALIZABLE);
+        other.setLockOwner(78, 0);
+        cluster.executeStatement(other, lockRow(2, LockMode.EXCLUSIVE));
+        CompletableFuture<Void> waiter = startIncrement(2);
+        cluster.advanceTime(Duration.ofMillis(500));
+
+        cluster.getNode(1).getGroup().setConnected(false);
+        cluster.advanceTime(Duration.ofMillis(250));
+        Transaction movedOther = cluster.getNode(0).createTransaction(IsolationLevel.SERIALIZABLE);
+        movedOther.setLockOwner(78, 1);
+        cluster.awaitSuccess(movedOther.takeOverLocks());
+        cluster.advanceTime(Duration.ofMillis(250));
+
+        cluster.awaitSuccess(beginAttempt(0, 1).takeOverLocks());
+        assertThat(waiter).isNotDone();
+    }
+
+    @Test
+    void transactionThatEndsForAMoveKeepsItsLockThroughAnElection() {
+        Transaction holder = beginAttempt(1, 0);
+        cluster.executeStatement(holder, lockRow(1, LockMode.EXCLUSIVE));
+        CompletableFuture<Void> waiter = startIncrement(2);
+
+        holder.prepareMove();
+        holder.close();
+        cluster.stallLog(Duration.ofSeconds(2));
+        cluster.advanceTime(Duration.ofMillis(250));
+        assertThat(waiter).isNotDone();
+        cluster.advanceTime(Duration.ofMillis(100));
+        assertThat(waiter).isCompleted();
     }
 
     private Transaction beginAttempt(int nodeId, int attempt) {

@@ -24,9 +24,6 @@ final class HolderMonitor {
     /** Short enough for the latency during a blip. */
     static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
 
-    /** Covers a router's suspicion, an election, a fence and the takeover. Waiters pay it only if the move fails. */
-    private static final long MOVABLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
-
     private static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(15);
     private static final long HEARTBEAT_LINGER_NANOS = MILLISECONDS.toNanos(1000);
 
@@ -36,8 +33,17 @@ final class HolderMonitor {
     /** A seqno that a node had applied at a time of this node's clock. */
     private record Progress(long timeNanos, long seqno) {}
 
+    /** A peer's latest progress, with this node's {@code overdueSeqno} and log time when that arrived. */
+    private record Heartbeat(Progress progress, long overdueSeqno, long logTimeNanos) {
+        /** A heartbeat that is merely older than {@code seqno} proves nothing: its node may have applied that since. */
+        boolean showsLagAt(long seqno) {
+            return progress.seqno() < seqno && seqno <= overdueSeqno;
+        }
+    }
+
     private final Group group;
-    private final Map<Integer, Progress> heartbeats = new HashMap<>();
+    private final MoveTimer moveTimer;
+    private final Map<Integer, Heartbeat> heartbeats = new HashMap<>();
     private final Queue<Progress> localProgress = new ArrayDeque<>();
     private final Queue<Progress> peerProgress = new ArrayDeque<>();
     private long overdueSeqno;
@@ -46,7 +52,11 @@ final class HolderMonitor {
     private long lastHeartbeatNanos;
     private long lastIsolationNanos;
 
-    HolderMonitor(Group group, long nowNanos) {
+    /** When this node last had no reason to expect heartbeats. */
+    private long excusedLogTimeNanos;
+
+    HolderMonitor(Group group, MoveTimer moveTimer, long nowNanos) {
+        this.moveTimer = moveTimer;
         this.group = group;
         lastUseNanos = nowNanos - HEARTBEAT_LINGER_NANOS;
         lastHeartbeatNanos = lastUseNanos;
@@ -56,9 +66,9 @@ final class HolderMonitor {
     void handleHeartbeat(int senderId, byte[] payload, long nowNanos) {
         var reader = new BinaryReader(payload);
         if (reader.readByte() == FORMAT_VERSION) {
-            var heartbeat = new Progress(nowNanos, reader.readVarint());
-            heartbeats.put(senderId, heartbeat);
-            peerProgress.add(heartbeat);
+            var progress = new Progress(nowNanos, reader.readVarint());
+            heartbeats.put(senderId, new Heartbeat(progress, overdueSeqno, moveTimer.getLogTimeNanos()));
+            peerProgress.add(progress);
             while (nowNanos - peerProgress.element().timeNanos() >= TIMEOUT_NANOS / 2) {
                 lateSeqno = Math.max(lateSeqno, peerProgress.remove().seqno());
             }
@@ -70,7 +80,7 @@ final class HolderMonitor {
         return seqno <= lateSeqno;
     }
 
-    void recordProgress(long nowNanos, long appliedSeqno) {
+    void recordProgress(long nowNanos, long appliedSeqno, boolean hasLocks) {
         localProgress.add(new Progress(nowNanos, appliedSeqno));
         while (nowNanos - localProgress.element().timeNanos() >= TIMEOUT_NANOS) {
             overdueSeqno = localProgress.remove().seqno();
@@ -82,6 +92,9 @@ final class HolderMonitor {
         if (heardCount * 2 <= memberIds.size()) {
             // This node may be the one that was paused or cut off, so the silence says nothing about the others.
             lastIsolationNanos = nowNanos;
+        }
+        if (!hasLocks || lastIsolationNanos == nowNanos) {
+            excusedLogTimeNanos = moveTimer.getLogTimeNanos();
         }
     }
 
@@ -107,6 +120,13 @@ final class HolderMonitor {
                 && group.getStatus().view().memberIds().stream().anyMatch(id -> mayHaveFailed(id, nowNanos));
     }
 
+    /** Returns whether a member has missed heartbeats, so that the {@link MoveTimer} has to run. */
+    boolean missesHeartbeats(long nowNanos) {
+        return group.getStatus().view().memberIds().stream()
+                .anyMatch(id ->
+                        id != group.getLocalMemberId() && !isHeardWithin(id, nowNanos, 2 * HEARTBEAT_INTERVAL_NANOS));
+    }
+
     /** Also cancels the waits of a failed holder's node, each of which would otherwise cost another timeout. */
     List<LockCommand> listRevocations(LockTable table, long nowNanos) {
         List<LockCommand> revocations = new ArrayList<>();
@@ -127,18 +147,20 @@ final class HolderMonitor {
     }
 
     private boolean mayHaveFailed(int memberId, long nowNanos) {
-        Progress heartbeat = heartbeats.get(memberId);
-        return isSilent(memberId, nowNanos) || (heartbeat != null && heartbeat.seqno() < overdueSeqno);
+        Heartbeat heartbeat = heartbeats.get(memberId);
+        return isSilent(memberId, nowNanos) || (heartbeat != null && heartbeat.showsLagAt(heartbeat.overdueSeqno()));
     }
 
     /** Only an old grant counts, since a node need not have sent heartbeats before it had seen a lock. */
     private boolean hasFailed(LockHolder holder, long nowNanos) {
-        Progress heartbeat = heartbeats.get(holder.memberId);
-        boolean mayBeMoving = !holder.identity.equals(OwnerIdentity.NONE)
-                && isHeardWithin(holder.memberId, nowNanos, MOVABLE_TIMEOUT_NANOS);
+        Heartbeat heartbeat = heartbeats.get(holder.memberId);
+        if (heartbeat != null && heartbeat.showsLagAt(holder.firstGrantSeqno)) {
+            return true;
+        }
+        long silenceLogTimeNanos = Math.max(excusedLogTimeNanos, heartbeat == null ? 0 : heartbeat.logTimeNanos());
         return holder.firstGrantSeqno <= overdueSeqno
-                && ((isSilent(holder.memberId, nowNanos) && !mayBeMoving)
-                        || (heartbeat != null && heartbeat.seqno() < holder.firstGrantSeqno));
+                && isSilent(holder.memberId, nowNanos)
+                && (holder.identity.equals(OwnerIdentity.NONE) || moveTimer.hasExpired(silenceLogTimeNanos));
     }
 
     private boolean isSilent(int memberId, long nowNanos) {
@@ -146,7 +168,7 @@ final class HolderMonitor {
     }
 
     private boolean isHeardWithin(int memberId, long nowNanos, long durationNanos) {
-        Progress heartbeat = heartbeats.get(memberId);
-        return heartbeat != null && nowNanos - heartbeat.timeNanos() < durationNanos;
+        Heartbeat heartbeat = heartbeats.get(memberId);
+        return heartbeat != null && nowNanos - heartbeat.progress().timeNanos() < durationNanos;
     }
 }

@@ -39,6 +39,14 @@ sealed interface LockCommand {
     /** Releases all locks of the transaction, and cancels its wait. */
     record Release(long transactionId, long requestId) implements Request {}
 
+    /** Changes nothing. It shows that an idle log would accept entries, which advances the {@link MoveTimer}. */
+    record Probe() implements LockCommand {
+        @Override
+        public long transactionId() {
+            return 0;
+        }
+    }
+
     record CancelWait(long transactionId) implements LockCommand {}
 
     /**

@@ -20,6 +20,7 @@ public final class LockEntryFormat {
     private static final int RELEASE = 3;
     private static final int CANCEL_WAIT = 4;
     private static final int REVOKE = 5;
+    private static final int PROBE = 6;
 
     private LockEntryFormat() {}
 
@@ -59,6 +60,7 @@ public final class LockEntryFormat {
             case TakeOver request ->
                 request.identity().writeTo(writer.writeByte(TAKE_OVER).writeVarint(request.requestId()));
             case Release request -> writer.writeByte(RELEASE).writeVarint(request.requestId());
+            case LockCommand.Probe _ -> writer.writeByte(PROBE);
             case CancelWait _ -> writer.writeByte(CANCEL_WAIT);
             case Revoke revocation ->
                 writer.writeByte(REVOKE).writeVarint(revocation.grantSeqno()).writeBoolean(revocation.takesLocks());
@@ -85,6 +87,7 @@ public final class LockEntryFormat {
                         readLocks(reader));
             case TAKE_OVER -> new TakeOver(transactionId, reader.readVarint(), OwnerIdentity.readFrom(reader));
             case RELEASE -> new Release(transactionId, reader.readVarint());
+            case PROBE -> new LockCommand.Probe();
             case CANCEL_WAIT -> new CancelWait(transactionId);
             case REVOKE -> new Revoke(transactionId, reader.readVarint(), reader.readBoolean());
             default -> throw new IllegalArgumentException("Unknown lock command type " + type);

@@ -14,7 +14,9 @@ import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -43,6 +45,7 @@ public final class LockManager {
     private final ContentionTracker contention;
     private final Ticker ticker;
     private final LockOutbox outbox;
+    private final MoveTimer moveTimer;
     private final HolderMonitor monitor;
     private final LockRequests requests;
     private final ImplicitLocks implicitLocks = new ImplicitLocks();
@@ -51,6 +54,9 @@ public final class LockManager {
     // What the table's writer has yet to tell this node's transactions.
     private final List<LockCommand> appliedCommands = new ArrayList<>();
     private final List<LockEvent> events = new ArrayList<>();
+
+    /** The transactions that have ended here and keep their locks for a takeover, with the log time of their end. */
+    private final Map<LockOwner, Long> movingOwners = new LinkedHashMap<>();
 
     private final Queue<LockCommand> localCommands = new ArrayDeque<>();
     private volatile boolean isReplicated;
@@ -63,7 +69,8 @@ public final class LockManager {
         this.outbox = new LockOutbox(group, ticker);
         this.requests = new LockRequests(this::queueCommand, counters, ticker);
         this.nextOrphanSearchNanos = ticker.read();
-        this.monitor = new HolderMonitor(group, ticker.read());
+        this.moveTimer = new MoveTimer(ticker.read());
+        this.monitor = new HolderMonitor(group, moveTimer, ticker.read());
     }
 
     /** Returns whether locks exclude across nodes, and a granted request serves as a read barrier. */
@@ -190,8 +197,11 @@ public final class LockManager {
         implicitLocks.releaseAll(owner);
         if (owner.hasSentCommand) {
             synchronized (this) {
-                if (!owner.isEnded) {
-                    requests.endTransaction(owner, table.hasHolder(owner.id, _ -> true), completions);
+                boolean isInTable = table.hasHolder(owner.id, _ -> true);
+                if (owner.isMoving && isInTable && !owner.isEnded) {
+                    movingOwners.putIfAbsent(owner, moveTimer.getLogTimeNanos());
+                } else if (!owner.isEnded) {
+                    requests.endTransaction(owner, isInTable, completions);
                     applyLocalCommands(completions);
                 }
             }
@@ -206,11 +216,19 @@ public final class LockManager {
         BiPredicate<Access, Long> changedSince = window::hasConflict;
         for (LockCommand command : commands) {
             table.applyCommand(command, message.originId(), message.seqno(), changedSince);
+            if (command instanceof LockCommand.TakeOver) {
+                recordMove();
+            }
         }
         if (entry != null) {
             appliedCommands.addAll(commands);
             outbox.onEntryEnded();
         }
+    }
+
+    /** Records that the log shows a router moving sessions, whose takeovers must not lose to a timeout. */
+    public void recordMove() {
+        moveTimer.recordMove();
     }
 
     /** Returns an access for which {@code writeset} must be rejected, or null. */
@@ -293,12 +311,27 @@ public final class LockManager {
             }
             boolean hasQueuedOwner = requests.expireWaits(nowNanos, completions);
             if (isReplicated && isPrimary) {
-                monitor.recordProgress(nowNanos, appliedState.getAppliedSeqno());
+                monitor.recordProgress(nowNanos, appliedState.getAppliedSeqno(), !table.isEmpty());
+                moveTimer.recordProgress(nowNanos, appliedState.getAppliedSeqno());
+                releaseUnmovedLocks(completions);
                 sendMaintenanceCommands(hasQueuedOwner, nowNanos);
             }
         });
         if (isReplicated && isPrimary) {
             monitor.sendHeartbeats(nowNanos, appliedState.getAppliedSeqno(), !table.isEmpty());
+        }
+    }
+
+    private void releaseUnmovedLocks(CompletionBatch completions) {
+        for (var entries = movingOwners.entrySet().iterator(); entries.hasNext(); ) {
+            Map.Entry<LockOwner, Long> entry = entries.next();
+            if (!moveTimer.hasExpired(entry.getValue())) {
+                return;
+            }
+            if (!entry.getKey().isEnded) {
+                requests.endTransaction(entry.getKey(), true, completions);
+            }
+            entries.remove();
         }
     }
 
@@ -310,6 +343,9 @@ public final class LockManager {
         if (hasQueuedOwner && monitor.suspectsMember(nowNanos)) {
             table.readTable(current -> monitor.listRevocations(current, nowNanos))
                     .forEach(requests::sendMaintenanceCommand);
+        }
+        if (!movingOwners.isEmpty() || (hasQueuedOwner && monitor.missesHeartbeats(nowNanos))) {
+            requests.sendMaintenanceCommand(new LockCommand.Probe());
         }
         if (nowNanos - nextOrphanSearchNanos >= 0) {
             nextOrphanSearchNanos = nowNanos + HolderMonitor.TIMEOUT_NANOS;

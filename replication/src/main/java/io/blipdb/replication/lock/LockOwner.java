@@ -57,6 +57,7 @@ public final class LockOwner {
     boolean isEnded;
     volatile boolean hasSentCommand;
     volatile boolean isCommitting;
+    volatile boolean isMoving;
     volatile boolean holdsPromisedLocks;
     volatile @Nullable TransactionException lockLoss;
 
@@ -75,6 +76,11 @@ public final class LockOwner {
 
     public void setCommitting(boolean committing) {
         isCommitting = committing;
+    }
+
+    /** Makes the end of the transaction keep its explicit locks until another node has had the time to take them over. */
+    public void prepareMove() {
+        isMoving = true;
     }
 
     /** Returns whether it has requested an explicit lock, or another transaction has made one of its locks explicit. */

@@ -145,6 +145,7 @@ final class LockTable {
                 }
                 listener.onEvent(memberId, new LockEvent.Answered(request.transactionId(), request.requestId(), true));
             }
+            case LockCommand.Probe _ -> {}
             case LockCommand.CancelWait _ -> {
                 if (holder != null) {
                     cancelWait(holder);

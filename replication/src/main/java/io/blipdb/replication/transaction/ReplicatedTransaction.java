@@ -567,6 +567,11 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     }
 
     @Override
+    public void prepareMove() {
+        settings.getLockOwner().prepareMove();
+    }
+
+    @Override
     public boolean holdsLocks() {
         return settings.hasLockOwner() && settings.getLockOwner().holdsPromisedLocks();
     }

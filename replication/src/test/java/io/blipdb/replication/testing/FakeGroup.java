@@ -1,5 +1,6 @@
 package io.blipdb.replication.testing;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import io.blipdb.group.BarrierCallback;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Channel;
@@ -30,6 +31,7 @@ public final class FakeGroup implements Group {
         final Map<Integer, FakeGroup> members = new TreeMap<>();
         long firstRetainedSeqno = 1;
         int sequencerId;
+        boolean isOrdering = true;
         Function<byte[], List<byte[]>> messageFault = List::of;
     }
 
@@ -39,6 +41,7 @@ public final class FakeGroup implements Group {
     private final int memberId;
     private final Random random;
     private final Executor network;
+    private final Executor broadcasts;
     private GroupListener listener;
     private long deliveredSeqno;
     private boolean connected = true;
@@ -55,6 +58,7 @@ public final class FakeGroup implements Group {
         this.memberId = memberId;
         this.random = scheduler.getRandom();
         this.network = scheduler.createExecutor(() -> connected);
+        this.broadcasts = scheduler.createExecutor(() -> shared.isOrdering);
     }
 
     /** While false, everything that the member sends or receives is delayed, as in a blip. */
@@ -115,8 +119,11 @@ public final class FakeGroup implements Group {
             if (rejectedBroadcastCount-- > 0) {
                 listener.onBroadcastFailed(context, BroadcastFailure.QUEUE_FULL);
             } else {
-                shared.log.add(new Entry(this, payload, context));
-                shared.members.values().forEach(member -> member.network.execute(member::deliverEntries));
+                Runnable append = () -> {
+                    shared.log.add(new Entry(this, payload, context));
+                    shared.members.values().forEach(member -> member.network.execute(member::deliverEntries));
+                };
+                (shared.isOrdering ? MoreExecutors.directExecutor() : broadcasts).execute(append);
             }
         });
     }

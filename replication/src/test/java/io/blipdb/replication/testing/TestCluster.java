@@ -83,6 +83,14 @@ public final class TestCluster {
         shared.firstRetainedSeqno = shared.log.size() + 1L;
     }
 
+    /** Holds back all broadcasts for {@code duration}, as an election does. Direct messages still arrive. */
+    public void stallLog(Duration duration) {
+        shared.isOrdering = false;
+        advanceTime(duration);
+        shared.isOrdering = true;
+        scheduler.runUntilIdle();
+    }
+
     public void changeSequencer(int nodeId) {
         shared.sequencerId = nodeId;
         shared.members.values().forEach(FakeGroup::announceSequencer);

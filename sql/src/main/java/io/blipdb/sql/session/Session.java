@@ -48,8 +48,6 @@ public final class Session implements AutoCloseable {
     private static final int MAX_CACHED_SETTINGS_BYTES = 4096;
 
     /** How long a session that has moved keeps its row locks, for its next node to take them over. */
-    private static final long ROW_LOCK_RETENTION_MILLIS = 300;
-
     private static final AccountIdentity UNAUTHENTICATED =
             new AccountIdentity(new AccountName("unauthenticated user", ""), Account.NO_ID);
 
@@ -345,7 +343,7 @@ public final class Session implements AutoCloseable {
         return isClosed;
     }
 
-    /** Closes a session that may continue on another node, which has 10 s to take over its named locks and 300 ms for its row locks. */
+    /** Closes a session that may continue on another node, and keeps its locks for the takeover. */
     public void closeForMove() {
         isMoving = true;
         userLocks.prepareMove();
@@ -699,9 +697,7 @@ public final class Session implements AutoCloseable {
 
     private void releaseResources() {
         if (isMoving) {
-            state.getTransaction()
-                    .rollbackForMove(CompletableFuture.delayedExecutor(
-                            ROW_LOCK_RETENTION_MILLIS, TimeUnit.MILLISECONDS, client.getEventLoop()));
+            state.getTransaction().rollbackForMove();
         }
         state.getTransaction().rollback();
         recorder.clear();

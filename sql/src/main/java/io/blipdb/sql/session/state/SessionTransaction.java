@@ -346,15 +346,16 @@ public final class SessionTransaction {
         }
     }
 
-    /** Rolls back, but releases the row locks only on {@code releaseExecutor}, so that another node can take them over. */
-    public void rollbackForMove(Executor releaseExecutor) {
+    /** Rolls back, but keeps the row locks until another node has had the time to take them over. */
+    public void rollbackForMove() {
         Transaction holder = transaction != null ? transaction : retry != null ? retry : committed;
         if (holder != null && holder.holdsLocks()) {
             holder.cancelStatement();
             transaction = null;
             retry = null;
             committed = null;
-            releaseExecutor.execute(holder::close);
+            holder.prepareMove();
+            holder.close();
         }
         rollback();
     }

@@ -272,6 +272,11 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public void prepareMove() {
+        replicated.prepareMove();
+    }
+
+    @Override
     public boolean holdsLocks() {
         return replicated.holdsLocks();
     }
