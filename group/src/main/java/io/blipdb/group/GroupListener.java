@@ -23,9 +23,6 @@ public interface GroupListener {
      */
     void onSnapshotNeeded(List<Integer> donorIds);
 
-    /** Reports the sequencer of a new epoch. Soft state kept at the previous sequencer is obsolete. */
-    void onSequencerChanged(int sequencerId, long epoch);
-
     /** Receives a payload of {@link Group#send}; for {@link Channel#TRANSFER_CHUNKS}, on any thread. */
     void onDirectMessage(int senderId, Channel channel, byte[] payload);
 }

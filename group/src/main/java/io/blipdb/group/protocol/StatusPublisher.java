@@ -67,7 +67,6 @@ final class StatusPublisher {
                         GroupEvent.Kind.HANDOVER,
                         "%s is the sequencer of epoch %d"
                                 .formatted(context.peers().getName(status.sequencerId()), status.epoch()));
-        components.listener.onSequencerChanged(status.sequencerId(), status.epoch());
     }
 
     private void announceView(GroupStatus status) {

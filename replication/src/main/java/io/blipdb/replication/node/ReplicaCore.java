@@ -271,9 +271,6 @@ public final class ReplicaCore {
         }
 
         @Override
-        public void onSequencerChanged(int sequencerId, long epoch) {}
-
-        @Override
         public void onDirectMessage(int senderId, Channel channel, byte[] payload) {
             switch (channel) {
                 case LOCKS -> dispatchMessage(controlExecutor, services.locks()::handleHeartbeat, senderId, payload);

@@ -95,10 +95,6 @@ public final class FakeGroup implements Group {
         return pinCount;
     }
 
-    void announceSequencer() {
-        network.execute(() -> listener.onSequencerChanged(shared.sequencerId, 1));
-    }
-
     @Override
     public int getLocalMemberId() {
         return memberId;
@@ -109,7 +105,6 @@ public final class FakeGroup implements Group {
         this.listener = listener;
         shared.members.put(memberId, this);
         listener.onPrimaryChanged(true);
-        announceSequencer();
         installSnapshot(position);
     }
 

@@ -93,7 +93,6 @@ public final class TestCluster {
 
     public void changeSequencer(int nodeId) {
         shared.sequencerId = nodeId;
-        shared.members.values().forEach(FakeGroup::announceSequencer);
     }
 
     /** Replaces each direct message by the copies that {@code fault} returns. */

@@ -154,11 +154,6 @@ final class ObservedGroup extends ForwardingGroup {
         }
 
         @Override
-        public void onSequencerChanged(int sequencerId, long epoch) {
-            listener.onSequencerChanged(sequencerId, epoch);
-        }
-
-        @Override
         public void onDirectMessage(int senderId, Channel channel, byte[] payload) {
             listener.onDirectMessage(senderId, channel, payload);
         }
