@@ -76,5 +76,8 @@ With all fixes, 2 of 16,000 seeds failed `Progress`, and none a safety invariant
 
 - A holder that has rebooted knows only the commits in its store, and one that is beyond every peer's log takes a full copy. Either can discard a
   commit that several rollbacks have lost, without noticing.
-- A sole voter that is rolled back to before the cluster grew, with a file that lists nobody else and no witness, serves alone.
+- A sole voter that is rolled back to before the cluster grew, with a file that lists nobody else and no witness, serves alone unless a later member
+  reaches it within 2 s, and stops when one does. It used to skip that wait, and to ignore the others for good if its new epoch was the highest. The rest cannot be closed:
+  the restored state is that of a single node after a reboot. A `standalone` setting or a marker beside the configuration is restored with it, and
+  requiring `confirm-disk` would keep every single node down after each reboot.
 - A witness is stale if its volume ran on another machine in between. It then confirms any state from its own on.

@@ -1,9 +1,12 @@
 package io.blipdb.group.membership;
 
+import io.blipdb.group.DivergenceException;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.format.Epochs;
+import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Role;
+import io.blipdb.group.format.Voter;
 import io.blipdb.group.state.ConditionTimer;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
@@ -55,9 +58,33 @@ public final class RollbackGuard {
             absentPeerTimer.reset();
         }
         boolean connected = count > 0 || context.peers().canElect(Peer::isLocal);
-        if (count == remotes.size()
-                || absentPeerTimer.hasHeld(connected, context.timeouts().contactNanos())) {
+        long contactNanos = context.timeouts().contactNanos();
+        // An unlisted member has to dial, and the one with the higher id first waits for a contact period.
+        boolean isComplete = (remotes.isEmpty() && mayHaveUnlistedPeers())
+                ? absentPeerTimer.hasHeld(true, 2 * contactNanos)
+                : (count == remotes.size() || absentPeerTimer.hasHeld(connected, contactNanos));
+        if (isComplete) {
             replica.changeRole(Role.FOLLOWER);
         }
+    }
+
+    /** A sole voter takes part in every commit, so a commit that it lacks proves that it has resumed from an old disk. */
+    public void onStatus(Peer sender) {
+        LogPosition committed = sender.getStatus().committed();
+        if (replica.getRole() == Role.SEQUENCER
+                && committed.seqno() >= replica.getLog().getFirstSeqno()
+                && !replica.containsPosition(committed)
+                && context.peers().isQuorum(Peer::isLocal)) {
+            throw new DivergenceException(("%s has committed seqno %d, which this member lacks: its disk was rolled"
+                            + " back to before the cluster grew, and it has served alone since")
+                    .formatted(context.peers().getName(sender.getId()), committed.seqno()));
+        }
+    }
+
+    /** Returns whether the log may predate the addition of members. */
+    private boolean mayHaveUnlistedPeers() {
+        boolean isCopy = (replica.getIncarnation() & Voter.COPIED_LOG_BIT) != 0
+                && !context.peers().isVoter(context.peers().getLocal());
+        return isCopy || !replica.isConfirmed();
     }
 }

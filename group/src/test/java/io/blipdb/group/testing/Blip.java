@@ -26,12 +26,11 @@ public enum Blip {
                 memberCount));
         group.runForMillis(durationMillis);
         group.cutLinks((_, _) -> false);
-        int affectedCount =
-                switch (this) {
-                    case NONE, ONE_WAY_CUT, STAR, CHAIN, BRIDGE -> 0;
-                    case PAUSE, ISOLATION, OUTBOUND_CUT, INBOUND_CUT -> 1;
-                    case ZONE_ISOLATION -> 2;
-                };
+        int affectedCount = switch (this) {
+            case NONE, ONE_WAY_CUT, STAR, CHAIN, BRIDGE -> 0;
+            case PAUSE, ISOLATION, OUTBOUND_CUT, INBOUND_CUT -> 1;
+            case ZONE_ISOLATION -> 2;
+        };
         return IntStream.range(0, affectedCount)
                 .mapToObj(position -> (targetId + position) % memberCount)
                 .toList();

@@ -72,7 +72,7 @@ public final class LoadedGroup {
     public GroupStatus getStatus() {
         return members.stream()
                 .map(member -> member.group.getStatus())
-                .max(Comparator.comparingLong(GroupStatus::epoch).thenComparing(GroupStatus::sequencerId))
+                .max(Comparator.comparingLong(GroupStatus::epoch).thenComparingInt(GroupStatus::sequencerId))
                 .orElseThrow();
     }
 

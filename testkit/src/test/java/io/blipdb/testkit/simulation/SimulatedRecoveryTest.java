@@ -144,6 +144,35 @@ class SimulatedRecoveryTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void rolledBackFounderHearsTheMembersThatItsFilesDoNotList(boolean isFileCopy) {
+        try (var test = new ScriptedCluster(1)) {
+            SimulatedNode founder = rollBackFounderOfGrownCluster(test, isFileCopy);
+            // On real connections, the others start to dial after a second.
+            Runnable repair = test.network.isolateNode(founder);
+            test.cluster.startNode(founder);
+            test.runForMillis(1500);
+            assertThat(founder.isPrimary()).isFalse();
+
+            repair.run();
+            test.verifyRecovery();
+        }
+    }
+
+    /** Grows one member to three, and gives the stopped founder its first file and disk but no witness. */
+    private static SimulatedNode rollBackFounderOfGrownCluster(ScriptedCluster test, boolean isFileCopy) {
+        SimulatedNode founder = test.cluster.getNode(0);
+        NodeStorage storage = founder.getStorage();
+        NodeStorage snapshot = isFileCopy ? storage.copyFiles(test.scheduler.getRandom()) : storage.snapshotVolume();
+        test.cluster.keepConfigurationFilesStale();
+        addTwoMembers(test);
+        founder.losePower();
+        test.runForMillis(500);
+        founder.replaceStorage(snapshot);
+        return founder;
+    }
+
     /** Grows one member to three, stops all, and starts the founder with its first file and an empty disk. */
     static void replaceFounderOfGrownCluster(ScriptedCluster test) {
         test.cluster.keepConfigurationFilesStale();
