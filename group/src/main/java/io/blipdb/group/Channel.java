@@ -18,5 +18,7 @@ public enum Channel {
     /** Reports of disk space and heap, only for members that support cluster version 3. */
     RESOURCES,
     /** Each member's traffic during the last second, for the status page, from cluster version 3. */
-    TRAFFIC
+    TRAFFIC,
+    /** Small reports that a member has prepared for a {@link Delivery.Preview}, from cluster version 3. */
+    PREVIEWS
 }

@@ -34,6 +34,15 @@ public interface Group {
         broadcast(payload, context);
     }
 
+    /**
+     * Like {@link #broadcastInBackground}, in two steps: members receive {@code payload} as a {@link Delivery.Preview}, and the
+     * message takes its position in the order once {@code trailer} completes normally, with a few bytes. Until then this
+     * member's other background or fragmented messages wait. It needs cluster version 3. A group may omit both steps.
+     */
+    default void broadcastWithTrailer(byte[] payload, CompletableFuture<byte[]> trailer, Object context) {
+        broadcastInBackground(payload, context);
+    }
+
     /** Finds a seqno at or after every message that any member delivered before this call. Calls share rounds. */
     void requestBarrier(BarrierCallback callback);
 

@@ -1,10 +1,12 @@
 package io.blipdb.storage;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An ordered key-value store without a write-ahead log. After a crash it holds exactly the writes that preceded one
@@ -19,6 +21,25 @@ public interface Store extends AutoCloseable {
 
     /** Applies {@code mutations} in order. Readers see them through the next snapshot. */
     void write(List<Mutation> mutations);
+
+    /**
+     * Starts a large write, or returns null until the flushes have made room for one, and expedites them. Only the writer
+     * calls it.
+     */
+    default @Nullable PreparedWrite tryPrepareWrite() {
+        List<Mutation> collected = new ArrayList<>();
+        return new PreparedWrite() {
+            @Override
+            public void addMutations(List<Mutation> mutations) {
+                collected.addAll(mutations);
+            }
+
+            @Override
+            public void apply() {
+                write(collected);
+            }
+        };
+    }
 
     StoreSnapshot createSnapshot();
 

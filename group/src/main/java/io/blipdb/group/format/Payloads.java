@@ -1,5 +1,7 @@
 package io.blipdb.group.format;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +25,9 @@ public final class Payloads {
     private static final int LAST_FLAG = 2;
     private static final int REFERENCE_FLAG = 4;
 
+    /** Ends the payload of a message whose last fragment is a trailer. It needs cluster version 3. */
+    private static final int PREVIEW_FLAG = 8;
+
     private static final int ORIGIN_OFFSET = 1;
     private static final int FLAGS_OFFSET = 2;
     private static final int JOIN_VIEW_OFFSET = 3;
@@ -37,8 +42,24 @@ public final class Payloads {
 
     /** Returns the fragment of {@code message} that starts at {@code offset}. */
     public static byte[] createFragment(int originId, long joinViewId, long counter, byte[] message, int offset) {
+        return createFragment(originId, joinViewId, counter, message, offset, FIRST_FLAG, LAST_FLAG);
+    }
+
+    /** Like {@link #createFragment}, for a message that a trailer will complete. */
+    public static byte[] createPreviewFragment(
+            int originId, long joinViewId, long counter, byte[] message, int offset) {
+        return createFragment(originId, joinViewId, counter, message, offset, FIRST_FLAG, PREVIEW_FLAG);
+    }
+
+    public static byte[] createTrailerFragment(int originId, long joinViewId, long counter, byte[] trailer) {
+        checkArgument(trailer.length < LARGE_FRAGMENT_DATA_BYTES, "A trailer of %s bytes is too long", trailer.length);
+        return createFragment(originId, joinViewId, counter, trailer, 0, 0, LAST_FLAG);
+    }
+
+    private static byte[] createFragment(
+            int originId, long joinViewId, long counter, byte[] message, int offset, int startFlag, int endFlag) {
         int length = Math.min(message.length - offset, MAX_FRAGMENT_DATA_BYTES);
-        int flags = (offset == 0 ? FIRST_FLAG : 0) | (offset + length == message.length ? LAST_FLAG : 0);
+        int flags = (offset == 0 ? startFlag : 0) | (offset + length == message.length ? endFlag : 0);
         byte[] fragment = new byte[DATA_OFFSET + length];
         ByteBuffer.wrap(fragment)
                 .put(FRAGMENT)
@@ -94,6 +115,10 @@ public final class Payloads {
 
     public static boolean isLastFragment(byte[] fragment) {
         return (fragment[FLAGS_OFFSET] & LAST_FLAG) != 0;
+    }
+
+    public static boolean isEndOfPreview(byte[] fragment) {
+        return (fragment[FLAGS_OFFSET] & PREVIEW_FLAG) != 0;
     }
 
     public static int getOriginId(byte[] fragment) {

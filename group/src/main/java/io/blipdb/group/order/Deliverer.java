@@ -96,6 +96,7 @@ public final class Deliverer {
 
     void suspend() {
         suspended = true;
+        filter.abandonPartialMessages();
     }
 
     void resumeAfter(DeliveryPosition position) {
@@ -116,16 +117,26 @@ public final class Deliverer {
         }
     }
 
+    /** Starts a batch at each trailer, so that the consumer has a position directly before that message. */
     private void deliverEntries(List<LogEntry> entries) {
         List<Delivery> deliveries = new ArrayList<>(entries.size());
         long sizeBytes = BATCH_OVERHEAD_BYTES;
         for (LogEntry entry : entries) {
+            if (filter.mayBeTrailer(entry) && entry.seqno() > entries.getFirst().seqno()) {
+                deliverBatch(deliveries, sizeBytes);
+                deliveries = new ArrayList<>();
+                sizeBytes = BATCH_OVERHEAD_BYTES;
+            }
             Delivery delivery = filter.processEntry(entry);
             if (delivery != null && entry.seqno() > startSeqno) {
                 deliveries.add(delivery);
                 sizeBytes += delivery instanceof Delivery.Message message ? message.sizeBytes() : 0;
             }
         }
+        deliverBatch(deliveries, sizeBytes);
+    }
+
+    private void deliverBatch(List<Delivery> deliveries, long sizeBytes) {
         if (filter.getSeqno() > startSeqno) {
             outstandingBatches.add(new OutstandingBatch(filter.getSeqno(), sizeBytes));
             outstandingBytes += sizeBytes;

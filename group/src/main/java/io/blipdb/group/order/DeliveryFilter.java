@@ -2,7 +2,6 @@ package io.blipdb.group.order;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.base.Suppliers;
 import io.blipdb.group.Delivery;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.Member;
@@ -23,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * the view and its counter is the next one, which gives exactly-once, FIFO and same-view delivery.
  */
 final class DeliveryFilter {
-    /** A message of which some fragments are delivered, and the point from which a replay would see all of them. */
-    private record PartialMessage(ResumePoint start, List<byte[]> fragments) {}
-
     private final long[] joinViewIds = new long[Member.ID_LIMIT];
     private final long[] counters = new long[Member.ID_LIMIT];
     /** By origin id, oldest first. */
@@ -64,8 +60,23 @@ final class DeliveryFilter {
     DeliveryPosition createPosition() {
         ResumePoint point = partialMessages.isEmpty()
                 ? createResumePoint()
-                : partialMessages.firstEntry().getValue().start();
+                : partialMessages.firstEntry().getValue().getStart();
         return new DeliveryPosition(seqno, point.encode());
+    }
+
+    /** Returns whether {@code entry} may be the trailer of a previewed message. */
+    boolean mayBeTrailer(LogEntry entry) {
+        byte[] payload = entry.payload();
+        if (partialMessages.isEmpty() || !Payloads.isFragment(payload) || Payloads.isFirstFragment(payload)) {
+            return false;
+        }
+        PartialMessage partial = partialMessages.get(Payloads.getOriginId(payload));
+        return partial != null && partial.isPreviewed();
+    }
+
+    /** Must be called when another filter replaces this one. */
+    void abandonPartialMessages() {
+        partialMessages.values().forEach(PartialMessage::abandon);
     }
 
     @Nullable
@@ -89,40 +100,21 @@ final class DeliveryFilter {
                 || Payloads.getCounter(fragment) != counters[originId] + 1) {
             return null;
         }
-        List<byte[]> fragments = collectFragment(originId, fragment);
+        boolean isFirst = Payloads.isFirstFragment(fragment);
+        boolean isLast = Payloads.isLastFragment(fragment);
+        if (isFirst && !isLast) {
+            partialMessages.put(originId, new PartialMessage(createResumePoint()));
+        }
         counters[originId]++;
         Outbox.Broadcast broadcast = originId == localId ? outbox.onDelivered(entry.seqno(), fragment) : null;
-        if (fragments == null) {
-            return null;
+        if (isFirst && isLast) {
+            return broadcast == null
+                    ? new Delivery.Message(entry.seqno(), originId, Payloads.assembleMessage(List.of(fragment)), null)
+                    : new Delivery.Message(entry.seqno(), originId, broadcast.payload(), broadcast.context());
         }
-        if (broadcast != null) {
-            // The origin still has the message, and an assembled copy of a large one would only fill its heap.
-            return new Delivery.Message(entry.seqno(), originId, broadcast.payload(), broadcast.context());
-        }
-        if (fragments.size() == 1) {
-            return new Delivery.Message(entry.seqno(), originId, Payloads.assembleMessage(fragments), null);
-        }
-        int sizeBytes = fragments.stream().mapToInt(Payloads::getDataSizeBytes).sum();
-        return new Delivery.Message(
-                entry.seqno(), originId, sizeBytes, Suppliers.memoize(() -> Payloads.assembleMessage(fragments)), null);
-    }
-
-    /** Returns all fragments of the message if {@code fragment} completes it. */
-    private @Nullable List<byte[]> collectFragment(int originId, byte[] fragment) {
-        boolean last = Payloads.isLastFragment(fragment);
-        if (Payloads.isFirstFragment(fragment)) {
-            if (last) {
-                return List.of(fragment);
-            }
-            partialMessages.put(originId, new PartialMessage(createResumePoint(), new ArrayList<>()));
-        }
-        PartialMessage partial = last ? partialMessages.remove(originId) : partialMessages.get(originId);
-        if (partial == null) {
-            // The message began before the resume point, so it ends before the consumer's position.
-            return null;
-        }
-        partial.fragments().add(fragment);
-        return last ? partial.fragments() : null;
+        PartialMessage partial = isLast ? partialMessages.remove(originId) : partialMessages.get(originId);
+        // Without one, the message began before the resume point, so it ends before the consumer's position.
+        return partial == null ? null : partial.addFragment(entry.seqno(), fragment, broadcast);
     }
 
     private @Nullable Delivery processMembership(LogEntry entry) {
@@ -134,7 +126,10 @@ final class DeliveryFilter {
             if (joinViewId != joinViewIds[memberId]) {
                 joinViewIds[memberId] = joinViewId;
                 counters[memberId] = 0;
-                partialMessages.remove(memberId);
+                PartialMessage partial = partialMessages.remove(memberId);
+                if (partial != null) {
+                    partial.abandon();
+                }
             }
         }
         if (membership.clusterVersion() != previous.clusterVersion()) {

@@ -12,6 +12,7 @@ import io.blipdb.group.state.Messenger;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Splits local broadcasts into fragments and submits each to the current sequencer until it is delivered. */
@@ -19,7 +20,17 @@ public final class Outbox {
     /** A message is accepted while less than this is waiting, so the bound is this plus one message. */
     private static final long MAX_WAITING_BYTES = 512 << 20;
 
-    record Broadcast(byte[] payload, Object context, boolean isBackground) {}
+    record Broadcast(
+            byte[] payload,
+            Object context,
+            boolean isBackground,
+            @Nullable CompletableFuture<byte[]> trailer) {
+        /** Returns the trailer, if the next fragment at {@code offset} is the trailer. */
+        @Nullable
+        CompletableFuture<byte[]> findTrailerAt(int offset) {
+            return offset > 0 && offset == payload.length ? trailer : null;
+        }
+    }
 
     private final NodeContext context;
     private final GroupListener listener;
@@ -29,6 +40,10 @@ public final class Outbox {
     private LargeFragmentWindow largeFragments;
     private long joinViewId = Session.NONE;
     private int windowLimitBytes = AdmissionControl.MAX_WINDOW_BYTES;
+
+    /** The counter of the last fragment of the preview whose trailer is still to be created, or 0. */
+    private long previewEndCounter;
+
     private long epoch;
     private long epochStartNanos;
 
@@ -66,16 +81,21 @@ public final class Outbox {
         waiting = new WaitingMessages();
         window = new SendWindow();
         largeFragments = new LargeFragmentWindow(context);
+        previewEndCounter = 0;
         joinViewId = Session.NONE;
     }
 
-    public void addBroadcast(byte[] payload, Object broadcastContext, boolean isBackground) {
+    public void addBroadcast(
+            byte[] payload,
+            Object broadcastContext,
+            boolean isBackground,
+            @Nullable CompletableFuture<byte[]> trailer) {
         if (joinViewId == Session.NONE) {
             listener.onBroadcastFailed(broadcastContext, BroadcastFailure.NON_PRIMARY);
         } else if (waiting.getSizeBytes() >= MAX_WAITING_BYTES) {
             listener.onBroadcastFailed(broadcastContext, BroadcastFailure.QUEUE_FULL);
         } else {
-            waiting.addMessage(new Broadcast(payload, broadcastContext, isBackground));
+            waiting.addMessage(new Broadcast(payload, broadcastContext, isBackground, trailer));
         }
     }
 
@@ -136,7 +156,7 @@ public final class Outbox {
         return context.clock().getNowNanos() - Math.max(oldest.createdNanos(), epochStartNanos);
     }
 
-    /** Releases a delivered local {@code fragment}, and returns its message if it is the last one. */
+    /** Releases a delivered local {@code fragment}, and returns its message if it is the last one or ends a preview. */
     @Nullable
     Broadcast onDelivered(long seqno, byte[] fragment) {
         if (Payloads.getJoinViewId(fragment) != joinViewId) {
@@ -145,7 +165,7 @@ public final class Outbox {
         probeTimer.reset();
         SendWindow.Fragment delivered = window.removeDelivered(Payloads.getCounter(fragment));
         largeFragments.onDelivered(delivered, seqno);
-        return delivered.broadcast();
+        return Payloads.getCounter(fragment) == previewEndCounter ? waiting.getPartialMessage() : delivered.broadcast();
     }
 
     /** An impaired origin sends to the sequencer alone, since everyone would wait for payloads that it sent late. */
@@ -187,12 +207,7 @@ public final class Outbox {
             if (message == null) {
                 return;
             }
-            byte[] fragment = Payloads.createFragment(
-                    context.config().localId(),
-                    joinViewId,
-                    window.getNextCounter(),
-                    message.payload(),
-                    waiting.getOffset(message));
+            byte[] fragment = createFragment(message, waiting.getOffset(message), window.getNextCounter());
             largeFragments.onCreated(fragment);
             waiting.removeFragment(message, fragment);
             window.addFragment(
@@ -200,6 +215,19 @@ public final class Outbox {
                     Payloads.isLastFragment(fragment) ? message : null,
                     context.clock().getNowNanos());
         }
+    }
+
+    private byte[] createFragment(Broadcast message, int offset, long counter) {
+        int localId = context.config().localId();
+        if (message.trailer() == null) {
+            return Payloads.createFragment(localId, joinViewId, counter, message.payload(), offset);
+        }
+        CompletableFuture<byte[]> trailer = message.findTrailerAt(offset);
+        byte[] fragment = trailer == null
+                ? Payloads.createPreviewFragment(localId, joinViewId, counter, message.payload(), offset)
+                : Payloads.createTrailerFragment(localId, joinViewId, counter, trailer.resultNow());
+        previewEndCounter = Payloads.isEndOfPreview(fragment) ? counter : 0;
+        return fragment;
     }
 
     private void observeLog() {

@@ -5,6 +5,8 @@ import io.blipdb.group.order.Outbox.Broadcast;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,11 @@ final class WaitingMessages {
 
     List<Broadcast> listMessages() {
         return Stream.concat(background.stream(), foreground.stream()).toList();
+    }
+
+    @Nullable
+    Broadcast getPartialMessage() {
+        return partialMessage;
     }
 
     void addMessage(Broadcast message) {
@@ -57,7 +64,7 @@ final class WaitingMessages {
 
     /** Records that {@code fragment} was created from the result of {@link #selectMessage}. */
     void removeFragment(Broadcast message, byte[] fragment) {
-        int dataBytes = Payloads.getDataSizeBytes(fragment);
+        int dataBytes = message.findTrailerAt(getOffset(message)) == null ? Payloads.getDataSizeBytes(fragment) : 0;
         sizeBytes -= dataBytes;
         backgroundCreditBytes = Math.clamp(
                 backgroundCreditBytes + (message.isBackground() ? -dataBytes : dataBytes),
@@ -79,9 +86,14 @@ final class WaitingMessages {
             return false;
         }
         int offset = getOffset(message);
+        CompletableFuture<byte[]> trailer = message.findTrailerAt(offset);
+        if (trailer != null) {
+            return trailer.state() == Future.State.SUCCESS;
+        }
         int remainingBytes = message.payload().length - offset;
-        boolean needsSecondPartial =
-                partialMessage != null && offset == 0 && remainingBytes > Payloads.MAX_FRAGMENT_DATA_BYTES;
+        boolean needsSecondPartial = partialMessage != null
+                && offset == 0
+                && (remainingBytes > Payloads.MAX_FRAGMENT_DATA_BYTES || message.trailer() != null);
         return !needsSecondPartial && (admitsLargeFragment || remainingBytes < Payloads.LARGE_FRAGMENT_DATA_BYTES);
     }
 }

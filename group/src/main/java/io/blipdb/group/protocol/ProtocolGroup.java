@@ -92,13 +92,22 @@ public final class ProtocolGroup implements Group, HostedProtocol {
     @Override
     public void broadcast(byte[] payload, Object context) {
         checkPayloadSize(payload, MAX_MESSAGE_BYTES);
-        coreThread.execute(() -> getComponents().outbox.addBroadcast(payload, context, false));
+        coreThread.execute(() -> getComponents().outbox.addBroadcast(payload, context, false, null));
     }
 
     @Override
     public void broadcastInBackground(byte[] payload, Object context) {
         checkPayloadSize(payload, MAX_MESSAGE_BYTES);
-        coreThread.execute(() -> getComponents().outbox.addBroadcast(payload, context, true));
+        coreThread.execute(() -> getComponents().outbox.addBroadcast(payload, context, true, null));
+    }
+
+    @Override
+    public void broadcastWithTrailer(byte[] payload, CompletableFuture<byte[]> trailer, Object context) {
+        checkPayloadSize(payload, MAX_MESSAGE_BYTES);
+        checkArgument(payload.length > 0, "A payload with a trailer must not be empty");
+        coreThread.execute(() -> getComponents().outbox.addBroadcast(payload, context, true, trailer));
+        // The outbox looks at the trailer after every task.
+        trailer.thenRunAsync(() -> {}, coreThread);
     }
 
     @Override

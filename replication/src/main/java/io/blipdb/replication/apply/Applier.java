@@ -3,8 +3,10 @@ package io.blipdb.replication.apply;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.group.Channel;
 import io.blipdb.group.Delivery;
 import io.blipdb.group.DeliveryBatch;
 import io.blipdb.group.DeliveryPosition;
@@ -27,6 +29,7 @@ import io.blipdb.replication.metrics.Counters;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
+import io.blipdb.storage.PreparedWrite;
 import io.blipdb.storage.Store;
 import io.blipdb.storage.StoreSnapshot;
 import java.nio.file.Path;
@@ -40,6 +43,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Certifies deliveries in batches, which the {@link StoreWriter} then applies and publishes. Except where noted, its
@@ -61,6 +65,9 @@ public final class Applier {
         void onMarker(Delivery.Message marker);
 
         void onCertified(long seqno, long runningHash);
+
+        /** Reports that the members are ready for the trailer of the local broadcast with {@code context}. */
+        void onTrailerDue(Object context);
     }
 
     private record LocalVerdict(Object context, long seqno, Verdict verdict) {}
@@ -77,6 +84,7 @@ public final class Applier {
     private final StoreWriter writer;
     private final ChangeCapture capture;
     private final WritesetDecoder decoder = new WritesetDecoder();
+    private final WritesetStager stager;
     private volatile Certifier certifier;
     private DeliveryPosition position;
     private MutationBatch mutations;
@@ -97,6 +105,7 @@ public final class Applier {
             long windowCapacityBytes,
             Counters counters,
             Executor writeExecutor,
+            Executor workerExecutor,
             ChangeCapture capture,
             Ticker ticker) {
         this.store = store;
@@ -105,6 +114,7 @@ public final class Applier {
         this.capture = capture;
         this.writer = new StoreWriter(store::write, writeExecutor);
         this.mutations = new MutationBatch(writer::startWrite, this::awaitCurrentSnapshot);
+        this.stager = new WritesetStager(group, workerExecutor, ticker);
         this.counters = counters;
         this.stateLoader = () -> PersistentState.decode(store.readRecoveryPoint(), evaluator, windowCapacityBytes);
         this.flushScheduler = new FlushScheduler(store, group, ticker);
@@ -174,12 +184,20 @@ public final class Applier {
         endBatch(listener);
         counters.add(Counter.APPLIED_WRITESET_BYTES, sizeBytes);
         counters.increment(Counter.APPLIED_BATCHES);
+        advanceStaging(listener);
         if (isFlushNeeded) {
             startPacedFlush();
         }
     }
 
-    public void onTick() {
+    /** Receives a message of {@link Channel#PREVIEWS}. */
+    public void handlePreviewReport(int memberId, byte[] report, Listener listener) {
+        stager.handleReport(memberId, report);
+        advanceStaging(listener);
+    }
+
+    public void onTick(Listener listener) {
+        advanceStaging(listener);
         if (isFlushNeeded || flushScheduler.isFlushDue()) {
             startPacedFlush();
         }
@@ -225,7 +243,18 @@ public final class Applier {
     /** Returns the size of the payloads in bytes. */
     private long certifyBatch(DeliveryBatch batch, Listener listener) {
         long sizeBytes = 0;
-        for (List<Delivery> deliveries : Lists.partition(batch.deliveries(), WritesetDecoder.GROUP_SIZE)) {
+        List<Delivery> remaining = batch.deliveries();
+        if (!remaining.isEmpty()
+                && remaining.getFirst() instanceof Delivery.Message message
+                && message.trailer() != null) {
+            certifyMessage(
+                    message,
+                    Iterators.singletonIterator(takeStagedWriteset(message, message.trailer(), listener)),
+                    listener);
+            sizeBytes += message.sizeBytes();
+            remaining = remaining.subList(1, remaining.size());
+        }
+        for (List<Delivery> deliveries : Lists.partition(remaining, WritesetDecoder.GROUP_SIZE)) {
             sizeBytes += certifyDeliveries(deliveries, listener);
         }
         position = batch.position();
@@ -235,13 +264,41 @@ public final class Applier {
         return sizeBytes;
     }
 
+    private Writeset takeStagedWriteset(Delivery.Message message, Delivery.Trailer trailer, Listener listener) {
+        // The earlier deliveries do not wait for a preparation, and a prepared write needs an empty buffer.
+        endBatch(listener);
+        Writeset writeset = stager.takeWriteset(trailer);
+        if (writeset == null) {
+            writeset = Writeset.decode(message.payload());
+        } else {
+            startPacedFlush();
+        }
+        return writeset.withTrailer(trailer.data());
+    }
+
+    private void advanceStaging(Listener listener) {
+        if (!stager.isEmpty()) {
+            stager.advanceWritesets(this::tryPrepareWrite, listener::onTrailerDue);
+        }
+    }
+
+    private @Nullable PreparedWrite tryPrepareWrite() {
+        writer.finishWrites();
+        isFlushNeeded = store.isFlushNeeded();
+        return store.tryPrepareWrite();
+    }
+
     private long certifyDeliveries(List<Delivery> deliveries, Listener listener) {
         long sizeBytes = 0;
         Iterator<Writeset> writesets = decoder.decodeWritesets(deliveries, certifier.getWindow());
         for (Delivery delivery : deliveries) {
             if (delivery instanceof Delivery.Message message) {
+                checkState(
+                        message.trailer() == null, "The trailer at seqno %s does not start a batch", message.seqno());
                 certifyMessage(message, writesets, listener);
                 sizeBytes += message.payload().length;
+            } else if (delivery instanceof Delivery.Preview preview) {
+                stager.addPreview(preview);
             } else if (delivery instanceof Delivery.ViewChange change) {
                 viewMemberIds = change.view().memberIds();
                 if (!viewMemberIds.contains(group.getLocalMemberId())) {

@@ -129,22 +129,15 @@ public final class Certifier {
         if (lockedAccess != null) {
             return new Verdict(Verdict.Outcome.CONFLICT, lockedAccess);
         }
-        List<Access> spans = writeset.findSpans();
-        Verdict verdict = spans == null ? null : checkWindow(spans, writeset.lastSeenSeqno());
-        return verdict == null || verdict.outcome() == Verdict.Outcome.CONFLICT
-                ? checkWindow(writeset.accesses(), writeset.lastSeenSeqno())
-                : verdict;
-    }
-
-    private Verdict checkWindow(List<Access> accesses, long lastSeenSeqno) {
-        boolean covered = true;
-        for (Access access : accesses) {
-            if (window.hasConflict(access, lastSeenSeqno)) {
-                return new Verdict(Verdict.Outcome.CONFLICT, access);
-            }
-            covered &= window.coversAccess(access, lastSeenSeqno);
+        long lastSeenSeqno = writeset.lastSeenSeqno();
+        Access conflict = writeset.findAccess(access -> window.hasConflict(access, lastSeenSeqno));
+        if (conflict != null) {
+            return new Verdict(Verdict.Outcome.CONFLICT, conflict);
         }
-        return covered ? Verdict.COMMITTED : Verdict.TOO_OLD;
+        return window.coversAllKeyspaces(lastSeenSeqno)
+                        || writeset.findAccess(access -> !window.coversAccess(access, lastSeenSeqno)) == null
+                ? Verdict.COMMITTED
+                : Verdict.TOO_OLD;
     }
 
     private Verdict applyWriteset(long seqno, Writeset writeset, MutationBatch batch) {
@@ -157,7 +150,12 @@ public final class Certifier {
             mixIntoHash(Keys.hashKey(value));
             deltaResults.add(new Mutation.Put(delta.key(), value));
         }
-        addMutations(seqno, writeset.mutations(), batch);
+        if (writeset.mutations() instanceof PreparedMutations prepared) {
+            batch.applyPreparedWrite(prepared.getWrite());
+            addMutations(seqno, prepared.getRemainingMutations(), batch);
+        } else {
+            addMutations(seqno, writeset.mutations(), batch);
+        }
         addMutations(seqno, deltaResults, batch);
         LockHistory.recordLocks(writeset.accesses(), seqno, batch);
         window.addWriteset(seqno, writeset.accesses());

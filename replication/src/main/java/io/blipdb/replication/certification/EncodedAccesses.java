@@ -1,14 +1,15 @@
 package io.blipdb.replication.certification;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableIntArray;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.codec.BinaryReader;
 import java.util.AbstractList;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.RandomAccess;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,21 +19,22 @@ import org.jspecify.annotations.Nullable;
 final class EncodedAccesses extends AbstractList<Access> implements RandomAccess {
     private final byte[] payload;
     private final ImmutableIntArray offsets;
-    private final List<Access> spans;
+    private final List<AccessGroup> groups;
+    private final ImmutableIntArray recordedLockOffsets;
     private final long windowWeightBytes;
-    private final boolean hasRecordedLock;
 
     private EncodedAccesses(byte[] payload, Builder builder) {
         this.payload = payload;
         this.offsets = builder.offsets.build();
-        this.spans = builder.spans.values().stream().map(Span::toAccess).toList();
+        this.groups =
+                builder.groups.values().stream().map(AccessGroup.Builder::build).toList();
         this.windowWeightBytes = builder.windowWeightBytes;
-        this.hasRecordedLock = builder.hasRecordedLock;
+        this.recordedLockOffsets = builder.recordedLockOffsets.build();
     }
 
     @Override
     public Access get(int index) {
-        return Access.readFrom(new BinaryReader(payload, offsets.get(index)));
+        return decodeAccess(offsets.get(index));
     }
 
     @Override
@@ -42,7 +44,19 @@ final class EncodedAccesses extends AbstractList<Access> implements RandomAccess
 
     /** Returns one range for each keyspace and kind, which has all keys and columns of its accesses. */
     List<Access> getSpans() {
-        return spans;
+        return Lists.transform(groups, AccessGroup::span);
+    }
+
+    /** Implements {@link Writeset#findAccess}. */
+    @Nullable
+    Access findAccess(Predicate<Access> predicate) {
+        for (AccessGroup group : groups) {
+            Access match = group.findAccess(predicate, this::decodeAccess);
+            if (match != null) {
+                return match;
+            }
+        }
+        return null;
     }
 
     /** Returns the weight of the accesses that enter the window. */
@@ -50,67 +64,37 @@ final class EncodedAccesses extends AbstractList<Access> implements RandomAccess
         return windowWeightBytes;
     }
 
-    /** Returns whether {@link LockHistory} records any of the accesses. */
-    boolean hasRecordedLock() {
-        return hasRecordedLock;
+    /** Returns the accesses that {@link LockHistory} records. */
+    List<Access> listRecordedLocks() {
+        return Lists.transform(recordedLockOffsets.asList(), this::decodeAccess);
+    }
+
+    private Access decodeAccess(int offset) {
+        return Access.readFrom(new BinaryReader(payload, offset));
     }
 
     static final class Builder {
-        private record SpanKey(int keyspaceId, AccessKind kind) {}
+        private record GroupKey(int keyspaceId, AccessKind kind) {}
 
         private final ImmutableIntArray.Builder offsets = ImmutableIntArray.builder();
-        private final Map<SpanKey, Span> spans = new HashMap<>();
-        private @Nullable Span lastSpan;
+        private final ImmutableIntArray.Builder recordedLockOffsets = ImmutableIntArray.builder();
+        private final Map<GroupKey, AccessGroup.Builder> groups = new LinkedHashMap<>();
         private long windowWeightBytes;
-        private boolean hasRecordedLock;
 
         void addAccess(Access access, int offset) {
             offsets.add(offset);
             windowWeightBytes += access.kind().entersWindow() ? access.getWeightBytes() : 0;
-            hasRecordedLock |= LockHistory.isRecorded(access);
-            int keyspaceId = Keys.getKeyspaceId(access.key());
-            if (lastSpan == null || lastSpan.kind != access.kind() || Keys.getKeyspaceId(lastSpan.from) != keyspaceId) {
-                lastSpan = spans.computeIfAbsent(new SpanKey(keyspaceId, access.kind()), _ -> new Span(access));
+            if (LockHistory.isRecorded(access)) {
+                recordedLockOffsets.add(offset);
             }
-            lastSpan.addAccess(access);
+            groups.computeIfAbsent(
+                            new GroupKey(Keys.getKeyspaceId(access.key()), access.kind()),
+                            _ -> new AccessGroup.Builder())
+                    .addAccess(access, offset);
         }
 
         EncodedAccesses build(byte[] payload) {
             return new EncodedAccesses(payload, this);
-        }
-    }
-
-    private static final class Span {
-        private final AccessKind kind;
-        private byte[] from;
-
-        /** The greatest key or range end. */
-        private byte[] last;
-
-        private boolean isLastIncluded;
-        private long columnMask;
-
-        Span(Access first) {
-            kind = first.kind();
-            from = first.key();
-            last = first.key();
-        }
-
-        void addAccess(Access access) {
-            columnMask |= access.columnMask();
-            if (Arrays.compareUnsigned(access.key(), from) < 0) {
-                from = access.key();
-            }
-            byte[] end = access.end();
-            int order = Arrays.compareUnsigned(end == null ? access.key() : end, last);
-            if (order > 0 || (order == 0 && end == null)) {
-                last = end == null ? access.key() : end;
-                isLastIncluded = end == null;
-            }
-        }
-
-        Access toAccess() {
-            return new Access(kind, from, isLastIncluded ? Keys.getSuccessor(last) : last, columnMask);
         }
     }
 }

@@ -43,10 +43,7 @@ public final class LockHistory {
     }
 
     static void recordLocks(List<Access> accesses, long seqno, MutationBatch batch) {
-        if (accesses instanceof EncodedAccesses encoded && !encoded.hasRecordedLock()) {
-            return;
-        }
-        for (Access access : accesses) {
+        for (Access access : accesses instanceof EncodedAccesses encoded ? encoded.listRecordedLocks() : accesses) {
             if (isRecorded(access)) {
                 AccessKind kind = access.kind() == AccessKind.WRITE ? AccessKind.EXCLUSIVE : access.kind();
                 byte[] key = createKey(getGeneration(seqno), kind, access.key());

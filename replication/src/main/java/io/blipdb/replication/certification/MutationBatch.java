@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.replication.Keys;
 import io.blipdb.storage.Mutation;
+import io.blipdb.storage.PreparedWrite;
 import io.blipdb.storage.StoreSnapshot;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -76,6 +77,13 @@ public final class MutationBatch {
             startedCount = 0;
             isOverflowed = true;
         }
+    }
+
+    /** Applies {@code write} to the store, which must have started a flush after writing all earlier batches. */
+    void applyPreparedWrite(PreparedWrite write) {
+        checkState(mutations.isEmpty() && !isOverflowed, "A prepared write must start its batch");
+        write.apply();
+        isOverflowed = true;
     }
 
     /** Adds a write or deletion of one key of {@link Keys#MAXIMUM_KEYSPACE_ID}, unless it would lower the value. */

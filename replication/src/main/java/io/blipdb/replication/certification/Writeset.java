@@ -2,12 +2,15 @@ package io.blipdb.replication.certification;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.primitives.Longs;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.channel.ChannelOperation;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.storage.Mutation;
+import io.blipdb.storage.PreparedWrite;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,8 +114,33 @@ public record Writeset(
         return accesses instanceof EncodedAccesses encoded ? encoded.getSpans() : null;
     }
 
-    public Writeset withAccesses(List<Access> newAccesses) {
-        return new Writeset(lastSeenSeqno, transactionId, tag, newAccesses, mutations, deltas);
+    /**
+     * Returns an access that matches {@code predicate}, or null. A large writeset tests ranges first, so the predicate must
+     * match every range of the same kind that has the keys and columns of a matching access.
+     */
+    public @Nullable Access findAccess(Predicate<Access> predicate) {
+        if (accesses instanceof EncodedAccesses encoded) {
+            return encoded.findAccess(predicate);
+        }
+        for (Access access : accesses) {
+            if (predicate.test(access)) {
+                return access;
+            }
+        }
+        return null;
+    }
+
+    /** Adds the mutations to {@code write}, which takes long. Returns a writeset whose commit only applies {@code write}. */
+    public Writeset prepareMutations(PreparedWrite write) {
+        return new Writeset(
+                lastSeenSeqno, transactionId, tag, accesses, new PreparedMutations(mutations, write), deltas);
+    }
+
+    /** A {@code trailer} is empty, or holds a later {@link #lastSeenSeqno}. */
+    public Writeset withTrailer(byte[] trailer) {
+        return trailer.length == 0
+                ? this
+                : new Writeset(Longs.fromByteArray(trailer), transactionId, tag, accesses, mutations, deltas);
     }
 
     private void readEntry(BinaryReader reader, byte[] payload) {

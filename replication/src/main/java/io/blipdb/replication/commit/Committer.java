@@ -3,8 +3,10 @@ package io.blipdb.replication.commit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
+import com.google.common.primitives.Longs;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Group;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
@@ -35,7 +37,11 @@ public final class Committer {
     /** Longer than a commit under load, and short enough that an isolated or lagging node soon exceeds it. */
     private static final long RECENT_COMMIT_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Applying an access takes about as long as applying this many bytes of a value. */
+    private static final int ACCESS_WEIGHT_BYTES = 512;
+
     private final Group group;
+    private final long maxUnstagedWeightBytes;
     private final Validator validator;
     private final Executor workerExecutor;
     private final Counters counters;
@@ -49,8 +55,16 @@ public final class Committer {
 
     private volatile long lastCommitStartNanos;
 
-    public Committer(Group group, Validator validator, Executor workerExecutor, Counters counters, Ticker ticker) {
+    /** Members prepare a fragmented writeset in the background if it weighs more than {@code maxUnstagedWeightBytes}. */
+    public Committer(
+            Group group,
+            Validator validator,
+            long maxUnstagedWeightBytes,
+            Executor workerExecutor,
+            Counters counters,
+            Ticker ticker) {
         this.group = group;
+        this.maxUnstagedWeightBytes = maxUnstagedWeightBytes;
         this.validator = validator;
         this.workerExecutor = workerExecutor;
         this.counters = counters;
@@ -103,6 +117,21 @@ public final class Committer {
                                 Reason.OUTCOME_UNKNOWN, "The router has moved the session to another node"),
                         completions);
         }
+    }
+
+    /**
+     * Validates a staged writeset again and sends the result as its trailer, because the window may have passed since its
+     * broadcast. After a failure the trailer is empty, and the verdict follows from the first validation.
+     */
+    public void onTrailerDue(PendingCommit commit) {
+        CompletableFuture<byte[]> trailer = commit.getTrailer();
+        CompletableFuture.completedFuture(commit)
+                .thenCompose(_ -> validator.validateOnWorker(commit.getAccesses(), commit.getSnapshot()))
+                // An abandoned commit no longer owns its accesses and its snapshot.
+                .whenComplete((seqno, failure) -> trailer.complete(
+                        failure == null && broadcastCommits.contains(commit)
+                                ? Longs.toByteArray(requireNonNull(seqno))
+                                : new byte[0]));
     }
 
     public void onBroadcastFailed(PendingCommit commit, BroadcastFailure failure) {
@@ -187,11 +216,19 @@ public final class Committer {
     private void broadcastWriteset(PendingCommit commit, byte[] payload, long lastSeenSeqno) {
         WritesetEncoder.setLastSeenSeqno(payload, lastSeenSeqno);
         broadcastCommits.add(commit);
-        if (payload.length > Group.LARGE_MESSAGE_BYTES) {
-            group.broadcastInBackground(payload, commit);
-        } else {
+        if (payload.length <= Group.LARGE_MESSAGE_BYTES) {
             group.broadcast(payload, commit);
+        } else if (needsStaging(commit, payload)) {
+            group.broadcastWithTrailer(payload, commit.createTrailer(), commit);
+        } else {
+            group.broadcastInBackground(payload, commit);
         }
+    }
+
+    private boolean needsStaging(PendingCommit commit, byte[] payload) {
+        long accessCount = commit.getAccesses().getAccesses().size();
+        return commit.getSnapshot().getClusterVersion() >= VersionRange.VERSION_3
+                && payload.length + accessCount * ACCESS_WEIGHT_BYTES > maxUnstagedWeightBytes;
     }
 
     private static void failCommit(PendingCommit commit, Throwable failure) {

@@ -7,6 +7,7 @@ import io.blipdb.replication.certification.WritesetEncoder;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
 import io.blipdb.replication.snapshot.Waiter;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A commit from its request to its outcome, and the context of its broadcasts. One thread at a time owns it. */
@@ -20,6 +21,7 @@ public final class PendingCommit {
     private final SharedSnapshot snapshot;
 
     private CommitRequest.@Nullable Encoded encoded;
+    private @Nullable CompletableFuture<byte[]> trailer;
     private long rejectedBytes;
 
     PendingCommit(
@@ -56,6 +58,16 @@ public final class PendingCommit {
         return tag == null
                 ? untagged
                 : new CommitRequest.Encoded(WritesetEncoder.addTag(untagged.payload(), tag), untagged.accesses());
+    }
+
+    /** Returns the trailer for the next broadcast. */
+    CompletableFuture<byte[]> createTrailer() {
+        trailer = new CompletableFuture<>();
+        return trailer;
+    }
+
+    CompletableFuture<byte[]> getTrailer() {
+        return requireNonNull(trailer);
     }
 
     /** Counts a TOO_OLD verdict, and returns the total size of the broadcasts that have received one. */

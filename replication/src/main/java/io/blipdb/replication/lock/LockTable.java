@@ -111,15 +111,10 @@ final class LockTable {
         if (committer != null && committer.isRevoked) {
             return writeset.accesses().getFirst();
         }
-        for (Access access : writeset.accesses()) {
-            if (access.kind().needsLock()
-                    && queues.mayHaveLock(access)
-                    && (committer == null || !committer.isCoveredByFirstLock(access))
-                    && hasConflict(writeset.transactionId(), access, false)) {
-                return access;
-            }
-        }
-        return null;
+        return writeset.findAccess(access -> access.kind().needsLock()
+                && queues.mayHaveLock(access)
+                && (committer == null || !committer.isCoveredByFirstLock(access))
+                && hasConflict(writeset.transactionId(), access, false));
     }
 
     /** {@code changedSince} tells whether a commit after a seqno conflicts with an access. */

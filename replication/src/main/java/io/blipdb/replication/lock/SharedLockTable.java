@@ -57,12 +57,7 @@ final class SharedLockTable {
     /** Only the writer may call it. */
     @Nullable
     Access findLockedAccess(Writeset writeset) {
-        if (table.isEmpty()) {
-            return null;
-        }
-        List<Access> spans = writeset.findSpans();
-        boolean mayBeLocked = spans == null || table.findLockedAccess(writeset.withAccesses(spans)) != null;
-        return mayBeLocked ? table.findLockedAccess(writeset) : null;
+        return table.isEmpty() ? null : table.findLockedAccess(writeset);
     }
 
     void applyCommand(LockCommand command, int memberId, long seqno, BiPredicate<Access, Long> changedSince) {

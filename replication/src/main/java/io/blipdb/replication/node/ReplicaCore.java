@@ -105,6 +105,7 @@ public final class ReplicaCore {
                 options.windowCapacityBytes(),
                 counters,
                 guard.guardExecutor(environment.writeExecutor()),
+                workers,
                 capture,
                 ticker);
         appliedState = applier.getAppliedState();
@@ -113,7 +114,7 @@ public final class ReplicaCore {
                 appliedState,
                 new ReadBarrier(group::requestBarrier, appliedState),
                 validator,
-                new Committer(group, validator, workers, counters, ticker),
+                new Committer(group, validator, options.windowCapacityBytes(), workers, counters, ticker),
                 locks,
                 contention,
                 new UpdatePredictor(),
@@ -144,7 +145,7 @@ public final class ReplicaCore {
         transactionManager = new ReplicaTransactionManager(messenger, services, store, group, applier, transfer, guard);
         applyTask = new CoalescedTask(applyExecutor, this::applyDeliveries);
         tickTasks = List.of(
-                new CoalescedTask(applyExecutor, applier::onTick),
+                new CoalescedTask(applyExecutor, () -> applier.onTick(events)),
                 new CoalescedTask(applyExecutor, verifier::onTick),
                 new CoalescedTask(transferExecutor, transfer::onTick));
     }
@@ -280,6 +281,12 @@ public final class ReplicaCore {
                 case TRAFFIC -> dispatchMessage(controlExecutor, trafficMessenger::handleMessage, senderId, payload);
                 case RESOURCES ->
                     dispatchMessage(controlExecutor, services.resources()::handleReport, senderId, payload);
+                case PREVIEWS ->
+                    dispatchMessage(
+                            applyExecutor,
+                            (memberId, report) -> applier.handlePreviewReport(memberId, report, this),
+                            senderId,
+                            payload);
                 case ADMIN -> dispatchMessage(applyExecutor, verifier::handleMessage, senderId, payload);
             }
         }
@@ -287,6 +294,11 @@ public final class ReplicaCore {
         @Override
         public void onLocalVerdict(Object context, long seqno, Verdict verdict, CompletionBatch completions) {
             services.committer().onVerdict((PendingCommit) context, seqno, verdict, completions);
+        }
+
+        @Override
+        public void onTrailerDue(Object context) {
+            services.committer().onTrailerDue((PendingCommit) context);
         }
 
         @Override

@@ -66,6 +66,7 @@ final class ApplyBenchmark {
                 ConflictWindow.DEFAULT_CAPACITY_BYTES,
                 new Counters(),
                 createExecutor("store-write", 1),
+                createExecutor("replica-worker", 1),
                 new ChangeCapture(null, new Rows(), _ -> {}),
                 Ticker.systemTicker());
     }
@@ -197,5 +198,8 @@ final class ApplyBenchmark {
 
         @Override
         public void onCertified(long seqno, long runningHash) {}
+
+        @Override
+        public void onTrailerDue(Object context) {}
     }
 }

@@ -1,11 +1,13 @@
 package io.blipdb.storage.buffer;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Longs;
 import io.blipdb.storage.CheckpointFormat;
 import io.blipdb.storage.DiskSpace;
 import io.blipdb.storage.Mutation;
+import io.blipdb.storage.PreparedWrite;
 import io.blipdb.storage.RecoveryPoint;
 import io.blipdb.storage.SizeEstimate;
 import io.blipdb.storage.StorageException;
@@ -24,6 +26,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts a write buffer and a range cache in front of another store. A write or a snapshot touches only the heap. A flush
@@ -50,6 +53,11 @@ public final class BufferedStore implements Store {
     private final ExecutorService cacheExecutor = createExecutor("store-cache");
 
     private WriteBuffer buffer;
+
+    /** The size that {@link #buffer} had when it became the active one. */
+    private long preparedBytes;
+
+    private boolean isLatestDrainOversized;
     private long flushThresholdBytes;
     private DrainPacer latestPacer = new DrainPacer(0);
     private SnapshotRegistry registry;
@@ -88,6 +96,21 @@ public final class BufferedStore implements Store {
         throttleWrite(buffer.getSizeBytes() - initialBytes);
     }
 
+    /** The flush that precedes the write will not wait, and at most one oversized buffer is in the heap. */
+    @Override
+    public @Nullable PreparedWrite tryPrepareWrite() {
+        if (isOversized(buffer) || !(isLatestDrainOversized ? latestDrain : previousDrain).isDone()) {
+            latestPacer.disablePacing();
+            return null;
+        }
+        return prepareWrite();
+    }
+
+    /** Starts a write whose {@link PreparedWrite#apply} takes constant time, whether or not there is room for it. */
+    public PreparedWrite prepareWrite() {
+        return new PreparedBuffer();
+    }
+
     @Override
     public StoreSnapshot createSnapshot() {
         return registry.createSnapshot();
@@ -95,7 +118,10 @@ public final class BufferedStore implements Store {
 
     @Override
     public boolean isFlushNeeded() {
-        return buffer.getSizeBytes() >= flushThresholdBytes
+        // A prepared buffer may start full. It takes the usual amount of writes rather than make the writer wait for a
+        // drain.
+        long thresholdBytes = flushThresholdBytes + (preparedBytes > 0 && wouldFlushWait() ? preparedBytes : 0);
+        return buffer.getSizeBytes() >= thresholdBytes
                 || buffer.getRangeTombstones().size() >= MAX_RANGE_TOMBSTONE_COUNT;
     }
 
@@ -119,7 +145,9 @@ public final class BufferedStore implements Store {
         latestPacer = pacer;
         flushThresholdBytes = chooseFlushThresholdBytes();
         WriteBuffer sealed = buffer;
-        if (sealed.getSizeBytes() > 2 * bufferCapacityBytes) {
+        preparedBytes = 0;
+        isLatestDrainOversized = isOversized(sealed);
+        if (isLatestDrainOversized) {
             // A large transaction has taken more than the buffer's share of the heap.
             pacer.disablePacing();
             awaitDrain(latestDrain);
@@ -188,6 +216,7 @@ public final class BufferedStore implements Store {
         awaitDrain(latestDrain);
         backingStore.installCheckpoint(directory);
         SnapshotRegistry previous = registry;
+        preparedBytes = 0;
         buffer = new WriteBuffer(bufferCapacityBytes);
         synchronized (this) {
             registry = createRegistry();
@@ -204,6 +233,14 @@ public final class BufferedStore implements Store {
         drainExecutor.close();
         cacheExecutor.close();
         backingStore.close();
+    }
+
+    private boolean isOversized(WriteBuffer measured) {
+        return measured.getSizeBytes() > 2 * bufferCapacityBytes;
+    }
+
+    private boolean wouldFlushWait() {
+        return !(isOversized(buffer) ? latestDrain : previousDrain).isDone();
     }
 
     private void throttleWrite(long sizeBytes) {
@@ -248,6 +285,29 @@ public final class BufferedStore implements Store {
             drain.join();
         } catch (CompletionException failure) {
             throw failure.getCause() instanceof StorageException cause ? cause : failure;
+        }
+    }
+
+    /** A buffer that takes the place of the empty active one. */
+    private final class PreparedBuffer implements PreparedWrite {
+        private final WriteBuffer prepared = new WriteBuffer(bufferCapacityBytes);
+
+        @Override
+        public void addMutations(List<Mutation> mutations) {
+            long initialBytes = prepared.getSizeBytes();
+            prepared.applyMutations(mutations);
+            throttleWrite(prepared.getSizeBytes() - initialBytes);
+        }
+
+        @Override
+        public void apply() {
+            checkState(buffer.getVersion() == 0, "A prepared write must directly follow a flush");
+            buffer = prepared;
+            preparedBytes = prepared.getSizeBytes();
+            registry.replaceEmptyBuffer(prepared);
+            if (preparedBytes >= flushThresholdBytes && wouldFlushWait()) {
+                latestPacer.disablePacing();
+            }
         }
     }
 }

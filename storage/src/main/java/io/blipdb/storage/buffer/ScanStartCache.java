@@ -47,6 +47,13 @@ final class ScanStartCache {
         return writeVersion;
     }
 
+    /** Like {@link #recordWrite}, for mutations that may have filled any range. */
+    long recordUnknownWrite() {
+        long writeVersion = incrementVersion();
+        ranges.clear();
+        return writeVersion;
+    }
+
     /** Calls {@code seek} once, with the greatest start that is known to skip no key at {@code snapshotVersion}. */
     byte @Nullable [] findFirstKey(byte[] from, byte[] to, long snapshotVersion, Seek seek) {
         EmptyRange emptyRange = findRange(from);

@@ -43,6 +43,15 @@ final class SnapshotRegistry {
         }
     }
 
+    /** Earlier snapshots keep the empty newest buffer, which equals {@code buffer} at their version of 0. */
+    void replaceEmptyBuffer(WriteBuffer buffer) {
+        long version = scanStarts.recordUnknownWrite();
+        synchronized (this) {
+            scanStartVersion = version;
+            stack = stack.replaceNewestLayer(Layer.of(buffer));
+        }
+    }
+
     synchronized void addBuffer(WriteBuffer buffer) {
         stack = stack.addNewestLayer(Layer.of(buffer));
     }

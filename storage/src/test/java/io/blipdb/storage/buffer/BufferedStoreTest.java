@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.Mutation;
+import io.blipdb.storage.PreparedWrite;
 import io.blipdb.storage.RecoveryPoint;
 import io.blipdb.storage.StorageException;
 import io.blipdb.storage.Store;
@@ -200,10 +201,64 @@ class BufferedStoreTest {
                 .isBetween(5000L, 5010L);
     }
 
+    @Test
+    void preparedWriteBecomesVisibleAtOnceAndEarlierSnapshotsKeepTheirContents() {
+        writeRows(0, 2, 10);
+        PreparedWrite write = store.tryPrepareWrite();
+        write.addMutations(createRows(1, 3, 20));
+        writeRows(2, 4, 30);
+        try (StoreSnapshot beforeFlush = store.createSnapshot()) {
+            store.flush(new RecoveryPoint(1, new byte[0]));
+            try (StoreSnapshot afterFlush = store.createSnapshot()) {
+                assertThat(listValueLengths(0, 9)).containsExactly(10, 10, 30, 30);
+
+                write.apply();
+                writeRows(2, 3, 40);
+
+                assertThat(listValueLengths(0, 9)).containsExactly(10, 20, 40, 30);
+                flushAndWait(2);
+                assertThat(listValueLengths(0, 9)).containsExactly(10, 20, 40, 30);
+                assertThat(beforeFlush.get(toByteArray(1), false)).hasSize(10);
+                assertThat(afterFlush.get(toByteArray(1), false)).hasSize(10);
+            }
+        }
+    }
+
+    @Test
+    void oversizedPreparedWriteDefersItsFlushAndTheNextPreparationUntilTheDrainsEnd() {
+        var drainGate = new CompletableFuture<Void>();
+        backingStore.writeListener = _ -> drainGate.join();
+        writeRows(0, 1, 10);
+        PreparedWrite write = store.tryPrepareWrite();
+        write.addMutations(createRows(0, 1000, 1000));
+        store.flush(new RecoveryPoint(1, new byte[0]));
+        write.apply();
+
+        boolean isFlushNeededDuringDrain = store.isFlushNeeded();
+        PreparedWrite writeDuringDrain = store.tryPrepareWrite();
+        drainGate.complete(null);
+
+        assertThat(isFlushNeededDuringDrain).isFalse();
+        assertThat(writeDuringDrain).isNull();
+        while (!store.isFlushNeeded()) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+        }
+        assertThat(store.tryPrepareWrite()).isNull();
+        store.flush(new RecoveryPoint(2, new byte[0]));
+        while (store.tryPrepareWrite() == null) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+        }
+        assertThat(store.getDurableSeqno()).isEqualTo(2);
+    }
+
     private void writeRows(int fromId, int toId, int valueBytes) {
-        store.write(IntStream.range(fromId, toId)
+        store.write(createRows(fromId, toId, valueBytes));
+    }
+
+    private static List<Mutation> createRows(int fromId, int toId, int valueBytes) {
+        return IntStream.range(fromId, toId)
                 .<Mutation>mapToObj(id -> new Mutation.Put(toByteArray(id), new byte[valueBytes]))
-                .toList());
+                .toList();
     }
 
     private void flushAndWait(long seqno) {

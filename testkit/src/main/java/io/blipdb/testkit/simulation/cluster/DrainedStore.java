@@ -2,6 +2,7 @@ package io.blipdb.testkit.simulation.cluster;
 
 import io.blipdb.storage.CheckpointFormat;
 import io.blipdb.storage.Mutation;
+import io.blipdb.storage.PreparedWrite;
 import io.blipdb.storage.RecoveryPoint;
 import io.blipdb.storage.SizeEstimate;
 import io.blipdb.storage.Store;
@@ -35,6 +36,12 @@ final class DrainedStore implements Store {
     @Override
     public void write(List<Mutation> mutations) {
         store.write(mutations);
+    }
+
+    /** The store's own answer would depend on its threads and on its threshold for flushes. */
+    @Override
+    public PreparedWrite tryPrepareWrite() {
+        return store.prepareWrite();
     }
 
     @Override

@@ -40,6 +40,11 @@ public class ForwardingGroup implements Group {
     }
 
     @Override
+    public void broadcastWithTrailer(byte[] payload, CompletableFuture<byte[]> trailer, Object context) {
+        delegate.broadcastWithTrailer(payload, trailer, context);
+    }
+
+    @Override
     public void requestBarrier(BarrierCallback callback) {
         delegate.requestBarrier(callback);
     }

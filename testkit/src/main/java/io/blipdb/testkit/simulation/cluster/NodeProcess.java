@@ -20,6 +20,7 @@ import io.blipdb.testkit.simulation.environment.Gate;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.SimulatedThread;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** One run of the server on a {@link SimulatedNode}: the production log, group and replication layers. */
@@ -72,6 +73,10 @@ public final class NodeProcess {
 
     public TransactionManager getTransactionManager() {
         return replica.getTransactionManager();
+    }
+
+    public CompletableFuture<?> flushStore() {
+        return replica.flushStore();
     }
 
     public ChannelService getChannels() {

@@ -15,7 +15,9 @@ import io.blipdb.testkit.simulation.invariant.OrderedEvent;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 
@@ -54,6 +56,15 @@ final class ObservedGroup extends ForwardingGroup {
         broadcastTagged(payload, broadcastContext, true, super::broadcastInBackground);
     }
 
+    @Override
+    public void broadcastWithTrailer(byte[] payload, CompletableFuture<byte[]> trailer, Object broadcastContext) {
+        broadcastTagged(
+                payload,
+                broadcastContext,
+                true,
+                (tagged, taggedContext) -> super.broadcastWithTrailer(tagged, trailer, taggedContext));
+    }
+
     private void broadcastTagged(
             byte[] payload, Object broadcastContext, boolean isBackground, BiConsumer<byte[], Object> sender) {
         long broadcastId = invariants.exactlyOnce().allocateBroadcastId(isBackground);
@@ -76,7 +87,9 @@ final class ObservedGroup extends ForwardingGroup {
 
     private void checkBatch(DeliveryBatch batch) {
         NavigableMap<Long, OrderedEvent> events = new TreeMap<>();
-        batch.deliveries().forEach(delivery -> events.put(delivery.seqno(), describeDelivery(delivery)));
+        batch.deliveries()
+                .forEach(
+                        delivery -> describeDelivery(delivery).ifPresent(event -> events.put(delivery.seqno(), event)));
         long lastSeqno = batch.position().seqno();
         if (lastSeqno > invariants.oneOrder().getHighestSeqno()) {
             invariants.checkDurability(ResumePoint.decode(batch.position(), List.of()));
@@ -88,29 +101,41 @@ final class ObservedGroup extends ForwardingGroup {
         deliveredSeqno = lastSeqno;
     }
 
-    private static OrderedEvent describeDelivery(Delivery delivery) {
-        return switch (delivery) {
-            case Delivery.ViewChange change -> new OrderedEvent.NewView(change.view());
-            case Delivery.VersionChange change -> new OrderedEvent.NewVersion(change.clusterVersion());
-            case Delivery.Message message ->
-                new OrderedEvent.Broadcast(
-                        message.originId(), Longs.fromByteArray(message.payload()), Arrays.hashCode(message.payload()));
-        };
+    private static Optional<OrderedEvent> describeDelivery(Delivery delivery) {
+        return Optional.ofNullable(
+                switch (delivery) {
+                    case Delivery.Preview _ -> null;
+                    case Delivery.ViewChange change -> new OrderedEvent.NewView(change.view());
+                    case Delivery.VersionChange change -> new OrderedEvent.NewVersion(change.clusterVersion());
+                    case Delivery.Message message ->
+                        new OrderedEvent.Broadcast(
+                                message.originId(),
+                                Longs.fromByteArray(message.payload()),
+                                Arrays.hashCode(message.payload()));
+                });
     }
 
-    private Delivery removeTag(Delivery delivery) {
+    private Delivery observeDelivery(Delivery delivery) {
+        if (delivery instanceof Delivery.Preview preview) {
+            context.trace().recordEvent("preview", node, preview.seqno());
+            return new Delivery.Preview(removeTag(preview.message()), preview.isAbandoned());
+        }
         if (!(delivery instanceof Delivery.Message message)) {
             return delivery;
         }
-        Object originalContext = null;
         if (message.context() instanceof TaggedContext tagged) {
             invariants.exactlyOnce().checkCompletion(tagged.broadcastId(), null);
-            originalContext = tagged.context();
         }
-        byte[] payload = Arrays.copyOfRange(message.payload(), Long.BYTES, message.payload().length);
-        Delivery.Message original = new Delivery.Message(message.seqno(), message.originId(), payload, originalContext);
+        Delivery.Message original = removeTag(message);
         context.messageListeners().forEach(listener -> listener.accept(original));
         return original;
+    }
+
+    private static Delivery.Message removeTag(Delivery.Message message) {
+        byte[] payload = Arrays.copyOfRange(message.payload(), Long.BYTES, message.payload().length);
+        Object originalContext = message.context() instanceof TaggedContext tagged ? tagged.context() : null;
+        return new Delivery.Message(
+                message.seqno(), message.originId(), payload.length, () -> payload, originalContext, message.trailer());
     }
 
     private final class Observer implements GroupListener {
@@ -125,7 +150,7 @@ final class ObservedGroup extends ForwardingGroup {
             checkBatch(batch);
             listener.onDeliver(new DeliveryBatch(
                     batch.deliveries().stream()
-                            .map(ObservedGroup.this::removeTag)
+                            .map(ObservedGroup.this::observeDelivery)
                             .toList(),
                     batch.position()));
         }

@@ -1,0 +1,15 @@
+package io.blipdb.storage;
+
+import java.util.List;
+
+/** A large write that another thread builds while the writer of its {@link Store} continues. It may just be dropped. */
+public interface PreparedWrite {
+    /** Adds {@code mutations} behind the earlier ones. One thread at a time may call it. */
+    void addMutations(List<Mutation> mutations);
+
+    /**
+     * Applies all mutations like {@link Store#write}. Only the store's writer calls it, at most once, and nothing may
+     * have been written since the last flush started.
+     */
+    void apply();
+}
