@@ -14,7 +14,12 @@ import java.util.List;
  * @param evictionTimeout how long a member may be unreachable before it leaves the view
  */
 public record GroupConfig(
-        int localId, List<Member> members, Duration handoverTimeout, Duration evictionTimeout, StartMode startMode) {
+        int localId,
+        List<Member> members,
+        Duration handoverTimeout,
+        Duration evictionTimeout,
+        StartMode startMode,
+        BufferLimits bufferLimits) {
     public static final Duration DEFAULT_HANDOVER_TIMEOUT = Duration.ofMillis(100);
     public static final Duration DEFAULT_EVICTION_TIMEOUT = Duration.ofSeconds(10);
     private static final long MIN_HANDOVER_TIMEOUT_MILLIS = 40;
@@ -33,6 +38,15 @@ public record GroupConfig(
                 "evictionTimeout %s must exceed handoverTimeout %s",
                 evictionTimeout,
                 handoverTimeout);
+    }
+
+    public GroupConfig(
+            int localId,
+            List<Member> members,
+            Duration handoverTimeout,
+            Duration evictionTimeout,
+            StartMode startMode) {
+        this(localId, members, handoverTimeout, evictionTimeout, startMode, BufferLimits.MAX);
     }
 
     public static GroupConfig createDefault(int localId, List<Member> members) {

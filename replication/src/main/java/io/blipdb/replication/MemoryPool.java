@@ -4,17 +4,17 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Accounts for one kind of heap that clients make a node hold. Each pool has a limit of its own, so that one kind cannot
- * starve the others, and all pools of the process share half of the heap. See {@code journal/query-memory.md}.
+ * starve the others, and all pools of the process share {@link #TOTAL_LIMIT_BYTES}. See {@code journal/query-memory.md}.
  * Thread-safe.
  */
 public final class MemoryPool {
-    public static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+    public static final long TOTAL_LIMIT_BYTES = HeapBudget.PROCESS.getClientBytes();
 
     /** A holder of at most this much may use the reserve, so that large holders cannot make small requests fail. */
     public static final long SMALL_HOLDER_BYTES = 256 << 10;
 
-    private static final long RESERVE_BYTES = HEAP_BYTES / 16;
-    private static final long SHARED_LIMIT_BYTES = HEAP_BYTES / 2 - RESERVE_BYTES;
+    private static final long RESERVE_BYTES = TOTAL_LIMIT_BYTES / 8;
+    private static final long SHARED_LIMIT_BYTES = TOTAL_LIMIT_BYTES - RESERVE_BYTES;
 
     /** Sizes are rounded down to this unit, so that most statements touch no shared counter. */
     private static final long UNIT_BYTES = 8 << 10;

@@ -36,7 +36,7 @@ public final class CatchUp {
     public CatchUp(NodeContext context) {
         this.context = context;
         this.replica = context.replica();
-        this.buffer = new ReorderBuffer(replica);
+        this.buffer = new ReorderBuffer(replica, context.config().bufferLimits().getReorderBytes());
         this.window = new FetchWindow(context);
         this.streamIdleTimer = new ConditionTimer(context.clock());
         this.unavailableTimer = new ConditionTimer(context.clock());

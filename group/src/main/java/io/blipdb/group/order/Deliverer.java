@@ -18,7 +18,6 @@ import java.util.List;
 /** Feeds committed entries to the consumer within a window. The backlog of a slow consumer stays in the log. */
 public final class Deliverer {
     private static final int MAX_BATCH_BYTES = 1 << 20;
-    private static final long WINDOW_BYTES = 32 << 20;
     /** Charged per batch, so that the window also bounds the number of tiny batches. */
     private static final int BATCH_OVERHEAD_BYTES = 1024;
 
@@ -71,7 +70,7 @@ public final class Deliverer {
     public void deliverCommitted() {
         long committedSeqno = context.replica().getCommitted().seqno();
         while (filter.getSeqno() < committedSeqno
-                && outstandingBytes < WINDOW_BYTES
+                && outstandingBytes < context.config().bufferLimits().getDeliveredBytes()
                 && !reading
                 && !suspended
                 && !isNextEntryLost()) {

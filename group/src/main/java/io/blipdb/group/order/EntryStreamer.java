@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * follower's position: a member that misses a frame pulls it through {@link CatchUp}, so it slows nobody.
  */
 public final class EntryStreamer {
-    private static final int MAX_QUEUED_BYTES = 32 << 20;
 
     private final NodeContext context;
     private final List<LogEntry> newEntries = new ArrayList<>();
@@ -45,7 +44,7 @@ public final class EntryStreamer {
         List<byte[]> frames = encodeNewEntries();
         for (Peer peer : context.peers().getRemotes()) {
             FrameQueue queue = getQueue(peer);
-            if (queue.sizeBytes > MAX_QUEUED_BYTES || !peer.isHeard()) {
+            if (queue.sizeBytes > context.config().bufferLimits().getUnsentBytes() || !peer.isHeard()) {
                 queue.clear();
             }
             if (peer.getStatus().acceptingStream()) {

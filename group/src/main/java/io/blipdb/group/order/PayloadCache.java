@@ -7,7 +7,6 @@ import java.util.List;
 
 /** Holds the fragments that origins have sent until the sequencer's references to them arrive. */
 final class PayloadCache {
-    private static final long MAX_SIZE_BYTES = 16 << 20;
 
     /** The epoch counts, because around a handover both sequencers may refer to one fragment. */
     private record FragmentId(long epoch, int originId, long joinViewId, long counter) {
@@ -21,13 +20,18 @@ final class PayloadCache {
     }
 
     private final LinkedHashMap<FragmentId, byte[]> fragments = new LinkedHashMap<>();
+    private final long maxSizeBytes;
     private long sizeBytes;
+
+    PayloadCache(long maxSizeBytes) {
+        this.maxSizeBytes = maxSizeBytes;
+    }
 
     void addFragments(long epoch, List<byte[]> newFragments) {
         for (byte[] fragment : newFragments) {
             sizeBytes += fragments.put(new FragmentId(epoch, fragment), fragment) == null ? fragment.length : 0;
         }
-        while (sizeBytes > MAX_SIZE_BYTES) {
+        while (sizeBytes > maxSizeBytes) {
             sizeBytes -= fragments.pollFirstEntry().getValue().length;
         }
     }

@@ -21,7 +21,6 @@ import java.util.Map;
  * then fetches. See journal/payload-dissemination.md.
  */
 public final class PayloadResolver {
-    private static final long MAX_QUEUED_BYTES = 16 << 20;
 
     /** Further behind, as after a pause, parallel fetches are much faster than one round trip for each gap. */
     private static final long MAX_LAG_ENTRY_COUNT = 8192;
@@ -32,7 +31,7 @@ public final class PayloadResolver {
     private final ProtocolClock clock;
     private final long heartbeatNanos;
     private final CatchUp catchUp;
-    private final PayloadCache cache = new PayloadCache();
+    private final PayloadCache cache;
     private final Deque<Chunk> chunks = new ArrayDeque<>();
     private final Map<Integer, Origin> originsById = new HashMap<>();
     private long queuedBytes;
@@ -40,6 +39,7 @@ public final class PayloadResolver {
 
     public PayloadResolver(NodeContext context, CatchUp catchUp) {
         this.context = context;
+        this.cache = new PayloadCache(context.config().bufferLimits().getPayloadCacheBytes());
         this.clock = context.clock();
         this.heartbeatNanos = context.timeouts().heartbeatNanos();
         this.catchUp = catchUp;
@@ -96,7 +96,7 @@ public final class PayloadResolver {
         return last.epoch() < context.replica().getPromisedEpoch()
                 || context.replica().containsPosition(new LogPosition(last.epoch(), last.seqno()))
                 || context.peers().findHighestCommittedSeqno() - last.seqno() > MAX_LAG_ENTRY_COUNT
-                || queuedBytes > MAX_QUEUED_BYTES
+                || queuedBytes > context.config().bufferLimits().getUnresolvedBytes()
                 || clock.hasElapsed(chunk.receivedNanos(), context.timeouts().contactNanos())
                 || clock.hasElapsed(
                         Math.max(chunk.receivedNanos(), progressNanos),

@@ -11,16 +11,18 @@ import java.util.TreeMap;
 /** Holds entries that arrived ahead of the log's end, and appends them once the gap before them is filled. */
 final class ReorderBuffer {
     /** The live stream is kept during a catch-up, up to this size, so that it need not be fetched again. */
-    private static final long STREAM_LIMIT_BYTES = 48 << 20;
+    private final long streamLimitBytes;
     /** Leaves room above the stream for fetched ranges that arrive out of order. */
-    private static final long TOTAL_LIMIT_BYTES = 64 << 20;
+    private final long totalLimitBytes;
 
     private final Replica replica;
     private final NavigableMap<Long, Message.Entries> chunksByFirstSeqno = new TreeMap<>();
     private long sizeBytes;
     private long purgedEpoch;
 
-    ReorderBuffer(Replica replica) {
+    ReorderBuffer(Replica replica, long totalLimitBytes) {
+        this.totalLimitBytes = totalLimitBytes;
+        this.streamLimitBytes = totalLimitBytes / 4 * 3;
         this.replica = replica;
     }
 
@@ -29,11 +31,11 @@ final class ReorderBuffer {
     }
 
     boolean isAcceptingStream() {
-        return sizeBytes < STREAM_LIMIT_BYTES && replica.getDurability().hasCapacity();
+        return sizeBytes < streamLimitBytes && replica.getDurability().hasCapacity();
     }
 
     boolean isFull() {
-        return sizeBytes >= TOTAL_LIMIT_BYTES;
+        return sizeBytes >= totalLimitBytes;
     }
 
     void addEntries(Message.Entries chunk) {
@@ -41,7 +43,7 @@ final class ReorderBuffer {
             LogMatcher.mergeEntries(replica, chunk);
             drainToLog();
         } else if (chunk.sourceLast().isAfter(replica.getLast())
-                && (chunk.streamed() ? sizeBytes < STREAM_LIMIT_BYTES : !isFull())) {
+                && (chunk.streamed() ? sizeBytes < streamLimitBytes : !isFull())) {
             Message.Entries replaced = chunksByFirstSeqno.put(chunk.getFirstSeqno(), chunk);
             sizeBytes += chunk.computeSizeBytes() - (replaced == null ? 0 : replaced.computeSizeBytes());
         }

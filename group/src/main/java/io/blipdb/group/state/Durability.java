@@ -14,8 +14,7 @@ import java.util.Deque;
  * them first.
  */
 public final class Durability {
-    /** A member with a stalled disk keeps delivering from memory until this much is waiting to be written. */
-    private static final long MAX_UNSYNCED_BYTES = 64 << 20;
+    private final long maxUnsyncedBytes;
 
     private record PendingSync(Metadata metadata, LogPosition last, long startNanos) {}
 
@@ -37,7 +36,8 @@ public final class Durability {
     /** A new incarnation until it is durable, otherwise 0. */
     private long nextIncarnation;
 
-    Durability(Log log, Witness witness, ProtocolClock clock) {
+    Durability(Log log, Witness witness, ProtocolClock clock, long maxUnsyncedBytes) {
+        this.maxUnsyncedBytes = maxUnsyncedBytes;
         this.witness = witness;
         this.log = log;
         this.clock = clock;
@@ -60,7 +60,7 @@ public final class Durability {
     }
 
     public boolean hasCapacity() {
-        return log.getUnsyncedBytes() < MAX_UNSYNCED_BYTES;
+        return log.getUnsyncedBytes() < maxUnsyncedBytes;
     }
 
     public boolean isStalled(long timeoutNanos) {

@@ -47,7 +47,10 @@ final class ReplicaLoader {
         List<LogEntry> membershipEntries =
                 scanMembershipEntries(point.position().seqno() + 1);
         checkSameCluster(metadata, point);
-        Replica replica = new Replica(log, metadata, new Durability(log, witness, clock));
+        Replica replica = new Replica(
+                log,
+                metadata,
+                new Durability(log, witness, clock, config.bufferLimits().getUnsyncedBytes()));
         Witness.State witnessed = findWitnessedState(metadata.incarnation());
         // A new incarnation is the first mutation, because any durable metadata clears the log's verdict.
         verifyDisk(replica, witnessed);

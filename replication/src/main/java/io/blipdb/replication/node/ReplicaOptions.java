@@ -3,6 +3,7 @@ package io.blipdb.replication.node;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.replication.ChangeSink;
+import io.blipdb.replication.MemoryPool;
 import io.blipdb.replication.certification.ConflictWindow;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +40,12 @@ public record ReplicaOptions(
         this(transferDirectory, transferBytesPerSecond, transactionMemoryBytes, windowCapacityBytes, null);
     }
 
-    /** Gives transactions a quarter of the heap, since a commit briefly holds its writes twice. */
+    /** Gives transactions half of the memory of clients, since a commit briefly holds its writes twice. */
     public ReplicaOptions(Path transferDirectory, long transferBytesPerSecond) {
         this(
                 transferDirectory,
                 transferBytesPerSecond,
-                Runtime.getRuntime().maxMemory() / 4,
+                MemoryPool.TOTAL_LIMIT_BYTES / 2,
                 ConflictWindow.DEFAULT_CAPACITY_BYTES);
     }
 

@@ -29,7 +29,7 @@ public final class ClusterResources {
     private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** Assumed for a member that has been down since all the others started. */
-    private static final long UNKNOWN_HEAP_BYTES = 256L << 20;
+    private static final long UNKNOWN_HEAP_BYTES = 768L << 20;
 
     private static final Limit NO_LIMIT = new Limit("this node", DiskSpace.UNLIMITED.freeBytes());
 

@@ -1,5 +1,6 @@
 package io.blipdb.replication.resource;
 
+import io.blipdb.replication.HeapBudget;
 import io.blipdb.replication.TransactionException;
 
 /**
@@ -15,8 +16,8 @@ public record WriteLimits(Limit disk, Limit heap, int memberCount) {
     /** What the store's write buffer needs for a key, beyond the bytes that the key has in a writeset. */
     private static final int HEAP_BYTES_PER_ACCESS = 64;
 
-    /** Smaller writesets of all origins together take a small part of the heap. */
-    private static final int HEAP_BYTES_PER_CONCURRENT_BYTE = 128;
+    /** A writeset is on the heap as fragments, as one payload and in the store's write buffer. */
+    private static final int HEAP_COPY_COUNT = 3;
 
     /** {@code memberDescription} completes the phrase "the disk of" or "the heap of" in an error message. */
     public record Limit(String memberDescription, long sizeBytes) {}
@@ -33,21 +34,26 @@ public record WriteLimits(Limit disk, Limit heap, int memberCount) {
 
     /** Returns whether a writeset must be the only one of its size in flight, because every member holds its fragments. */
     public boolean needsTurn(long encodedBytes) {
-        return memberCount > 1 && encodedBytes > heap.sizeBytes() / HEAP_BYTES_PER_CONCURRENT_BYTE;
+        return memberCount > 1 && encodedBytes > getConcurrentBytes() / memberCount;
     }
 
-    /**
-     * Fails a transaction that the member with the smallest heap could not apply. A member may hold a message from
-     * every origin at once, and one of those twice. That must leave about half of the heap for everything else.
-     */
+    /** Fails a transaction that the member with the smallest heap could not apply. */
     public void checkWritesetSize(long encodedBytes, long accessCount) {
-        int copyCount = memberCount + 3;
-        long maxBytes = heap.sizeBytes() / 3 * 2 / copyCount;
-        if (encodedBytes + accessCount * HEAP_BYTES_PER_ACCESS / copyCount > maxBytes) {
+        long maxBytes = (getHeapShareBytes() - getConcurrentBytes()) / HEAP_COPY_COUNT;
+        if (encodedBytes + accessCount * HEAP_BYTES_PER_ACCESS / HEAP_COPY_COUNT > maxBytes) {
             throw new TransactionException(
                     TransactionException.Reason.TOO_LARGE,
-                    "The transaction writes more than %d MiB, the limit with a cluster size of %d and the %d MiB heap of %s"
-                            .formatted(maxBytes >> 20, memberCount, heap.sizeBytes() >> 20, heap.memberDescription()));
+                    "The transaction writes more than %d MiB, the limit with the %d MiB heap of %s"
+                            .formatted(maxBytes >> 20, heap.sizeBytes() >> 20, heap.memberDescription()));
         }
+    }
+
+    /** Returns the heap for one writeset of each origin that needs no turn. */
+    private long getConcurrentBytes() {
+        return getHeapShareBytes() / 8;
+    }
+
+    private long getHeapShareBytes() {
+        return new HeapBudget(heap.sizeBytes()).getWritesetBytes();
     }
 }

@@ -42,11 +42,11 @@ class LargeWritesetTest {
     @Test
     void veryLargeWritesetsTakeTurnsWhileSmallOnesPass(@TempDir Path directory) {
         var cluster = new TestCluster(directory, 1);
-        // Until the members have reported their heaps, 256 MiB is assumed.
+        // Until the members have reported their heaps, 768 MiB is assumed.
         cluster.setMessageFault(_ -> List.of());
         cluster.tickNodes();
         cluster.getScheduler().runUntilIdle();
-        byte[] value = Arrays.copyOf(Rows.createRow(1, 0, 0), 3 << 20);
+        byte[] value = Arrays.copyOf(Rows.createRow(1, 0, 0), 5 << 20);
         List<Transaction> transactions = new ArrayList<>();
         for (int nodeId = 0; nodeId < 3; nodeId++) {
             byte[] key = Rows.createKey(nodeId);

@@ -31,12 +31,12 @@ class ClusterResourcesTest {
 
     @Test
     void smallestHeapLimitsWritesetsEvenIfOnlyAnotherMemberHasHeardOfIt() {
-        assertThat(resources.getLimits().heap().sizeBytes()).isEqualTo(256 * MIB);
+        assertThat(resources.getLimits().heap().sizeBytes()).isEqualTo(768 * MIB);
 
         receiveReport(1, AMPLE_BYTES, true, Map.of(1, 2048 * MIB, 2, 345 * MIB));
 
-        resources.getLimits().checkWritesetSize(35 * MIB, 1000);
-        assertThatThrownBy(() -> resources.getLimits().checkWritesetSize(35 * MIB, 1_100_000))
+        resources.getLimits().checkWritesetSize(8 * MIB, 1000);
+        assertThatThrownBy(() -> resources.getLimits().checkWritesetSize(8 * MIB, 100_000))
                 .hasMessageContaining("345 MiB heap");
     }
 

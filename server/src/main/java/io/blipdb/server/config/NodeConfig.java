@@ -2,6 +2,7 @@ package io.blipdb.server.config;
 
 import io.blipdb.group.GroupConfig;
 import io.blipdb.group.StartMode;
+import io.blipdb.replication.HeapBudget;
 import io.blipdb.storage.rocks.Compression;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -67,6 +68,7 @@ public record NodeConfig(
                 members.stream().map(MemberConfig::toMember).toList(),
                 handoverTimeout,
                 evictionTimeout,
-                startMode);
+                startMode,
+                HeapBudget.PROCESS.getGroupBufferLimits());
     }
 }

@@ -2,6 +2,7 @@ package io.blipdb.server.config;
 
 import com.google.common.net.InetAddresses;
 import com.sun.management.OperatingSystemMXBean;
+import io.blipdb.replication.HeapBudget;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -11,7 +12,7 @@ import java.nio.file.Path;
 public record NodeResources(int coreCount, long memoryBytes, long logRetentionBytes) {
     private static final long MIN_MEMORY_BYTES = 512L << 20;
     private static final int LOG_PERCENT_OF_VOLUME = 10;
-    private static final int HEAP_BYTES_PER_CONNECTION = 128 << 10;
+    private static final int HEAP_BYTES_PER_CONNECTION = 32 << 10;
     private static final Path CPU_INFO_FILE = Path.of("/proc/cpuinfo");
 
     /** The data directory of {@code config} must exist. */
@@ -44,12 +45,11 @@ public record NodeResources(int coreCount, long memoryBytes, long logRetentionBy
 
     /** Heap for the store's write buffers and range cache. */
     public long getStoreHeapBytes() {
-        return Math.min(memoryBytes / 8, Runtime.getRuntime().maxMemory() / 4);
+        return Math.min(memoryBytes / 8, HeapBudget.PROCESS.getStoreBytes());
     }
 
-    /** Older entries come from the page cache, which costs the garbage collector nothing. */
     public long getLogTailBytes() {
-        return Math.min(32L << 20, memoryBytes / 64);
+        return Math.min(HeapBudget.PROCESS.getGroupBufferLimits().getLogTailBytes(), memoryBytes / 64);
     }
 
     /** Statements take 60% of a node's CPU in the on-sale and 80% in a read-only load. */
@@ -59,7 +59,7 @@ public record NodeResources(int coreCount, long memoryBytes, long logRetentionBy
 
     /** Returns how many of {@code maxConnections} the heap can hold, with their buffers and unaccounted small objects. */
     public int limitConnectionCount(int maxConnections) {
-        return (int) Math.min(maxConnections, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION);
+        return (int) Math.min(maxConnections, HeapBudget.PROCESS.getConnectionBytes() / HEAP_BYTES_PER_CONNECTION);
     }
 
     public int getWorkerThreadCount() {

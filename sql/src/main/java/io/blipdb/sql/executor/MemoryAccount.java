@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemoryAccount {
     /** The heap that the statements of a process may hold together. */
-    public static final long PROCESS_LIMIT_BYTES = MemoryPool.HEAP_BYTES / 3;
+    public static final long PROCESS_LIMIT_BYTES = MemoryPool.TOTAL_LIMIT_BYTES / 3 * 2;
 
     public static final MemoryPool STATEMENT_POOL = new MemoryPool(PROCESS_LIMIT_BYTES);
 
-    private static final MemoryPool REQUEST_POOL = new MemoryPool(MemoryPool.HEAP_BYTES / 16 * 3);
+    private static final MemoryPool REQUEST_POOL = new MemoryPool(MemoryPool.TOTAL_LIMIT_BYTES / 2);
 
     private static final long MIN_CHARGED_ROW_BYTES = 2048;
     private static final long MIN_SPILLED_BYTES = 2 << 20;
@@ -32,7 +32,7 @@ public final class MemoryAccount {
     private @Nullable IdentityHashMap<Object, Long> largestValueBytes;
     private long largestRowBytes = MIN_CHARGED_ROW_BYTES;
 
-    /** Creates an account that draws on a third of the heap, shared with every other such account. */
+    /** Creates an account that draws on {@link #STATEMENT_POOL}, shared with every other such account. */
     public MemoryAccount() {
         this(STATEMENT_POOL);
     }
@@ -54,7 +54,8 @@ public final class MemoryAccount {
             throw SqlException.withMessage(
                     ErrorCode.OUT_OF_SORTMEMORY,
                     "Out of query memory: this statement buffers " + (usedBytes >> 20)
-                            + " MiB for sorts, groups, joins, computed values and large rows, and all statements together may use a third of the heap."
+                            + " MiB for sorts, groups, joins, computed values and large rows, and all statements together may use "
+                            + (pool.getLimitBytes() >> 20) + " MiB."
                             + " Add an index or a LIMIT, or increase the heap size");
         }
     }

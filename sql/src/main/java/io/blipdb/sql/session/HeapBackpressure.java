@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.replication.HeapBudget;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -9,7 +10,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class HeapBackpressure {
     /** Above the size that the collector aims for, so a collection is already running. */
-    private static final long MAX_USED_BYTES = Runtime.getRuntime().maxMemory() / 5 * 4;
+    private static final long MAX_USED_BYTES = HeapBudget.PROCESS.getMaxLiveBytes();
 
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 

@@ -60,7 +60,7 @@ class ClientMemoryTest {
     void preparedStatementsAndSavepointsCountAsSessionMemory() {
         String name = "s".repeat(60);
         connection.execute("BEGIN");
-        otherSessions.addUsage(MemoryPool.HEAP_BYTES / 4);
+        otherSessions.addUsage(MemoryPool.TOTAL_LIMIT_BYTES / 2);
 
         assertThat(connection.getErrorNumber("PREPARE lookup FROM 'SELECT 1 IN (" + "?,".repeat(2000) + "?)'"))
                 .isEqualTo(1461);
@@ -70,7 +70,7 @@ class ClientMemoryTest {
 
     @Test
     void namedLocksCountAsSessionMemory() {
-        otherSessions.addUsage(MemoryPool.HEAP_BYTES / 4);
+        otherSessions.addUsage(MemoryPool.TOTAL_LIMIT_BYTES / 2);
 
         assertThat(IntStream.range(0, 100).map(index -> connection.getErrorNumber("DO GET_LOCK('n" + index + "', 0)")))
                 .contains(1041);

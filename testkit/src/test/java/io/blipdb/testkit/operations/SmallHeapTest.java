@@ -19,8 +19,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class SmallHeapTest {
-    /** A sixth of the heap, in rows of 100,000 bytes, is 1,048 rows. */
-    private static final int ADMITTED_ROW_COUNT = 1000;
+    /** The limit of a 600 MiB heap, in rows of 100,000 bytes, is 229 rows. */
+    private static final int ADMITTED_ROW_COUNT = 220;
 
     private static final int ROWS_PER_INSERT = 20;
 
@@ -39,8 +39,7 @@ class SmallHeapTest {
                 insertRows(statement, 0, ADMITTED_ROW_COUNT);
                 statement.execute("SAVEPOINT admitted");
                 assertThatThrownBy(() -> insertRows(statement, ADMITTED_ROW_COUNT, ADMITTED_ROW_COUNT + 100))
-                        .hasMessageContaining(
-                                "more than 100 MiB, the limit with a cluster size of 1 and the 600 MiB heap");
+                        .hasMessageContaining("more than 21 MiB, the limit with the 600 MiB heap");
                 statement.execute("ROLLBACK TO admitted");
                 statement.execute("COMMIT");
 

@@ -4,7 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.blipdb.replication.MemoryPool;
+import io.blipdb.replication.HeapBudget;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.parser.ParsedStatement;
@@ -73,11 +73,13 @@ public final class PlanCache {
     private final Map<Key, Object> planningLocks = new ConcurrentHashMap<>();
 
     private final Cache<Key, Versions> plans = createCache(
-            MemoryPool.HEAP_BYTES / 16, (key, versions) -> 2L * key.text().length() + versions.getSizeBytes());
+            HeapBudget.PROCESS.getPlanCacheBytes() / 8 * 7,
+            (key, versions) -> 2L * key.text().length() + versions.getSizeBytes());
 
     /** Many drivers prepare a statement for each execution. */
     private final Cache<PreparedText, Integer> parameterCounts = createCache(
-            MemoryPool.HEAP_BYTES / 128, (text, _) -> 2L * text.sql().length());
+            HeapBudget.PROCESS.getPlanCacheBytes() / 8,
+            (text, _) -> 2L * text.sql().length());
 
     public PlanCache(StatementPlanner planner) {
         this.planner = planner;

@@ -7,7 +7,7 @@ import io.blipdb.replication.MemoryPool;
  * All sessions share one limit. It is separate from that of statements, so idle sessions cannot make queries fail.
  */
 public final class SessionMemory {
-    public static final long PROCESS_LIMIT_BYTES = MemoryPool.HEAP_BYTES / 8;
+    public static final long PROCESS_LIMIT_BYTES = MemoryPool.TOTAL_LIMIT_BYTES / 4;
 
     private static final MemoryPool POOL = new MemoryPool(PROCESS_LIMIT_BYTES);
 

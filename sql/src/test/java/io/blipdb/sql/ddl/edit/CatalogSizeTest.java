@@ -21,7 +21,7 @@ class CatalogSizeTest {
             TransactionManager manager = Reflection.newProxy(
                     TransactionManager.class,
                     (_, method, arguments) -> method.getName().equals("getSmallestHeapBytes")
-                            ? (Object) 16L
+                            ? (Object) 1024L
                             : invokeMethod(database.getTransactionManager(), method, arguments));
             var transactions = new CatalogTransactions(manager, new CatalogCache(manager, Credential.NO_PASSWORD));
 
