@@ -42,12 +42,9 @@ public final class BlipInjector {
             throws IOException, SQLException, InterruptedException {
         int nodeCount = target.endpoints().size();
         ClusterStatus before = ClusterStatus.query(target);
-        int offset = blip.targetRole() == Blip.TargetRole.SEQUENCER ? 0 : random.nextInt(1, nodeCount);
-        int targetIndex = (before.sequencerIndex() + offset) % nodeCount;
+        int targetIndex = blip.chooseTargetIndex(before.sequencerIndex(), nodeCount, random);
         long startMillis = load.getElapsedMillis();
-        long endMillis = blip.fault().isFlapping()
-                ? flapFault(blip, targetIndex)
-                : holdFault(blip.fault(), targetIndex, blip.durationMillis());
+        long endMillis = holdFault(blip, targetIndex);
         ParallelTasks.runAll(
                 nodeCount, nodeIndex -> waitForCurrentRead(nodeIndex, endMillis + RECOVERY_TIMEOUT_MILLIS));
         long recoveryMillis = load.getElapsedMillis() - endMillis;
@@ -66,24 +63,19 @@ public final class BlipInjector {
                 after.snapshotTransferCount() - before.snapshotTransferCount());
     }
 
-    /** Returns the time at which healing began. */
-    private long holdFault(FaultType fault, int targetIndex, long durationMillis)
-            throws IOException, InterruptedException {
-        try (Closeable _ = faults.startFault(fault, targetIndex)) {
-            Thread.sleep(durationMillis);
-            return load.getElapsedMillis();
-        }
-    }
-
-    private long flapFault(Blip blip, int targetIndex) throws IOException, InterruptedException {
-        long deadlineMillis = load.getElapsedMillis() + blip.durationMillis();
-        while (true) {
-            long healedMillis = holdFault(blip.fault(), targetIndex, random.nextLong(100, 500));
-            if (healedMillis >= deadlineMillis) {
-                return healedMillis;
+    /** Returns the time at which the last healing began. */
+    private long holdFault(Blip blip, int targetIndex) throws IOException, InterruptedException {
+        long healedMillis = 0;
+        long previousEndMillis = 0;
+        for (Blip.Interval interval : blip.drawIntervals(random)) {
+            Thread.sleep(interval.startMillis() - previousEndMillis);
+            try (Closeable _ = faults.startFault(blip.fault(), targetIndex)) {
+                Thread.sleep(interval.endMillis() - interval.startMillis());
+                healedMillis = load.getElapsedMillis();
             }
-            Thread.sleep(random.nextLong(100, 500));
+            previousEndMillis = interval.endMillis();
         }
+        return healedMillis;
     }
 
     /** Reads a range that the load writes all the time, so the answer shows that the node has caught up. */

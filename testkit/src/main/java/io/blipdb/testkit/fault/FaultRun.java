@@ -95,7 +95,9 @@ public record FaultRun(
         return switch (fault) {
             case PAUSE -> TestHosts.pauseProcess(cluster.processIds().get(targetIndex));
             case CPU_STARVATION ->
-                hosts.starveProcess(targetIndex, cluster.processIds().get(targetIndex));
+                TestHosts.starveProcess(
+                        hosts.getCores().getNodeCores(targetIndex),
+                        cluster.processIds().get(targetIndex));
             case DISK_STALL -> hosts.stallDisk(targetIndex);
             case HOST_ISOLATION -> {
                 Closer repairs = Closer.create();

@@ -16,19 +16,20 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The {@code faults} command. A cluster takes one blip after another, and is replaced before it fills the disk. */
 @Command(
         name = "faults",
+        subcommands = HostFaultsCommand.class,
         sortOptions = false,
         description =
                 "Runs the fault matrix under the on-sale on local clusters, and writes a table and a latency timeline. Needs root, iproute2 and nftables.")
@@ -53,26 +54,8 @@ public final class FaultsCommand implements Callable<Integer> {
             description = "Write transactions per second, with 20 reads per 3 (default: ${DEFAULT-VALUE}).")
     private int writeRate = 3000;
 
-    @Option(
-            names = "--faults",
-            split = ",",
-            paramLabel = "FAULT",
-            description = "Any of ${COMPLETION-CANDIDATES} (default: all).")
-    private FaultType[] faults = FaultType.values();
-
-    @Option(
-            names = "--durations",
-            split = ",",
-            paramLabel = "SECONDS",
-            description = "Blip lengths (default: 1,1.9,3,8).")
-    private double[] durationsSeconds = {1, 1.9, 3, 8};
-
-    @Option(
-            names = "--targets",
-            split = ",",
-            paramLabel = "ROLE",
-            description = "SEQUENCER, MEMBER or both (default: both).")
-    private Blip.TargetRole[] targetRoles = Blip.TargetRole.values();
+    @Mixin
+    private MatrixOptions matrix = new MatrixOptions();
 
     @Option(
             names = "--seeds",
@@ -105,15 +88,14 @@ public final class FaultsCommand implements Callable<Integer> {
                 "--routers must be from 0 to %s, but is %s",
                 nodeCount,
                 routerCount);
-        checkArgument(Arrays.stream(durationsSeconds).allMatch(seconds -> seconds > 0), "--durations must be positive");
         List<FaultRunResult> results = new ArrayList<>();
         for (long seed : seeds) {
             // Rotated, so that another fault is the first on a new cluster with each seed.
-            List<FaultType> orderedFaults = new ArrayList<>(List.of(faults));
+            List<FaultType> orderedFaults = new ArrayList<>(matrix.getFaults());
             Collections.rotate(orderedFaults, (int) (1 - seed));
             // A disk stall needs loop volumes; the other faults run on the real disk.
             Map<Boolean, List<Blip>> blipsByDisk = orderedFaults.stream()
-                    .flatMap(fault -> listBlips(fault).stream())
+                    .flatMap(fault -> matrix.listBlips(fault).stream())
                     .collect(Collectors.partitioningBy(blip -> blip.fault() == FaultType.DISK_STALL));
             for (List<Blip> blips : blipsByDisk.values()) {
                 runBlips(blips, seed, results);
@@ -152,14 +134,6 @@ public final class FaultsCommand implements Callable<Integer> {
         double writeCount = Math.clamp(
                 (bytesPerNode - historyGigabytes * 1e9) / DISK_BYTES_PER_WRITE, 0, MAXIMUM_WRITES_PER_CLUSTER);
         return Duration.ofSeconds((long) (writeCount / writeRate));
-    }
-
-    private List<Blip> listBlips(FaultType fault) {
-        return Arrays.stream(durationsSeconds)
-                .boxed()
-                .flatMap(seconds -> Arrays.stream(targetRoles)
-                        .map(targetRole -> new Blip(fault, targetRole, Math.round(seconds * 1000))))
-                .toList();
     }
 
     private void writeReports(List<FaultRunResult> results) throws IOException {

@@ -107,8 +107,7 @@ public final class TestHosts implements Closeable {
     }
 
     /** Makes a node share one of its cores with 16 busy loops until the result is closed. */
-    public Closeable starveProcess(int nodeIndex, long processId) throws IOException {
-        List<Integer> nodeCores = cores.getNodeCores(nodeIndex);
+    public static Closeable starveProcess(List<Integer> nodeCores, long processId) throws IOException {
         List<String> command = new ArrayList<>(CpuAffinity.getCommandPrefix(nodeCores.subList(0, 1)));
         command.addAll(List.of("sh", "-c", "while kill -0 $PPID; do :; done"));
         Closer recovery = Closer.create();
