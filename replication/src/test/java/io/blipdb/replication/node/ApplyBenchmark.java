@@ -2,6 +2,7 @@ package io.blipdb.replication.node;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
+import com.google.common.reflect.Reflection;
 import io.blipdb.group.Delivery;
 import io.blipdb.group.DeliveryBatch;
 import io.blipdb.group.DeliveryPosition;
@@ -36,26 +37,31 @@ import java.util.stream.Stream;
 /**
  * Measures one of five nodes below SQL: a bulk load, then 30,000 writesets/s with a fifth of their reads, then catch-up
  * and a restart. The arguments are an empty directory, the gigabytes of history, the seconds of load, the node's
- * memory in MiB, and LZ4 or ZSTD. Its results are in {@code journal/storage-engine.md}.
+ * memory in MiB, and LZ4 or ZSTD. Its results are in {@code journal/apply-redesign.md}.
  */
 final class ApplyBenchmark {
     private static final int BATCH_WRITESET_COUNT = 30;
     private static final int BATCHES_PER_SECOND = 1000;
     private static final int GENERATED_BATCH_COUNT = 4;
     private static final int MEMBER_COUNT = 5;
-    private static final int REPORT_INTERVAL_SECONDS = 30;
+    private static final int REPORT_INTERVAL_SECONDS = 20;
     private static final int BACKLOG_WRITESET_COUNT = 240_000;
     private static final int BACKLOG_BATCH_SIZE = 500;
     private static final int CATCH_UP_COUNT = 3;
+    private static final int EVICTED_WORD_COUNT = (2 << 20) / Long.BYTES;
+    private static final int WORDS_PER_CACHE_LINE = 8;
 
     private final OnSaleModel model = new OnSaleModel();
     private final ExecutorService generator = createExecutor("generator", 1);
     private final ExecutorService readers = createExecutor("reader", 4);
+    private final ExecutorService writer = createExecutor("store-write", 1);
+    private final long[] evictingWords = new long[32 * EVICTED_WORD_COUNT];
     private final Applier applier;
+    private long storeNanos;
 
     private ApplyBenchmark(Store store) {
         applier = new Applier(
-                store,
+                measureWrites(store),
                 new LoopbackGroup(),
                 new LockManager(
                         new LoopbackGroup(),
@@ -65,7 +71,7 @@ final class ApplyBenchmark {
                 new Rows(),
                 ConflictWindow.DEFAULT_CAPACITY_BYTES,
                 new Counters(),
-                createExecutor("store-write", 1),
+                writer,
                 createExecutor("replica-worker", 1),
                 new ChangeCapture(null, new Rows(), _ -> {}),
                 Ticker.systemTicker());
@@ -97,7 +103,20 @@ final class ApplyBenchmark {
                 threadCount, Thread.ofPlatform().daemon().name(name).factory());
     }
 
+    /** Without a backlog one thread runs both stages, so the time of the second is taken at the store. */
+    private Store measureWrites(Store store) {
+        return Reflection.newProxy(Store.class, (_, method, arguments) -> {
+            long startNanos = System.nanoTime();
+            Object result = method.invoke(store, arguments);
+            if (method.getName().equals("write")) {
+                storeNanos += System.nanoTime() - startNanos;
+            }
+            return result;
+        });
+    }
+
     private void runPhases(long historyBytes, int loadSeconds) {
+        applyBatch(generateBatch(model::openChannels).join());
         long writesetCount = (long) loadSeconds * BATCHES_PER_SECOND * BATCH_WRITESET_COUNT
                 + CATCH_UP_COUNT * BACKLOG_WRITESET_COUNT;
         loadRows("history", historyBytes / OnSaleModel.PAST_BOOKING_BYTES, model::createHistoryLoad);
@@ -115,12 +134,12 @@ final class ApplyBenchmark {
         applier.getAppliedState().close();
     }
 
-    private void loadRows(String name, long rowCount, Supplier<Delivery> source) {
+    private void loadRows(String name, long rowCount, Supplier<List<Delivery>> source) {
         var meter = new ResourceMeter();
-        CompletableFuture<DeliveryBatch> next = generateBatch(source, 1);
+        CompletableFuture<DeliveryBatch> next = generateBatch(source);
         for (long index = 1; index < rowCount / OnSaleModel.ROWS_PER_LOAD; index++) {
             DeliveryBatch batch = next.join();
-            next = generateBatch(source, 1);
+            next = generateBatch(source);
             applyBatch(batch);
         }
         applyBatch(next.join());
@@ -134,28 +153,49 @@ final class ApplyBenchmark {
         var reads = new CompletableFuture<?>[latencyNanos.length];
         var meter = new ResourceMeter();
         long startNanos = System.nanoTime();
+        long applyNanos = 0;
+        long evictionNanos = 0;
+        storeNanos = 0;
         for (int index = 0; index < latencyNanos.length; index++) {
             while (generated.size() < Math.min(GENERATED_BATCH_COUNT, latencyNanos.length - index)) {
-                generated.add(generateBatch(model::createSale, BATCH_WRITESET_COUNT));
+                generated.add(generateBatch(() -> model.createSales(BATCH_WRITESET_COUNT)));
             }
             long arrivalNanos = startNanos + index * 1_000_000_000L / BATCHES_PER_SECOND;
+            evictionNanos += evictCpuCaches(index);
             LockSupport.parkNanos(arrivalNanos - System.nanoTime());
-            applyBatch(generated.remove().join());
+            DeliveryBatch batch = generated.remove().join();
+            long batchStartNanos = System.nanoTime();
+            applyBatch(batch);
+            applyNanos += System.nanoTime() - batchStartNanos;
             latencyNanos[index] = System.nanoTime() - arrivalNanos;
             reads[index] = CompletableFuture.runAsync(this::executeReads, readers);
         }
         CompletableFuture.allOf(reads).join();
         Arrays.sort(latencyNanos);
+        long writesetCount = (long) latencyNanos.length * BATCH_WRITESET_COUNT;
         System.out.printf(
-                "peak: p99 %.1f ms, max %.1f ms, %s%n",
+                "peak: serial %.1f us, buffer %.1f us, cache eviction %.1f us, p99 %.1f ms, max %.1f ms, %s%n",
+                (applyNanos - storeNanos) / 1e3 / writesetCount,
+                storeNanos / 1e3 / writesetCount,
+                evictionNanos / 1e3 / writesetCount,
                 latencyNanos[latencyNanos.length * 99 / 100] / 1e6,
                 latencyNanos[latencyNanos.length - 1] / 1e6,
-                meter.formatCosts((long) latencyNanos.length * BATCH_WRITESET_COUNT));
+                meter.formatCosts(writesetCount));
+    }
+
+    /** On a node, event loops run on the same core between two batches. Returns the time taken. */
+    private long evictCpuCaches(int batchIndex) {
+        long startNanos = System.nanoTime();
+        int startIndex = batchIndex % (evictingWords.length / EVICTED_WORD_COUNT) * EVICTED_WORD_COUNT;
+        for (int index = 0; index < EVICTED_WORD_COUNT; index += WORDS_PER_CACHE_LINE) {
+            evictingWords[startIndex + index]++;
+        }
+        return System.nanoTime() - startNanos;
     }
 
     private void measureCatchUp() {
-        List<DeliveryBatch> backlog = Stream.generate(() ->
-                        generateBatch(model::createSale, BACKLOG_BATCH_SIZE).join())
+        List<DeliveryBatch> backlog = Stream.generate(() -> generateBatch(() -> model.createSales(BACKLOG_BATCH_SIZE))
+                        .join())
                 .limit(BACKLOG_WRITESET_COUNT / BACKLOG_BATCH_SIZE)
                 .toList();
         var meter = new ResourceMeter();
@@ -177,11 +217,10 @@ final class ApplyBenchmark {
         applier.applyQueuedBatches(new SilentListener());
     }
 
-    private CompletableFuture<DeliveryBatch> generateBatch(Supplier<Delivery> source, int deliveryCount) {
+    private CompletableFuture<DeliveryBatch> generateBatch(Supplier<List<Delivery>> source) {
         return CompletableFuture.supplyAsync(
                 () -> {
-                    List<Delivery> deliveries =
-                            Stream.generate(source).limit(deliveryCount).toList();
+                    List<Delivery> deliveries = source.get();
                     return new DeliveryBatch(
                             deliveries,
                             new DeliveryPosition(deliveries.getLast().seqno(), new byte[0]));

@@ -5,18 +5,35 @@ import static java.util.Objects.requireNonNull;
 
 import io.blipdb.group.Delivery;
 import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.CommitTag;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.WritesetEncoder;
+import io.blipdb.replication.channel.ChannelOperation;
+import io.blipdb.replication.lock.LockEntries;
 import io.blipdb.storage.StoreCursor;
 import io.blipdb.storage.StoreSnapshot;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** The writesets and store reads of the on-sale benchmark, with its key patterns, sizes and skew, but without SQL. */
+/**
+ * The log entries and store reads of the on-sale benchmark through routers, with its key encodings, sizes and skew, but
+ * without SQL. Each transaction locks its seats in one entry and commits in a later one.
+ */
 final class OnSaleModel {
     static final int PAST_BOOKING_BYTES = 1000;
     static final int ROWS_PER_LOAD = 500;
@@ -24,8 +41,15 @@ final class OnSaleModel {
 
     private static final int EVENTS_ON_SALE = 100;
     private static final int WRITESETS_PER_EVENT = 12_000;
-    private static final int CLIENT_COUNT = 5;
-    private static final int IN_FLIGHT_COUNT = 300;
+    private static final int CLIENT_COUNT = 20;
+    private static final int CHANNEL_COUNT = 150;
+    private static final int SESSION_COUNT = 15_000;
+    /** The writesets between the validation of a transaction and its certification. */
+    private static final int IN_FLIGHT_COUNT = 600;
+
+    private static final int LOCK_HOLDER_COUNT = 1500;
+    private static final int LOCKS_PER_ENTRY = 6;
+    private static final int OUTCOME_BYTES = 60;
     private static final int SEATS = 100;
     private static final int BOOKINGS = 101;
     private static final int BOOKINGS_BY_REFERENCE = 102;
@@ -34,9 +58,17 @@ final class OnSaleModel {
     private static final int LEDGER = 105;
     private static final int LEDGER_BY_BOOKING = 106;
 
+    private record Sale(long transactionId, long seat) {}
+
     private final SplittableRandom random = new SplittableRandom(1);
     private final byte[] tokens;
+    private final Queue<Sale> openSales = new ArrayDeque<>();
+    /** The pairs of seats that are locked or were written recently, so that no transaction waits or fails. */
+    private final Set<Long> busySeats = new HashSet<>();
+
+    private final Queue<Long> soldSeats = new ArrayDeque<>();
     private long seqno;
+    private long transactionCount;
     private long pastBookingCount;
     private long seatCount;
     private volatile long saleCount;
@@ -51,53 +83,38 @@ final class OnSaleModel {
         return EVENTS_ON_SALE + writesetCount / WRITESETS_PER_EVENT + 1;
     }
 
-    Delivery createHistoryLoad() {
-        var encoder = new WritesetEncoder(++seqno, 2 * ROWS_PER_LOAD * PAST_BOOKING_BYTES);
+    List<Delivery> openChannels() {
+        return LongStream.range(0, CHANNEL_COUNT)
+                .mapToObj(id -> createDelivery(new ChannelOperation.Open(id, new byte[32]).encode()))
+                .toList();
+    }
+
+    List<Delivery> createHistoryLoad() {
+        var encoder = new WritesetEncoder(++transactionCount, 2 * ROWS_PER_LOAD * PAST_BOOKING_BYTES);
         for (int row = 0; row < ROWS_PER_LOAD; row++) {
             addBooking(encoder, pastBookingCount++, PAST_BOOKING_BYTES);
         }
-        return createDelivery(encoder, 1);
+        return List.of(createDelivery(encodeWriteset(encoder, 0)));
     }
 
-    Delivery createSeatLoad() {
-        var encoder = new WritesetEncoder(++seqno, 100 * ROWS_PER_LOAD);
+    List<Delivery> createSeatLoad() {
+        var encoder = new WritesetEncoder(++transactionCount, 100 * ROWS_PER_LOAD);
         for (int row = 0; row < ROWS_PER_LOAD; row++) {
-            addWrite(encoder, SEATS, seatCount++, createValue(28));
+            addWrite(encoder, createSeatKey(seatCount++), createValue(28));
         }
-        return createDelivery(encoder, 1);
+        return List.of(createDelivery(encodeWriteset(encoder, 0)));
     }
 
-    /** Alternates holds with transitions, a fifth of which refund an arbitrary earlier booking. */
-    Delivery createSale() {
-        var encoder = new WritesetEncoder(++seqno, 1400);
-        long saleIndex = saleCount;
-        saleCount = saleIndex + 1;
-        long seat = chooseSeat(random);
-        encoder.addRead(
-                new Access(AccessKind.EXCLUSIVE, createKey(SEATS, seat), createKey(SEATS, seat + 2), ColumnMask.ALL));
-        for (int table = 0; table < 3; table++) {
-            encoder.addRead(Access.ofKey(AccessKind.READ, createKey(0, table), ColumnMask.ALL));
-        }
-        boolean hold = saleIndex % 2 == 0;
-        boolean refund = !hold && random.nextInt(5) == 0;
-        long bookingId = toClientId(
-                refund
-                        ? random.nextLong(saleIndex) / 2
-                        : hold ? saleIndex / 2 : Math.max(0, saleIndex / 2 - IN_FLIGHT_COUNT));
-        if (hold) {
-            addBooking(encoder, bookingId, 370);
-        } else {
-            addWrite(encoder, BOOKINGS, bookingId, createValue(370));
-        }
-        for (int offset = 0; offset < 2; offset++) {
-            addWrite(encoder, SEATS, seat + offset, createValue(32));
-            if (!hold) {
-                addWrite(encoder, TICKETS, 2 * bookingId + offset, refund ? null : createValue(52));
+    /** Returns {@code writesetCount} writesets, and between them the lock entries of later ones. */
+    List<Delivery> createSales(int writesetCount) {
+        List<Delivery> deliveries = new ArrayList<>();
+        for (int index = 0; index < writesetCount; index++) {
+            while (openSales.size() < LOCK_HOLDER_COUNT) {
+                deliveries.add(beginSales());
             }
+            deliveries.add(commitSale(openSales.remove()));
         }
-        addWrite(encoder, LEDGER, saleIndex, createValue(340));
-        addWrite(encoder, LEDGER_BY_BOOKING, 4 * bookingId + saleIndex % 4, new byte[0]);
-        return createDelivery(encoder, Math.min(IN_FLIGHT_COUNT, saleIndex + 1));
+        return deliveries;
     }
 
     /** Makes the reads of one write transaction and of its share of queries: 3 scans and 9 gets, 3 of absent keys. */
@@ -105,32 +122,92 @@ final class OnSaleModel {
         long saleIndex = saleCount;
         for (int round = 0; round < 3; round++) {
             long seat = chooseSeat(choices);
-            byte[] end = createKey(SEATS, seat + (choices.nextInt(9) < 4 ? 20 : 2));
-            try (StoreCursor cursor = snapshot.scan(createKey(SEATS, seat), end, false, false)) {
+            byte[] end = createSeatKey(seat + (choices.nextInt(9) < 4 ? 20 : 2));
+            try (StoreCursor cursor = snapshot.scan(createSeatKey(seat), end, false, false)) {
                 while (cursor.next()) {
                     checkState(cursor.getKey().length < cursor.getValue().length);
                 }
             }
-            requireNonNull(snapshot.get(createKey(SEATS, chooseSeat(choices)), false));
+            requireNonNull(snapshot.get(createSeatKey(chooseSeat(choices)), false));
             long bookingId = choices.nextInt(9) == 0
                     ? choices.nextLong(pastBookingCount)
                     : toClientId(Math.max(0, saleIndex / 2 - choices.nextInt(100, 700)));
             var _ = snapshot.get(createKey(BOOKINGS, bookingId), false);
-            int keyspaceId = round == 0 ? LEDGER : round == 1 ? BOOKINGS : BOOKINGS_BY_REFERENCE;
-            var _ = snapshot.get(createKey(keyspaceId, round == 0 ? saleIndex : toClientId(saleIndex / 2 + 1)), false);
+            long nextId = toClientId(saleIndex / 2 + 1);
+            var _ = snapshot.get(
+                    switch (round) {
+                        case 0 -> createKey(LEDGER, saleIndex);
+                        case 1 -> createKey(BOOKINGS, nextId);
+                        default -> createReferenceKey(nextId);
+                    },
+                    false);
         }
     }
 
-    private Delivery createDelivery(WritesetEncoder encoder, long inFlightCount) {
+    private Delivery beginSales() {
+        Map<Long, Access> locks = new LinkedHashMap<>();
+        while (locks.size() < LOCKS_PER_ENTRY) {
+            long seat = chooseSeat(random) & ~1;
+            if (busySeats.add(seat)) {
+                openSales.add(new Sale(++transactionCount, seat));
+                locks.put(transactionCount, createSeatLock(seat));
+            }
+        }
+        return createDelivery(LockEntries.encodeAcquisitions(locks));
+    }
+
+    /** Alternates holds with transitions, a fifth of which refund an arbitrary earlier booking. */
+    private Delivery commitSale(Sale sale) {
+        var encoder = new WritesetEncoder(sale.transactionId(), 1400);
+        long saleIndex = saleCount;
+        saleCount = saleIndex + 1;
+        boolean hold = saleIndex % 2 == 0;
+        boolean refund = !hold && random.nextInt(5) == 0;
+        long bookingId = toClientId(
+                refund
+                        ? random.nextLong(saleIndex) / 2
+                        : hold ? saleIndex / 2 : Math.max(0, saleIndex / 2 - IN_FLIGHT_COUNT));
+        for (int offset = 0; offset < 2; offset++) {
+            addWrite(encoder, createSeatKey(sale.seat() + offset), createValue(32));
+        }
+        if (hold) {
+            addBooking(encoder, bookingId, 370);
+        } else {
+            addWrite(encoder, createKey(BOOKINGS, bookingId), createValue(370));
+            for (int offset = 0; offset < 2; offset++) {
+                addWrite(encoder, createKey(TICKETS, bookingId, 1000 + offset), refund ? null : createValue(52));
+            }
+        }
+        addWrite(encoder, createKey(LEDGER, saleIndex), createValue(340));
+        addWrite(encoder, createKey(LEDGER_BY_BOOKING, bookingId, saleIndex), new byte[0]);
+        encoder.addRead(createSeatLock(sale.seat()));
+        for (int table = 0; table < 3; table++) {
+            encoder.addRead(Access.ofKey(AccessKind.READ, createKey(0, table), ColumnMask.ALL));
+        }
+        soldSeats.add(sale.seat());
+        if (soldSeats.size() > IN_FLIGHT_COUNT) {
+            busySeats.remove(soldSeats.remove());
+        }
+        int session = random.nextInt(SESSION_COUNT);
+        var tag = new CommitTag(session % CHANNEL_COUNT, 1 + session / CHANNEL_COUNT, createValue(OUTCOME_BYTES));
+        return createDelivery(
+                WritesetEncoder.addTag(encodeWriteset(encoder, Math.min(IN_FLIGHT_COUNT, saleIndex)), tag));
+    }
+
+    private byte[] encodeWriteset(WritesetEncoder encoder, long unseenCount) {
         byte[] payload = encoder.toByteArray();
-        WritesetEncoder.setLastSeenSeqno(payload, seqno - inFlightCount);
-        return new Delivery.Message(seqno, 0, payload, null);
+        WritesetEncoder.setLastSeenSeqno(payload, seqno - unseenCount);
+        return payload;
+    }
+
+    private Delivery createDelivery(byte[] payload) {
+        return new Delivery.Message(++seqno, 0, payload, null);
     }
 
     private void addBooking(WritesetEncoder encoder, long id, int valueBytes) {
-        addWrite(encoder, BOOKINGS, id, createValue(valueBytes));
-        addWrite(encoder, BOOKINGS_BY_REFERENCE, id, new byte[6]);
-        addWrite(encoder, BOOKINGS_BY_CUSTOMER, random.nextLong(), new byte[0]);
+        addWrite(encoder, createKey(BOOKINGS, id), createValue(valueBytes));
+        addWrite(encoder, createReferenceKey(id), new byte[6]);
+        addWrite(encoder, createKey(BOOKINGS_BY_CUSTOMER, random.nextInt(50_000_000), id), new byte[0]);
     }
 
     /** The rank of the event is Zipf-distributed, and the front seats are the most popular. */
@@ -149,17 +226,42 @@ final class OnSaleModel {
 
     /** Each client numbers its bookings consecutively in a range of its own. */
     private static long toClientId(long bookingIndex) {
-        return ((1 + bookingIndex % CLIENT_COUNT) << 40) + bookingIndex / CLIENT_COUNT;
+        return ((100 + bookingIndex % CLIENT_COUNT) << 32) + bookingIndex / CLIENT_COUNT;
     }
 
-    private static void addWrite(WritesetEncoder encoder, int keyspaceId, long id, byte @Nullable [] value) {
-        encoder.addWrite(Access.ofKey(AccessKind.WRITE, createKey(keyspaceId, id), ColumnMask.ALL), value);
+    private static Access createSeatLock(long seat) {
+        return new Access(
+                AccessKind.EXCLUSIVE, createSeatKey(seat), Keys.getPrefixEnd(createSeatKey(seat + 1)), ColumnMask.ALL);
     }
 
-    private static byte[] createKey(int keyspaceId, long id) {
-        return ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
-                .putInt(keyspaceId)
-                .putLong(id)
-                .array();
+    private static void addWrite(WritesetEncoder encoder, byte[] key, byte @Nullable [] value) {
+        encoder.addWrite(Access.ofKey(AccessKind.WRITE, key, ColumnMask.ALL), value);
+    }
+
+    private static byte[] createSeatKey(long seat) {
+        return createKey(SEATS, seat / SEATS_PER_EVENT, seat % SEATS_PER_EVENT);
+    }
+
+    /** A collation key has two bytes for each character. */
+    private static byte[] createReferenceKey(long bookingId) {
+        String reference = "B-" + Long.toString(bookingId, Character.MAX_RADIX);
+        ByteBuffer key = ByteBuffer.allocate(Integer.BYTES + 2 + Character.BYTES * reference.length());
+        key.putInt(BOOKINGS_BY_REFERENCE).put((byte) 1);
+        reference.chars().forEach(character -> key.putChar((char) (0x1C00 + character)));
+        return key.array();
+    }
+
+    /** A number is its byte count followed by its bytes. */
+    private static byte[] createKey(int keyspaceId, long... numbers) {
+        ByteBuffer key = ByteBuffer.allocate(Integer.BYTES + numbers.length * (1 + Long.BYTES));
+        key.putInt(keyspaceId);
+        for (long number : numbers) {
+            int byteCount = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(number), Byte.SIZE);
+            key.put((byte) byteCount);
+            for (int index = byteCount - 1; index >= 0; index--) {
+                key.put((byte) (number >>> (Byte.SIZE * index)));
+            }
+        }
+        return Arrays.copyOf(key.array(), key.position());
     }
 }
