@@ -8,7 +8,6 @@ import io.blipdb.storage.RecoveryPoint;
 import io.blipdb.storage.Store;
 import io.blipdb.storage.cache.CachedSnapshot;
 import io.blipdb.storage.index.SearchKey;
-import io.blipdb.storage.index.TreeCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -110,7 +109,7 @@ final class BufferDrain {
             }
         }
         List<Mutation> mutations = new ArrayList<>();
-        var cursor = new TreeCursor(from, to, false);
+        var cursor = new TrieCursor(from.bytes(), to.bytes(), false);
         while (mutations.size() <= maxCount) {
             long address = buffer.findNextAddress(cursor, buffer.getVersion());
             if (address == NO_ADDRESS) {

@@ -78,7 +78,7 @@ public final class BufferedStore implements Store {
                 MAX_BUFFER_BYTES);
         this.cacheCapacityBytes = heapBytes / 4;
         this.flushThresholdBytes = chooseFlushThresholdBytes();
-        this.buffer = new WriteBuffer(bufferCapacityBytes);
+        this.buffer = new WriteBuffer();
         this.registry = createRegistry();
     }
 
@@ -152,7 +152,7 @@ public final class BufferedStore implements Store {
             pacer.disablePacing();
             awaitDrain(latestDrain);
         }
-        buffer = new WriteBuffer(bufferCapacityBytes);
+        buffer = new WriteBuffer();
         registry.addBuffer(buffer);
         previousDrain = latestDrain;
         // After a failed drain no later one runs, because its recovery point would cover the lost writes.
@@ -217,7 +217,7 @@ public final class BufferedStore implements Store {
         backingStore.installCheckpoint(directory);
         SnapshotRegistry previous = registry;
         preparedBytes = 0;
-        buffer = new WriteBuffer(bufferCapacityBytes);
+        buffer = new WriteBuffer();
         synchronized (this) {
             registry = createRegistry();
         }
@@ -290,7 +290,7 @@ public final class BufferedStore implements Store {
 
     /** A buffer that takes the place of the empty active one. */
     private final class PreparedBuffer implements PreparedWrite {
-        private final WriteBuffer prepared = new WriteBuffer(bufferCapacityBytes);
+        private final WriteBuffer prepared = new WriteBuffer();
 
         @Override
         public void addMutations(List<Mutation> mutations) {

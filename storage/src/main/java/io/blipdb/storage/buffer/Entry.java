@@ -1,5 +1,7 @@
 package io.blipdb.storage.buffer;
 
+import io.blipdb.storage.index.SearchKey;
+
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.ValuePrefixes;
 import java.lang.invoke.MethodHandles;
@@ -19,6 +21,9 @@ record Entry(byte[] chunk, int offset) {
     private static final int VALUE_LENGTH_OFFSET = 12;
     private static final int HEADER_BYTES = 16;
     private static final int TOMBSTONE_LENGTH = -1;
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int SHORT_ENTRY_BYTES = 40;
+    private static final int MAX_PREFETCHED_BYTES = 1024;
 
     static int computeSizeBytes(Mutation mutation) {
         return HEADER_BYTES + mutation.key().length + (mutation instanceof Mutation.Put put ? put.length() : 0);
@@ -51,7 +56,43 @@ record Entry(byte[] chunk, int offset) {
 
     /** Returns a negative number if this entry's key precedes {@code key}. */
     int compareKey(byte[] key) {
-        return Arrays.compareUnsigned(chunk, offset + HEADER_BYTES, getValueOffset(), key, 0, key.length);
+        int index = findMismatchIndex(key);
+        return index < 0 ? 0 : getKeyByte(index) - (index < key.length ? key[index] & 0xFF : -1);
+    }
+
+    /** Like {@link Arrays#mismatch}, whose call costs more than the comparison of a key of a few words. */
+    int findMismatchIndex(byte[] key) {
+        int keyLength = getKeyLength();
+        int commonLength = Math.min(keyLength, key.length);
+        for (int index = 0; index < commonLength; index += Long.BYTES) {
+            long difference = SearchKey.readPaddedLong(chunk, offset + HEADER_BYTES + index)
+                    ^ SearchKey.readPaddedLong(key, index);
+            int mismatchIndex = index + Long.numberOfLeadingZeros(difference) / Byte.SIZE;
+            if (difference != 0 && mismatchIndex < commonLength) {
+                return mismatchIndex;
+            }
+        }
+        return keyLength == key.length ? -1 : commonLength;
+    }
+
+    /** Returns an unsigned byte of the key, or -1 beyond its end. */
+    int getKeyByte(int index) {
+        return index < getKeyLength() ? chunk[offset + HEADER_BYTES + index] & 0xFF : -1;
+    }
+
+    /** Loads the header and a short key into the CPU cache. The caller must store the meaningless result. */
+    int prefetchKey() {
+        return chunk[offset] + chunk[Math.min(offset + SHORT_ENTRY_BYTES, chunk.length) - 1];
+    }
+
+    /** Loads the rest of the entry, as far as the CPU's own prefetcher would not. The caller must store the result. */
+    int prefetchValue() {
+        int endOffset = offset + Math.min(getSizeBytes(), MAX_PREFETCHED_BYTES);
+        int sum = chunk[endOffset - 1];
+        for (int index = offset + CACHE_LINE_BYTES; index < endOffset; index += CACHE_LINE_BYTES) {
+            sum += chunk[index];
+        }
+        return sum;
     }
 
     byte[] copyKey() {
@@ -75,8 +116,12 @@ record Entry(byte[] chunk, int offset) {
                 : new Mutation.Put(copyKey(), chunk, getValueOffset(), getValueLength());
     }
 
+    private int getKeyLength() {
+        return (int) INT_VIEW.get(chunk, offset + KEY_LENGTH_OFFSET);
+    }
+
     private int getValueOffset() {
-        return offset + HEADER_BYTES + (int) INT_VIEW.get(chunk, offset + KEY_LENGTH_OFFSET);
+        return offset + HEADER_BYTES + getKeyLength();
     }
 
     private int getValueLength() {

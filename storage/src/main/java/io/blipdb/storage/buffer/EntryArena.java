@@ -1,16 +1,14 @@
 package io.blipdb.storage.buffer;
 
-import io.blipdb.storage.index.KeyResolver;
-import io.blipdb.storage.index.KeyTree;
 import java.util.Arrays;
 
 /**
  * Stores entries consecutively in large arrays, which the garbage collector need not trace. Addresses increase, so an
  * address is also a version. One thread appends; others may read any entry whose address was safely published.
  */
-final class EntryArena implements KeyResolver {
+final class EntryArena {
     /** Precedes every address. */
-    static final long NO_ADDRESS = KeyTree.NO_REFERENCE;
+    static final long NO_ADDRESS = -1;
 
     private static final int OFFSET_BITS = 18;
 
@@ -54,16 +52,6 @@ final class EntryArena implements KeyResolver {
         long address = endAddress;
         endAddress += Math.min(entryBytes, CHUNK_BYTES);
         return address;
-    }
-
-    @Override
-    public int compareKey(long address, byte[] key) {
-        return getEntry(address).compareKey(key);
-    }
-
-    @Override
-    public byte[] readKey(long address) {
-        return getEntry(address).copyKey();
     }
 
     private void addChunk(int chunkBytes) {

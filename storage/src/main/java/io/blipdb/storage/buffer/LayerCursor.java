@@ -4,14 +4,13 @@ import static io.blipdb.storage.buffer.EntryArena.NO_ADDRESS;
 
 import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.StoreCursor;
-import io.blipdb.storage.index.TreeCursor;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Merges one layer of a {@link LayerStack} with everything older. Like {@link TreeCursor}, it retains no buffer. */
+/** Merges one layer of a {@link LayerStack} with everything older. Like {@link TrieCursor}, it retains no buffer. */
 final class LayerCursor {
     private final int layerIndex;
-    private final TreeCursor treeCursor;
+    private final TrieCursor trieCursor;
     private final @Nullable LayerCursor olderLayer;
     private final StoreCursor baseCursor;
     private final boolean cacheOnly;
@@ -26,13 +25,13 @@ final class LayerCursor {
 
     LayerCursor(
             int layerIndex,
-            TreeCursor treeCursor,
+            TrieCursor trieCursor,
             @Nullable LayerCursor olderLayer,
             StoreCursor baseCursor,
             boolean cacheOnly,
             boolean hasRangeTombstone) {
         this.layerIndex = layerIndex;
-        this.treeCursor = treeCursor;
+        this.trieCursor = trieCursor;
         this.olderLayer = olderLayer;
         this.baseCursor = baseCursor;
         this.cacheOnly = cacheOnly;
@@ -66,7 +65,7 @@ final class LayerCursor {
                         cursor.olderLayer, baseCursor, layers, chooseLesserBound(bound, cursor.entryKey), maxCount)
                 : layer.buffer()
                         .skipLiveEntries(
-                                cursor.treeCursor,
+                                cursor.trieCursor,
                                 layer.version(),
                                 chooseLesserBound(bound, cursor.olderKey),
                                 maxCount);
@@ -92,7 +91,7 @@ final class LayerCursor {
         long version = layers[layerIndex].version();
         for (int skipCount = 0; !cacheOnly || skipCount < CacheMissException.MAX_SKIPPED_KEY_COUNT; skipCount++) {
             if (order <= 0) {
-                address = buffer.findNextAddress(treeCursor, version);
+                address = buffer.findNextAddress(trieCursor, version);
                 entry = address == NO_ADDRESS ? null : buffer.getArena().getEntry(address);
                 entryKey = entry == null ? null : entry.copyKey();
             }
@@ -113,7 +112,7 @@ final class LayerCursor {
             return entryKey == null ? 1 : -1;
         }
         int ascendingOrder = Arrays.compareUnsigned(entryKey, olderKey);
-        return treeCursor.isReverse() ? -ascendingOrder : ascendingOrder;
+        return trieCursor.isReverse() ? -ascendingOrder : ascendingOrder;
     }
 
     private boolean isLive(byte[] key, WriteBuffer buffer, long version) {

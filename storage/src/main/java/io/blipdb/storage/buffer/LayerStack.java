@@ -4,7 +4,6 @@ import static io.blipdb.storage.buffer.EntryArena.NO_ADDRESS;
 
 import io.blipdb.storage.cache.CachedSnapshot;
 import io.blipdb.storage.index.SearchKey;
-import io.blipdb.storage.index.TreeCursor;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +12,7 @@ record LayerStack(Layer[] layers, CachedSnapshot base) {
     byte @Nullable [] findValue(SearchKey key, boolean cacheOnly) {
         for (Layer layer : layers) {
             WriteBuffer buffer = layer.buffer();
-            long address = buffer.findAddress(key, layer.version());
+            long address = buffer.findAddress(key.bytes(), layer.version());
             if (buffer.isRangeDeleted(key.bytes(), address, layer.version())) {
                 return null;
             }
@@ -29,7 +28,7 @@ record LayerStack(Layer[] layers, CachedSnapshot base) {
     long countBufferedKeys(SearchKey from, SearchKey to) {
         long keyCount = 0;
         for (Layer layer : layers) {
-            var cursor = new TreeCursor(from, to, false);
+            var cursor = new TrieCursor(from.bytes(), to.bytes(), false);
             while (layer.buffer().findNextAddress(cursor, layer.version()) != NO_ADDRESS) {
                 keyCount++;
             }

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.storage.StoreCursor;
 import io.blipdb.storage.index.SearchKey;
-import io.blipdb.storage.index.TreeCursor;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -122,7 +121,7 @@ final class SnapshotCursor implements StoreCursor {
         for (int index = layerCount - 1; index >= 0; index--) {
             boolean hasRangeTombstone = stack.layers()[index].buffer().hasRangeTombstone(rangeStart, rangeEnd);
             newestLayer = new LayerCursor(
-                    index, new TreeCursor(start, end, reverse), newestLayer, base, cacheOnly, hasRangeTombstone);
+                    index, new TrieCursor(rangeStart, rangeEnd, reverse), newestLayer, base, cacheOnly, hasRangeTombstone);
         }
         return LayerCursor.findNextKey(newestLayer, base, stack.layers());
     }

@@ -4,9 +4,6 @@ import static io.blipdb.storage.buffer.EntryArena.NO_ADDRESS;
 
 import com.google.common.collect.ImmutableList;
 import io.blipdb.storage.Mutation;
-import io.blipdb.storage.index.KeyTree;
-import io.blipdb.storage.index.SearchKey;
-import io.blipdb.storage.index.TreeCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,14 +27,9 @@ final class WriteBuffer {
     }
 
     private final EntryArena arena = new EntryArena();
-    private final KeyTree latestAddresses = new KeyTree(arena);
-    private final KeyFilter keyFilter;
+    private final KeyTrie latestAddresses = new KeyTrie(arena);
     private final RangeCountCache rangeCounts = new RangeCountCache();
     private volatile ImmutableList<RangeTombstone> rangeTombstones = ImmutableList.of();
-
-    WriteBuffer(long capacityBytes) {
-        keyFilter = new KeyFilter(capacityBytes);
-    }
 
     RangeCountCache getRangeCounts() {
         return rangeCounts;
@@ -49,7 +41,7 @@ final class WriteBuffer {
 
     /** Visits the address of each key's latest entry, in key order. The buffer must be sealed. */
     void forEachLatestAddress(LongConsumer consumer) {
-        latestAddresses.forEachReference(consumer);
+        latestAddresses.forEachAddress(consumer);
     }
 
     ImmutableList<RangeTombstone> getRangeTombstones() {
@@ -69,25 +61,23 @@ final class WriteBuffer {
         int startIndex = 0;
         for (int index = 0; index < mutations.size(); index++) {
             if (mutations.get(index) instanceof Mutation.DeleteRange range) {
-                addVersions(mutations.subList(startIndex, index));
+                latestAddresses.addEntries(mutations.subList(startIndex, index));
                 addRangeTombstone(range);
                 startIndex = index + 1;
             }
         }
-        addVersions(startIndex == 0 ? mutations : mutations.subList(startIndex, mutations.size()));
+        latestAddresses.addEntries(startIndex == 0 ? mutations : mutations.subList(startIndex, mutations.size()));
     }
 
     /** Returns the address of the entry of {@code key} at {@code version}, or {@code NO_ADDRESS}. */
-    long findAddress(SearchKey key, long version) {
-        return keyFilter.mayContainKey(key.bytes())
-                ? findVisibleAddress(latestAddresses.findReference(key), version)
-                : NO_ADDRESS;
+    long findAddress(byte[] key, long version) {
+        return findVisibleAddress(latestAddresses.findAddress(key), version);
     }
 
     /** Returns the address of the entry of the next key that exists at {@code version}, or {@code NO_ADDRESS}. */
-    long findNextAddress(TreeCursor cursor, long version) {
+    long findNextAddress(TrieCursor cursor, long version) {
         while (true) {
-            long latestAddress = cursor.findNextReference(latestAddresses);
+            long latestAddress = cursor.findNextAddress(latestAddresses);
             long address = findVisibleAddress(latestAddress, version);
             if (address != NO_ADDRESS || latestAddress == NO_ADDRESS) {
                 return address;
@@ -132,7 +122,7 @@ final class WriteBuffer {
      * Moves {@code cursor} over up to {@code maxCount} consecutive live keys below {@code bound}, and returns their
      * count.
      */
-    int skipLiveEntries(TreeCursor cursor, long version, byte @Nullable [] bound, int maxCount) {
+    int skipLiveEntries(TrieCursor cursor, long version, byte @Nullable [] bound, int maxCount) {
         for (int skipCount = 0; skipCount < maxCount; skipCount++) {
             long address = findNextAddress(cursor, version);
             if (address == NO_ADDRESS) {
@@ -140,7 +130,7 @@ final class WriteBuffer {
             }
             Entry entry = arena.getEntry(address);
             if (entry.isTombstone() || (bound != null && entry.compareKey(bound) >= 0)) {
-                cursor.unreadReference();
+                cursor.unreadAddress();
                 return skipCount;
             }
         }
@@ -175,21 +165,5 @@ final class WriteBuffer {
                 .addAll(earlier)
                 .add(new RangeTombstone(range, arena.allocateEntry(1)))
                 .build();
-    }
-
-    private void addVersions(List<Mutation> mutations) {
-        for (Mutation mutation : mutations) {
-            keyFilter.addKey(mutation.key());
-        }
-        latestAddresses.putKeys(
-                mutations.size(),
-                index -> mutations.get(index).key(),
-                (index, previousAddress) -> appendEntry(mutations.get(index), previousAddress));
-    }
-
-    private long appendEntry(Mutation mutation, long previousAddress) {
-        long address = arena.allocateEntry(Entry.computeSizeBytes(mutation));
-        arena.getEntry(address).writeMutation(mutation, previousAddress);
-        return address;
     }
 }
