@@ -1,51 +1,65 @@
 package io.blipdb.replication.certification;
 
-import com.google.common.collect.ObjectArrays;
-import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.function.IntFunction;
 
 /**
  * Hash chains of accesses, latest first, in primitive arrays. Nodes are immutable, so readers need no lock. Each node
  * has an interval, two unsigned 32-bit bounds in a long, and an access is decoded only if that overlaps the probe's.
+ *
+ * <p>A link to a node also holds the node's seqno, so a search loads no node that is too old to matter. Most searches
+ * therefore load only the head of their chain.
  */
 final class ChainTable {
-    static final long FULL_INTERVAL = 0xFFFF_FFFFL;
+    /** A link holds a node in its low bits, and above them the node's seqno less {@link #baseSeqno}. */
+    private static final int NODE_BITS = 24;
+
+    private static final long MAX_SEQNO_DISTANCE = Long.MAX_VALUE >>> NODE_BITS;
 
     private static final int MAX_SUBSUMPTION_DEPTH = 3;
-    private static final int MAX_PREFETCH_DEPTH = 8;
-    private static final int MAX_PREFETCH_COUNT = 512;
 
-    /** The end of a chain. The first node is unused. */
-    private static final int NO_NODE = 0;
+    /** The nodes of a key that is used less often are too few to slow a search, and have left the CPU cache. */
+    private static final int MAX_SUBSUMED_SEQNO_DISTANCE = 256;
 
-    // A node is the index of its first word. The link word holds the hash and the next node.
-    private static final int SEQNO_WORD = 0;
-    private static final int LINK_WORD = 1;
+    private static final int MAX_PREFETCH_DEPTH = 4;
+    private static final int MAX_PREFETCH_COUNT = 1024;
+
+    // The identity word holds the hash and the reference of the access.
+    private static final int LINK_WORD = 0;
+    private static final int IDENTITY_WORD = 1;
     private static final int INTERVAL_WORD = 2;
-    private static final int OFFSET_WORD = 3;
-    private static final int WORDS_PER_NODE = 4;
+    private static final int WORDS_PER_NODE = 3;
 
-    /** One array would exceed 256 KiB, the limit of ZGC's small pages. */
-    private static final int CHUNK_SHIFT = 12;
+    // One array would exceed 256 KiB, the limit of ZGC's small pages.
+    private static final int NODE_CHUNK_SHIFT = 11;
+    private static final int NODES_PER_CHUNK = 1 << NODE_CHUNK_SHIFT;
+    private static final int HEAD_CHUNK_SHIFT = 14;
+    private static final int HEADS_PER_CHUNK = 1 << HEAD_CHUNK_SHIFT;
 
-    private static final int WORDS_PER_CHUNK = 1 << CHUNK_SHIFT;
-
-    private final AtomicIntegerArray heads;
+    private final long baseSeqno;
+    private final int chainMask;
+    private final long[][] headChunks;
     private final IntFunction<Access> accessDecoder;
 
     /** Read after a head, so that it holds that head's chain. */
-    private volatile long[][] nodeChunks = new long[1][WORDS_PER_CHUNK];
+    private volatile long[][] nodeChunks = new long[1][];
 
-    private int wordCount = WORDS_PER_NODE;
+    private int nodeCount;
 
-    /** Chain indexes, and during a prefetch the current node of each chain. Only the writer uses it. */
-    private final int[] prefetchQueue = new int[MAX_PREFETCH_COUNT];
+    /** Hashes, and during a prefetch the current link of each chain. Only the writer uses it. */
+    private final long[] prefetchQueue = new long[MAX_PREFETCH_COUNT];
 
     private int prefetchCount;
 
-    /** {@code chainCount} is a power of two. {@code accessDecoder} resolves the offsets of added accesses. */
-    ChainTable(int chainCount, IntFunction<Access> accessDecoder) {
-        this.heads = new AtomicIntegerArray(chainCount);
+    /**
+     * {@code chainCount} is a power of two, and all nodes have seqnos above {@code baseSeqno}. {@code accessDecoder}
+     * resolves the references of added accesses.
+     */
+    ChainTable(int chainCount, long baseSeqno, IntFunction<Access> accessDecoder) {
+        this.baseSeqno = baseSeqno;
+        this.chainMask = chainCount - 1;
+        this.headChunks = new long[Math.ceilDiv(chainCount, HEADS_PER_CHUNK)][Math.min(chainCount, HEADS_PER_CHUNK)];
         this.accessDecoder = accessDecoder;
     }
 
@@ -53,29 +67,46 @@ final class ChainTable {
         return (lowerBound << Integer.SIZE) | upperBound;
     }
 
-    void addNode(int hash, long seqno, long interval, int accessOffset) {
-        int next = heads.getPlain(getChainIndex(hash));
-        heads.setRelease(getChainIndex(hash), createNode(hash, seqno, interval, accessOffset, next));
+    boolean canHoldSeqno(long seqno) {
+        return seqno - baseSeqno < MAX_SEQNO_DISTANCE;
+    }
+
+    void addNode(int hash, long seqno, long interval, int accessReference) {
+        writeHead(hash, createNode(seqno, readHead(hash), createIdentity(hash, accessReference), interval));
     }
 
     /** Keeps the chain of a hot key short: an access adds nothing once an equal one has committed later. */
-    void addSubsumingNode(int hash, long seqno, long interval, int accessOffset, Access access) {
-        int next = removeEqualNode(heads.getPlain(getChainIndex(hash)), hash, interval, access, MAX_SUBSUMPTION_DEPTH);
-        heads.setRelease(getChainIndex(hash), createNode(hash, seqno, interval, accessOffset, next));
+    void addSubsumingNode(int hash, long seqno, long interval, int accessReference, Access access) {
+        long minLink = getMinLink(seqno - MAX_SUBSUMED_SEQNO_DISTANCE);
+        long next = readHead(hash);
+        if (next >= minLink) {
+            next = removeEqualNode(next, minLink, hash, interval, access, MAX_SUBSUMPTION_DEPTH);
+        }
+        writeHead(hash, createNode(seqno, next, createIdentity(hash, accessReference), interval));
+    }
+
+    /** Returns whether the chain has any node after {@code sinceSeqno}. */
+    boolean hasNode(int hash, long sinceSeqno) {
+        return readHead(hash) >= getMinLink(sinceSeqno);
     }
 
     /**
      * Returns the seqno of an access in the chain after {@code sinceSeqno} that fails {@code probe}, or NO_CONFLICT.
      */
     long findConflict(int hash, long interval, Access probe, long sinceSeqno) {
-        int node = heads.getAcquire(getChainIndex(hash));
+        long minLink = getMinLink(sinceSeqno);
+        long link = readHead(hash);
         long[][] chunks = nodeChunks;
-        for (; node != NO_NODE && readWord(chunks, node + SEQNO_WORD) > sinceSeqno; node = getNext(chunks, node)) {
-            if (getHash(chunks, node) == hash
-                    && isOverlap(interval, readWord(chunks, node + INTERVAL_WORD))
-                    && probe.conflictsAfter(decodeAccess(chunks, node))) {
-                return readWord(chunks, node + SEQNO_WORD);
+        while (link >= minLink) {
+            long[] words = getWords(chunks, link);
+            int offset = getOffset(link);
+            long identity = words[offset + IDENTITY_WORD];
+            if (getHash(identity) == hash
+                    && isOverlap(interval, words[offset + INTERVAL_WORD])
+                    && probe.conflictsAfter(accessDecoder.apply((int) identity))) {
+                return getSeqno(link);
             }
+            link = words[offset + LINK_WORD];
         }
         return ConflictWindow.NO_CONFLICT;
     }
@@ -86,87 +117,118 @@ final class ChainTable {
 
     void queuePrefetch(int hash) {
         if (canQueuePrefetch()) {
-            prefetchQueue[prefetchCount++] = getChainIndex(hash);
+            prefetchQueue[prefetchCount++] = hash;
         }
     }
 
     /** Walks all queued chains in lockstep and without branches, so that their CPU cache misses overlap. */
     void prefetchQueuedChains(long sinceSeqno) {
-        int[] queue = prefetchQueue;
-        for (int index = 0; index < prefetchCount; index++) {
-            queue[index] = heads.getPlain(queue[index]);
+        long[] queue = prefetchQueue;
+        long[][] heads = headChunks;
+        int count = prefetchCount;
+        prefetchCount = 0;
+        for (int index = 0; index < count; index++) {
+            int chain = (int) queue[index] & chainMask;
+            queue[index] = heads[chain >>> HEAD_CHUNK_SHIFT][chain & (HEADS_PER_CHUNK - 1)];
         }
+        long minLink = getMinLink(sinceSeqno);
         long[][] chunks = nodeChunks;
         for (int depth = 0; depth < MAX_PREFETCH_DEPTH; depth++) {
             int remainingCount = 0;
-            for (int index = 0; index < prefetchCount; index++) {
-                int node = queue[index];
-                queue[remainingCount] = getNext(chunks, node);
-                remainingCount += (int) ((sinceSeqno - readWord(chunks, node + SEQNO_WORD)) >>> (Long.SIZE - 1));
+            for (int index = 0; index < count; index++) {
+                long link = queue[index];
+                queue[remainingCount] = link;
+                remainingCount += (int) ((minLink - 1 - link) >>> (Long.SIZE - 1));
             }
-            prefetchCount = remainingCount;
+            count = remainingCount;
+            for (int index = 0; index < count; index++) {
+                queue[index] = getWords(chunks, queue[index])[getOffset(queue[index]) + LINK_WORD];
+            }
         }
-        prefetchCount = 0;
     }
 
     /** Returns the chain without the node, copying the nodes before it. */
-    private int removeEqualNode(int node, int hash, long interval, Access access, int remainingDepth) {
-        long[][] chunks = nodeChunks;
-        if (node == NO_NODE || getHash(chunks, node) != hash || remainingDepth == 0) {
-            return node;
+    private long removeEqualNode(long link, long minLink, int hash, long interval, Access access, int remainingDepth) {
+        if (link < minLink || remainingDepth == 0) {
+            return link;
         }
-        if (readWord(chunks, node + INTERVAL_WORD) == interval
-                && decodeAccess(chunks, node).equals(access)) {
-            return getNext(chunks, node);
+        long[] words = getWords(nodeChunks, link);
+        int offset = getOffset(link);
+        long identity = words[offset + IDENTITY_WORD];
+        long next = words[offset + LINK_WORD];
+        if (getHash(identity) != hash) {
+            return link;
         }
-        int next = removeEqualNode(getNext(chunks, node), hash, interval, access, remainingDepth - 1);
-        if (next == getNext(chunks, node)) {
-            return node;
+        if (words[offset + INTERVAL_WORD] == interval
+                && accessDecoder.apply((int) identity).equals(access)) {
+            return next;
         }
-        return createNode(
-                hash,
-                readWord(chunks, node + SEQNO_WORD),
-                readWord(chunks, node + INTERVAL_WORD),
-                readWord(chunks, node + OFFSET_WORD),
-                next);
+        long shortened = removeEqualNode(next, minLink, hash, interval, access, remainingDepth - 1);
+        return shortened == next
+                ? link
+                : createNode(getSeqno(link), shortened, identity, words[offset + INTERVAL_WORD]);
     }
 
-    private int createNode(int hash, long seqno, long interval, long accessOffset, int next) {
-        int node = wordCount;
-        wordCount += WORDS_PER_NODE;
-        int offset = node & (WORDS_PER_CHUNK - 1);
-        if (offset == 0) {
-            nodeChunks = ObjectArrays.concat(nodeChunks, new long[WORDS_PER_CHUNK]);
+    /** Returns the link to the new node. */
+    private long createNode(long seqno, long next, long identity, long interval) {
+        int node = nodeCount++;
+        if (node % NODES_PER_CHUNK == 0) {
+            addChunk(node >>> NODE_CHUNK_SHIFT);
         }
-        long[] chunk = nodeChunks[node >>> CHUNK_SHIFT];
-        chunk[offset + SEQNO_WORD] = seqno;
-        chunk[offset + LINK_WORD] = ((long) hash << Integer.SIZE) | next;
-        chunk[offset + INTERVAL_WORD] = interval;
-        chunk[offset + OFFSET_WORD] = accessOffset;
-        return node;
+        long[] words = getWords(nodeChunks, node);
+        int offset = getOffset(node);
+        words[offset + LINK_WORD] = next;
+        words[offset + IDENTITY_WORD] = identity;
+        words[offset + INTERVAL_WORD] = interval;
+        return ((seqno - baseSeqno) << NODE_BITS) | node;
     }
 
-    private Access decodeAccess(long[][] chunks, int node) {
-        return accessDecoder.apply((int) readWord(chunks, node + OFFSET_WORD));
+    private void addChunk(int chunkIndex) {
+        long[][] table = chunkIndex < nodeChunks.length ? nodeChunks : Arrays.copyOf(nodeChunks, 2 * chunkIndex);
+        table[chunkIndex] = new long[NODES_PER_CHUNK * WORDS_PER_NODE];
+        nodeChunks = table;
     }
 
-    private int getChainIndex(int hash) {
-        return hash & (heads.length() - 1);
+    private long readHead(int hash) {
+        int chain = hash & chainMask;
+        long link = headChunks[chain >>> HEAD_CHUNK_SHIFT][chain & (HEADS_PER_CHUNK - 1)];
+        VarHandle.acquireFence();
+        return link;
     }
 
-    private static long readWord(long[][] chunks, int wordIndex) {
-        return chunks[wordIndex >>> CHUNK_SHIFT][wordIndex & (WORDS_PER_CHUNK - 1)];
+    private void writeHead(int hash, long link) {
+        int chain = hash & chainMask;
+        VarHandle.releaseFence();
+        headChunks[chain >>> HEAD_CHUNK_SHIFT][chain & (HEADS_PER_CHUNK - 1)] = link;
     }
 
-    private static int getHash(long[][] chunks, int node) {
-        return (int) (readWord(chunks, node + LINK_WORD) >>> Integer.SIZE);
+    /** Returns the smallest link to a node after {@code sinceSeqno}. It exceeds 0, which ends a chain. */
+    private long getMinLink(long sinceSeqno) {
+        return (Math.min(Math.max(sinceSeqno - baseSeqno, 0), MAX_SEQNO_DISTANCE - 1) + 1) << NODE_BITS;
     }
 
-    private static int getNext(long[][] chunks, int node) {
-        return (int) readWord(chunks, node + LINK_WORD);
+    private long getSeqno(long link) {
+        return baseSeqno + (link >>> NODE_BITS);
+    }
+
+    private static long[] getWords(long[][] chunks, long link) {
+        return chunks[((int) link & ((1 << NODE_BITS) - 1)) >>> NODE_CHUNK_SHIFT];
+    }
+
+    private static int getOffset(long link) {
+        return ((int) link & (NODES_PER_CHUNK - 1)) * WORDS_PER_NODE;
+    }
+
+    private static long createIdentity(int hash, int accessReference) {
+        return ((long) hash << Integer.SIZE) | Integer.toUnsignedLong(accessReference);
+    }
+
+    private static int getHash(long identity) {
+        return (int) (identity >>> Integer.SIZE);
     }
 
     private static boolean isOverlap(long first, long second) {
-        return first >>> Integer.SIZE <= (second & FULL_INTERVAL) && second >>> Integer.SIZE <= (first & FULL_INTERVAL);
+        return first >>> Integer.SIZE <= Integer.toUnsignedLong((int) second)
+                && second >>> Integer.SIZE <= Integer.toUnsignedLong((int) first);
     }
 }

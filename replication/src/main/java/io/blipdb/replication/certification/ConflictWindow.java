@@ -1,5 +1,11 @@
 package io.blipdb.replication.certification;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ObjectArrays;
+
+import java.util.Arrays;
+
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.CapturedState;
@@ -25,6 +31,13 @@ public final class ConflictWindow {
     public static final long NO_CONFLICT = 0;
 
     private static final int SEGMENT_COUNT = 32;
+
+    /** Most searches need only the latest index. Their boundaries, unlike those of segments, affect no verdict. */
+    private static final int INDEX_COUNT = 4;
+
+    /** Bounds the nodes and offsets of an index, which are packed in fields of a few bits. */
+    private static final long MAX_CAPACITY_BYTES = 2 * DEFAULT_CAPACITY_BYTES;
+
     private static final int INITIAL_ACCESS_CAPACITY = 1024;
     private static final int WEIGHT_BYTES_PER_CHAIN = 64;
 
@@ -33,12 +46,20 @@ public final class ConflictWindow {
     /** Latest first, and replaced on change. */
     private volatile List<WindowSegment> segments;
 
+    /** Latest first, and replaced on change. The earliest may also cover purged segments. */
+    private volatile PrefixIndex[] indexes = {};
+
+    /** The last seqno of the purged segments. */
+    private volatile long purgedSeqno;
+
     private volatile Horizon horizon = Horizon.INITIAL;
     private final AtomicLong certifiedSeqno = new AtomicLong();
 
     ConflictWindow(long capacityBytes) {
+        checkArgument(
+                capacityBytes <= MAX_CAPACITY_BYTES, "capacityBytes (%s) exceeds %s", capacityBytes, MAX_CAPACITY_BYTES);
         this.capacityBytes = capacityBytes;
-        this.segments = new ArrayList<>(List.of(createSegment(null)));
+        this.segments = new ArrayList<>(List.of(new WindowSegment(null)));
     }
 
     /** Returns the seqno up to which every verdict is reflected in the window. */
@@ -60,17 +81,14 @@ public final class ConflictWindow {
 
     /** Returns the seqno of a writeset after {@code sinceSeqno} that fails {@code access}, or NO_CONFLICT. */
     public long findConflict(Access access, long sinceSeqno) {
-        long seqno = NO_CONFLICT;
-        List<WindowSegment> searched = segments;
-        for (int index = 0; index < searched.size() && seqno == NO_CONFLICT; index++) {
-            WindowSegment segment = searched.get(index);
-            // The latest segment may be empty, so it says nothing about the earlier ones.
-            if (index > 0 && segment.getLastSeqno() <= sinceSeqno) {
-                break;
+        long retainedSinceSeqno = Math.max(sinceSeqno, purgedSeqno);
+        for (PrefixIndex index : indexes) {
+            long seqno = index.findConflict(access, retainedSinceSeqno);
+            if (seqno != NO_CONFLICT || index.getFirstSeqno() <= retainedSinceSeqno) {
+                return seqno;
             }
-            seqno = segment.getIndex().findConflict(access, sinceSeqno);
         }
-        return seqno;
+        return NO_CONFLICT;
     }
 
     public boolean hasConflict(Access access, long sinceSeqno) {
@@ -94,11 +112,11 @@ public final class ConflictWindow {
         for (Writeset writeset : writesets) {
             sinceSeqno = Math.min(sinceSeqno, writeset.lastSeenSeqno());
         }
-        for (WindowSegment segment : segments) {
-            if (segment.getLastSeqno() <= sinceSeqno) {
+        for (PrefixIndex index : indexes) {
+            index.prefetchChains(writesets, sinceSeqno);
+            if (index.getFirstSeqno() <= sinceSeqno) {
                 break;
             }
-            segment.getIndex().prefetchChains(writesets, sinceSeqno);
         }
     }
 
@@ -164,7 +182,13 @@ public final class ConflictWindow {
 
     private void addEntry(long seqno, List<Access> accesses, long weightBytes) {
         WindowSegment latest = segments.getFirst();
-        latest.addEntry(seqno, accesses, weightBytes);
+        int[] offsets = latest.addEntry(seqno, accesses, weightBytes);
+        if (indexes.length == 0 || !indexes[0].canAddWriteset(seqno, capacityBytes / INDEX_COUNT)) {
+            int chainCount = Integer.highestOneBit((int) (capacityBytes / INDEX_COUNT / WEIGHT_BYTES_PER_CHAIN) | 1);
+            var index = new PrefixIndex(chainCount, seqno, indexes.length == 0 ? null : indexes[0]);
+            indexes = ObjectArrays.concat(index, indexes);
+        }
+        indexes[0].addWriteset(seqno, accesses, weightBytes, latest, offsets);
         if (latest.getWeightBytes() >= capacityBytes / SEGMENT_COUNT) {
             startSegment();
         }
@@ -173,23 +197,23 @@ public final class ConflictWindow {
     private void startSegment() {
         List<WindowSegment> retained = new ArrayList<>(segments);
         Horizon advanced = horizon;
+        long lastPurgedSeqno = purgedSeqno;
         while (sumWeights(retained) > capacityBytes) {
             WindowSegment purged = retained.removeLast();
-            advanced =
-                    advanced.advanceTo(purged.getLastSeqno(), purged.getIndex().getKeyspaceIds());
+            lastPurgedSeqno = purged.getLastSeqno();
+            advanced = advanced.advanceTo(lastPurgedSeqno, purged.getKeyspaceIds());
         }
-        retained.addFirst(createSegment(segments.getFirst()));
+        retained.addFirst(new WindowSegment(segments.getFirst()));
         // A reader that misses a purged segment must see the horizon that says so.
         horizon = advanced;
         segments = retained;
+        purgedSeqno = lastPurgedSeqno;
+        while (indexes.length > 1 && indexes[indexes.length - 2].getFirstSeqno() <= lastPurgedSeqno + 1) {
+            indexes = Arrays.copyOf(indexes, indexes.length - 1);
+        }
     }
 
     private static long sumWeights(List<WindowSegment> segments) {
         return segments.stream().mapToLong(WindowSegment::getWeightBytes).sum();
-    }
-
-    private WindowSegment createSegment(@Nullable WindowSegment predecessor) {
-        int chainCount = Integer.highestOneBit((int) (capacityBytes / SEGMENT_COUNT / WEIGHT_BYTES_PER_CHAIN) | 1);
-        return new WindowSegment(chainCount, predecessor);
     }
 }

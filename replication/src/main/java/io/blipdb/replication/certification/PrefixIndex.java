@@ -1,111 +1,114 @@
 package io.blipdb.replication.certification;
 
+import static io.blipdb.replication.certification.ConflictWindow.NO_CONFLICT;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ObjectArrays;
 import io.blipdb.replication.Keys;
-import io.blipdb.storage.index.SearchKey;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A hash index of the accesses of one window segment. It has one writer, and readers need no lock.
+ * A hash index of the accesses of consecutive writesets. It has one writer, and readers need no lock.
  *
- * <p>All keys of a range share a prefix, so two accesses overlap only if the prefix of one starts with that of the
- * other. Accesses are therefore chained by prefix, at the few prefix lengths that a keyspace's ranges really have. The
- * choice of lengths affects only speed. Skip lists cost nearly twice as much (journal/certification-window.md).
+ * <p>Two accesses overlap only if a prefix in the {@link PrefixCover} of one starts with a prefix in that of the other.
+ * An access is therefore chained under its own prefixes, and under its ancestors at the few lengths that the ranges of
+ * its keyspace really have. The choice of lengths affects only speed. See {@code journal/apply-redesign.md}.
  */
 final class PrefixIndex {
     /** Keyspaces whose ids are equal modulo this count share their sets of lengths, which is harmless. */
     private static final int KEYSPACE_SLOT_COUNT = 128;
 
-    private static final int MAX_INDEXED_LENGTH_COUNT = 3;
+    private static final int MAX_INDEXED_LENGTH_COUNT = 4;
 
-    /** The chain of the accesses to exactly one key. */
-    private static final int KEY_CHAIN = 0;
+    /** The chain of the accesses whose cover has this prefix. */
+    private static final int OWN_CHAIN = 0;
 
-    /** The chain of the ranges whose longest prefix is exactly this one. */
-    private static final int RANGE_CHAIN = 1;
+    /** The chain of the accesses whose cover has longer prefixes that start with this one. */
+    private static final int DESCENDANT_CHAIN = 1;
 
-    /** The chain of all keys and ranges within one prefix. */
-    private static final int CONTENTS_CHAIN = 2;
+    /** The heads of the chains of one prefix, and of consecutive prefixes, are adjacent. */
+    private static final int CHAINS_PER_PREFIX = 2;
+
+    /** A word of a keyspace slot. It ends most searches of tables that are only read, such as the catalog. */
+    private static final int LAST_SEQNO_WORD = 0;
+
+    // The other words are sets of lengths, as bits: of the ranges added, of the ranges searched for, and of the
+    // prefixes that have descendant chains.
+    private static final int RANGE_LENGTHS_WORD = 1;
+    private static final int SEARCHED_LENGTHS_WORD = 2;
+    private static final int ANCESTOR_LENGTHS_WORD = 3;
+    private static final int WORDS_PER_SLOT = 4;
+
+    /** The reference of an access is an index into {@link #segments} and an offset in that segment. */
+    private static final int OFFSET_BITS = 27;
 
     private final ChainTable chains;
-    private final Set<Integer> keyspaceIds = new HashSet<>();
-
-    /** By keyspace slot. It saves most additions to {@code keyspaceIds}. */
-    private final long[] lastKeyspaceIds = new long[KEYSPACE_SLOT_COUNT];
-
-    /** By keyspace slot. It ends most searches of tables that are only read, such as the catalog. */
-    private final AtomicLongArray lastSeqnos = new AtomicLongArray(KEYSPACE_SLOT_COUNT);
-
-    // Sets of prefix lengths, as bits, by keyspace slot.
-    private final long[] contentsLengths = new long[KEYSPACE_SLOT_COUNT];
-    private final AtomicLongArray rangeLengths = new AtomicLongArray(KEYSPACE_SLOT_COUNT);
-    private final AtomicLongArray searchedLengths = new AtomicLongArray(KEYSPACE_SLOT_COUNT);
+    private final long firstSeqno;
+    private final AtomicLongArray slotWords = new AtomicLongArray(KEYSPACE_SLOT_COUNT * WORDS_PER_SLOT);
+    private volatile WindowSegment[] segments = {};
+    private long weightBytes;
 
     /** Indexes the lengths that were searched in {@code predecessor}. {@code chainCount} is a power of two. */
-    PrefixIndex(int chainCount, @Nullable PrefixIndex predecessor, IntFunction<Access> accessDecoder) {
-        chains = new ChainTable(chainCount, accessDecoder);
-        Arrays.fill(lastKeyspaceIds, Long.MIN_VALUE);
-        for (int slot = 0; slot < KEYSPACE_SLOT_COUNT; slot++) {
-            long lengths = predecessor == null ? 0 : predecessor.searchedLengths.get(slot);
+    PrefixIndex(int chainCount, long firstSeqno, @Nullable PrefixIndex predecessor) {
+        this.chains = new ChainTable(chainCount, firstSeqno - 1, this::decodeAccess);
+        this.firstSeqno = firstSeqno;
+        for (int slot = 0; slot < slotWords.length(); slot += WORDS_PER_SLOT) {
+            long lengths = predecessor == null ? 0 : predecessor.slotWords.get(slot + SEARCHED_LENGTHS_WORD);
             while (Long.bitCount(lengths) > MAX_INDEXED_LENGTH_COUNT) {
                 lengths &= lengths - 1;
             }
-            contentsLengths[slot] = lengths | (1L << Keys.KEYSPACE_ID_BYTES);
+            slotWords.setPlain(slot + ANCESTOR_LENGTHS_WORD, lengths | (1L << Keys.KEYSPACE_ID_BYTES));
         }
     }
 
-    void addAccess(Access access, long seqno, int accessOffset) {
-        int slot = getKeyspaceSlot(access);
-        int prefixLength = getPrefixLength(access);
-        lastSeqnos.setRelease(slot, seqno);
-        addKeyspace(slot, Keys.getKeyspaceId(access.key()));
-        if (access.end() == null) {
-            int hash = hashChain(KEY_CHAIN, access, access.key().length);
-            chains.addSubsumingNode(hash, seqno, ChainTable.FULL_INTERVAL, accessOffset, access);
-        } else {
-            int hash = hashChain(RANGE_CHAIN, access, prefixLength);
-            chains.addSubsumingNode(hash, seqno, computeInterval(access, prefixLength), accessOffset, access);
-            addLength(rangeLengths, slot, prefixLength);
+    long getFirstSeqno() {
+        return firstSeqno;
+    }
+
+    boolean canAddWriteset(long seqno, long maxWeightBytes) {
+        return weightBytes < maxWeightBytes && chains.canHoldSeqno(seqno);
+    }
+
+    /** {@code offsets} locate the {@code accesses} in {@code segment}. */
+    void addWriteset(long seqno, List<Access> accesses, long addedWeightBytes, WindowSegment segment, int[] offsets) {
+        if (segments.length == 0 || !segments[segments.length - 1].equals(segment)) {
+            segments = ObjectArrays.concat(segments, segment);
         }
-        for (long lengths = limitLengths(contentsLengths[slot], prefixLength); lengths != 0; lengths &= lengths - 1) {
-            int length = Long.numberOfTrailingZeros(lengths);
-            chains.addNode(
-                    hashChain(CONTENTS_CHAIN, access, length), seqno, computeInterval(access, length), accessOffset);
+        int segmentBits = (segments.length - 1) << OFFSET_BITS;
+        for (int index = 0; index < offsets.length; index++) {
+            addAccess(accesses.get(index), seqno, segmentBits | offsets[index]);
         }
+        weightBytes += addedWeightBytes;
     }
 
     /** Returns the seqno of an access after {@code sinceSeqno} that fails {@code probe}, or NO_CONFLICT. */
     long findConflict(Access probe, long sinceSeqno) {
         int slot = getKeyspaceSlot(probe);
-        int length = getPrefixLength(probe);
+        int cover = PrefixCover.computeCover(probe);
+        int length = PrefixCover.getLength(cover);
         if (probe.end() != null) {
-            addLength(searchedLengths, slot, length);
+            addLength(slot + SEARCHED_LENGTHS_WORD, length);
         }
-        if (lastSeqnos.getAcquire(slot) <= sinceSeqno) {
-            return ConflictWindow.NO_CONFLICT;
+        if (slotWords.getAcquire(slot + LAST_SEQNO_WORD) <= sinceSeqno) {
+            return NO_CONFLICT;
         }
-        long seqno;
-        if (probe.end() == null) {
-            int hash = hashChain(KEY_CHAIN, probe, probe.key().length);
-            seqno = chains.findConflict(hash, ChainTable.FULL_INTERVAL, probe, sinceSeqno);
-        } else {
-            length = Long.SIZE - 1 - Long.numberOfLeadingZeros(limitLengths(contentsLengths[slot], length));
-            seqno = searchChain(CONTENTS_CHAIN, length, probe, sinceSeqno);
+        long seqno = searchChains(OWN_CHAIN, cover, probe, sinceSeqno);
+        long lengths = readShorterLengths(slot + RANGE_LENGTHS_WORD, length);
+        for (; lengths != 0 && seqno == NO_CONFLICT; lengths &= lengths - 1) {
+            seqno = searchChains(OWN_CHAIN, selectShortest(lengths), probe, sinceSeqno);
         }
-        long lengths = limitLengths(rangeLengths.getAcquire(slot), length);
-        for (; lengths != 0 && seqno == ConflictWindow.NO_CONFLICT; lengths &= lengths - 1) {
-            seqno = searchChain(RANGE_CHAIN, Long.numberOfTrailingZeros(lengths), probe, sinceSeqno);
+        if (probe.end() == null || seqno != NO_CONFLICT) {
+            return seqno;
         }
-        return seqno;
+        long ancestorLengths = readShorterLengths(slot + ANCESTOR_LENGTHS_WORD, length + 1);
+        int ancestorLength = Long.SIZE - 1 - Long.numberOfLeadingZeros(ancestorLengths);
+        int ancestor = ancestorLength == length ? cover : PrefixCover.createAncestor(ancestorLength);
+        return searchChains(DESCENDANT_CHAIN, ancestor, probe, sinceSeqno);
     }
 
+    /** Loads what the searches for {@code writesets} and their additions read. */
     void prefetchChains(List<Writeset> writesets, long sinceSeqno) {
         for (Writeset writeset : writesets) {
             List<Access> accesses = requireNonNullElse(writeset.findSpans(), writeset.accesses());
@@ -116,80 +119,80 @@ final class PrefixIndex {
         chains.prefetchQueuedChains(sinceSeqno);
     }
 
-    Set<Integer> getKeyspaceIds() {
-        return keyspaceIds;
+    private void addAccess(Access access, long seqno, int reference) {
+        int slot = getKeyspaceSlot(access);
+        int cover = PrefixCover.computeCover(access);
+        int length = PrefixCover.getLength(cover);
+        slotWords.setRelease(slot + LAST_SEQNO_WORD, seqno);
+        if (access.end() != null) {
+            addLength(slot + RANGE_LENGTHS_WORD, length);
+        }
+        int hash = hashChain(OWN_CHAIN, access, cover);
+        for (int index = 0; index < PrefixCover.getCount(cover); index++, hash += CHAINS_PER_PREFIX) {
+            chains.addSubsumingNode(hash, seqno, PrefixCover.computeInterval(access, cover, index), reference, access);
+        }
+        long lengths = readShorterLengths(slot + ANCESTOR_LENGTHS_WORD, length);
+        for (; lengths != 0; lengths &= lengths - 1) {
+            int ancestor = selectShortest(lengths);
+            long interval = PrefixCover.computeInterval(access, ancestor, 0);
+            chains.addNode(hashChain(DESCENDANT_CHAIN, access, ancestor), seqno, interval, reference);
+        }
+    }
+
+    private long searchChains(int chainKind, int cover, Access probe, long sinceSeqno) {
+        int hash = hashChain(chainKind, probe, cover);
+        for (int index = 0; index < PrefixCover.getCount(cover); index++, hash += CHAINS_PER_PREFIX) {
+            if (chains.hasNode(hash, sinceSeqno)) {
+                long interval = PrefixCover.computeInterval(probe, cover, index);
+                long seqno = chains.findConflict(hash, interval, probe, sinceSeqno);
+                if (seqno != NO_CONFLICT) {
+                    return seqno;
+                }
+            }
+        }
+        return NO_CONFLICT;
     }
 
     private void queuePrefetches(Access probe, long sinceSeqno) {
         int slot = getKeyspaceSlot(probe);
-        if (lastSeqnos.getPlain(slot) <= sinceSeqno) {
+        if (slotWords.getPlain(slot + LAST_SEQNO_WORD) <= sinceSeqno) {
             return;
         }
-        int length = getPrefixLength(probe);
-        chains.queuePrefetch(
-                probe.end() == null
-                        ? hashChain(KEY_CHAIN, probe, probe.key().length)
-                        : hashChain(CONTENTS_CHAIN, probe, length));
-        for (long lengths = limitLengths(rangeLengths.getPlain(slot), length); lengths != 0; lengths &= lengths - 1) {
-            chains.queuePrefetch(hashChain(RANGE_CHAIN, probe, Long.numberOfTrailingZeros(lengths)));
+        int cover = PrefixCover.computeCover(probe);
+        int length = PrefixCover.getLength(cover);
+        chains.queuePrefetch(hashChain(OWN_CHAIN, probe, cover));
+        long lengths = readShorterLengths(slot + RANGE_LENGTHS_WORD, length)
+                | (readShorterLengths(slot + ANCESTOR_LENGTHS_WORD, length) & ~(1L << Keys.KEYSPACE_ID_BYTES));
+        for (; lengths != 0; lengths &= lengths - 1) {
+            chains.queuePrefetch(hashChain(OWN_CHAIN, probe, selectShortest(lengths)));
         }
     }
 
-    private void addKeyspace(int slot, int keyspaceId) {
-        if (lastKeyspaceIds[slot] != keyspaceId) {
-            lastKeyspaceIds[slot] = keyspaceId;
-            keyspaceIds.add(keyspaceId);
+    private Access decodeAccess(int reference) {
+        return segments[reference >>> OFFSET_BITS].decodeAccess(reference & ((1 << OFFSET_BITS) - 1));
+    }
+
+    private long readShorterLengths(int wordIndex, int length) {
+        long lengths = slotWords.getAcquire(wordIndex);
+        return length > PrefixCover.MAX_RANGE_PREFIX_BYTES ? lengths : lengths & ((1L << length) - 1);
+    }
+
+    private void addLength(int wordIndex, int length) {
+        if ((slotWords.getAcquire(wordIndex) & (1L << length)) == 0) {
+            slotWords.accumulateAndGet(wordIndex, 1L << length, (lengths, added) -> lengths | added);
         }
     }
 
-    private long searchChain(int chainKind, int prefixLength, Access probe, long sinceSeqno) {
-        return chains.findConflict(
-                hashChain(chainKind, probe, prefixLength), computeInterval(probe, prefixLength), probe, sinceSeqno);
+    private static int selectShortest(long lengths) {
+        return PrefixCover.createAncestor(Long.numberOfTrailingZeros(lengths));
     }
 
-    /** Returns inclusive bounds on the 4 bytes that follow the prefix in each key of {@code access}. */
-    private static long computeInterval(Access access, int prefixLength) {
-        long lowerBound = SearchKey.readFragment(access.key(), prefixLength);
-        byte[] end = access.end();
-        if (end == null) {
-            return ChainTable.createInterval(lowerBound, lowerBound);
-        }
-        boolean endHasPrefix = Arrays.mismatch(access.key(), end) >= prefixLength;
-        return ChainTable.createInterval(
-                lowerBound, endHasPrefix ? SearchKey.readFragment(end, prefixLength) : Integer.toUnsignedLong(-1));
+    private static int hashChain(int chainKind, Access access, int cover) {
+        return PrefixCover.hashFirstPrefix(access, cover, CHAINS_PER_PREFIX) + chainKind;
     }
 
-    /** Returns the length of a prefix, of at most 63 bytes, that every key of {@code access} starts with. */
-    private static int getPrefixLength(Access access) {
-        byte[] start = access.key();
-        byte[] end = access.end();
-        int length = end == null ? start.length : Arrays.mismatch(start, end);
-        // An exclusive end that only increments the first differing byte admits no other value of that byte.
-        if (end != null
-                && length < start.length
-                && length == end.length - 1
-                && end[length] == (byte) (start[length] + 1)) {
-            length++;
-        }
-        return Math.clamp(length, Keys.KEYSPACE_ID_BYTES, Long.SIZE - 1);
-    }
-
-    /** The heads of the chains of one prefix are adjacent. */
-    private static int hashChain(int chainKind, Access access, int prefixLength) {
-        return (int) SearchKey.hashPrefix(access.key(), prefixLength) + chainKind;
-    }
-
+    /** Returns the index of the slot's first word. */
     private static int getKeyspaceSlot(Access access) {
-        return Keys.getKeyspaceId(access.key()) & (KEYSPACE_SLOT_COUNT - 1);
-    }
-
-    private static long limitLengths(long lengths, int maxLength) {
-        return lengths & (-1L >>> (Long.SIZE - 1 - maxLength));
-    }
-
-    private static void addLength(AtomicLongArray lengthsBySlot, int slot, int length) {
-        if ((lengthsBySlot.getAcquire(slot) & (1L << length)) == 0) {
-            lengthsBySlot.getAndUpdate(slot, lengths -> lengths | (1L << length));
-        }
+        return (access.key()[Keys.KEYSPACE_ID_BYTES - 1] & (KEYSPACE_SLOT_COUNT - 1)) * WORDS_PER_SLOT;
     }
 }

@@ -1,5 +1,13 @@
 package io.blipdb.replication.certification;
 
+import io.blipdb.replication.Keys;
+
+import java.util.Arrays;
+
+import java.util.HashSet;
+
+import java.util.Set;
+
 import com.google.common.primitives.Ints;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
@@ -22,7 +30,13 @@ final class WindowSegment {
         }
     }
 
-    private final PrefixIndex index;
+    private static final int KEYSPACE_SLOT_COUNT = 64;
+
+    private final Set<Integer> keyspaceIds = new HashSet<>();
+
+    /** By keyspace id modulo the length. It saves most additions to {@code keyspaceIds}. */
+    private final long[] lastKeyspaceIds = new long[KEYSPACE_SLOT_COUNT];
+
     private final BinaryWriter writer;
 
     // Each array is published before the count or index node that refers to its contents.
@@ -34,18 +48,17 @@ final class WindowSegment {
     private final AtomicLong lastSeqno = new AtomicLong();
     private long weightBytes;
 
-    WindowSegment(int chainCount, @Nullable WindowSegment predecessor) {
-        this.index = new PrefixIndex(chainCount, predecessor == null ? null : predecessor.index, this::decodeAccess);
+    WindowSegment(@Nullable WindowSegment predecessor) {
+        Arrays.fill(lastKeyspaceIds, Long.MIN_VALUE);
         this.writer = new BinaryWriter(predecessor == null ? 0 : predecessor.writer.getSizeBytes() / 8 * 9);
     }
 
-    void addEntry(long seqno, List<Access> accesses, long entryWeightBytes) {
+    /** Returns the offset of each access. */
+    int[] addEntry(long seqno, List<Access> accesses, long entryWeightBytes) {
         int[] accessOffsets = appendEntry(seqno, accesses);
-        for (int accessIndex = 0; accessIndex < accessOffsets.length; accessIndex++) {
-            index.addAccess(accesses.get(accessIndex), seqno, accessOffsets[accessIndex]);
-        }
         weightBytes += entryWeightBytes;
         lastSeqno.setRelease(seqno);
+        return accessOffsets;
     }
 
     /** Returns an access after {@code sinceSeqno} that matches {@code predicate}, by linear search. */
@@ -81,8 +94,12 @@ final class WindowSegment {
         return reader.readList(() -> Entry.readFrom(reader));
     }
 
-    PrefixIndex getIndex() {
-        return index;
+    Access decodeAccess(int offset) {
+        return Access.readFrom(new BinaryReader(encodedEntries, offset));
+    }
+
+    Set<Integer> getKeyspaceIds() {
+        return keyspaceIds;
     }
 
     long getLastSeqno() {
@@ -93,7 +110,6 @@ final class WindowSegment {
         return weightBytes;
     }
 
-    /** Returns the offset of each access. */
     private int[] appendEntry(long seqno, List<Access> accesses) {
         int entryIndex = entryCount.get();
         int[] offsets = Ints.ensureCapacity(entryOffsets, entryIndex + 1, entryIndex);
@@ -103,6 +119,7 @@ final class WindowSegment {
         for (int accessIndex = 0; accessIndex < accessOffsets.length; accessIndex++) {
             accessOffsets[accessIndex] = writer.getSizeBytes();
             accesses.get(accessIndex).writeTo(writer);
+            addKeyspace(Keys.getKeyspaceId(accesses.get(accessIndex).key()));
         }
         if (encodedEntries.length < writer.getBackingArray().length || entryOffsets.length < offsets.length) {
             encodedEntries = writer.getBackingArray();
@@ -112,7 +129,11 @@ final class WindowSegment {
         return accessOffsets;
     }
 
-    private Access decodeAccess(int offset) {
-        return Access.readFrom(new BinaryReader(encodedEntries, offset));
+    private void addKeyspace(int keyspaceId) {
+        int slot = keyspaceId & (KEYSPACE_SLOT_COUNT - 1);
+        if (lastKeyspaceIds[slot] != keyspaceId) {
+            lastKeyspaceIds[slot] = keyspaceId;
+            keyspaceIds.add(keyspaceId);
+        }
     }
 }
