@@ -1,7 +1,8 @@
 package io.blipdb.replication.apply;
 
 import io.blipdb.group.Delivery;
-import io.blipdb.replication.certification.ConflictWindow;
+import io.blipdb.replication.CommitTag;
+import io.blipdb.replication.certification.Certifier;
 import io.blipdb.replication.certification.Writeset;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -22,8 +23,8 @@ final class WritesetDecoder {
     /** Java has no prefetch, and the compiler removes a load whose result is not stored. */
     private final int[] prefetchResults = new int[GROUP_SIZE];
 
-    /** Returns the writesets among at most GROUP_SIZE {@code deliveries}, which {@code window} is about to certify. */
-    Iterator<Writeset> decodeWritesets(List<Delivery> deliveries, ConflictWindow window) {
+    /** Returns the writesets among at most GROUP_SIZE {@code deliveries}, which {@code certifier} is about to certify. */
+    Iterator<Writeset> decodeWritesets(List<Delivery> deliveries, Certifier certifier) {
         List<byte[]> payloads = new ArrayList<>(deliveries.size());
         for (Delivery delivery : deliveries) {
             if (delivery instanceof Delivery.Message message) {
@@ -39,7 +40,11 @@ final class WritesetDecoder {
                 writesets.add(Writeset.decode(payload));
             }
         }
-        window.prefetchSearches(writesets);
+        for (int index = 0; index < writesets.size(); index++) {
+            CommitTag tag = writesets.get(index).tag();
+            prefetchResults[index] = tag == null ? 0 : certifier.getChannels().prefetchStream(tag);
+        }
+        certifier.getWindow().prefetchSearches(writesets);
         return writesets.iterator();
     }
 

@@ -3,13 +3,11 @@ package io.blipdb.replication.certification;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ObjectArrays;
-
-import java.util.Arrays;
-
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.CapturedState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -57,7 +55,10 @@ public final class ConflictWindow {
 
     ConflictWindow(long capacityBytes) {
         checkArgument(
-                capacityBytes <= MAX_CAPACITY_BYTES, "capacityBytes (%s) exceeds %s", capacityBytes, MAX_CAPACITY_BYTES);
+                capacityBytes <= MAX_CAPACITY_BYTES,
+                "capacityBytes (%s) exceeds %s",
+                capacityBytes,
+                MAX_CAPACITY_BYTES);
         this.capacityBytes = capacityBytes;
         this.segments = new ArrayList<>(List.of(new WindowSegment(null)));
     }

@@ -1,18 +1,14 @@
 package io.blipdb.replication.certification;
 
-import io.blipdb.replication.Keys;
-
-import java.util.Arrays;
-
-import java.util.HashSet;
-
-import java.util.Set;
-
 import com.google.common.primitives.Ints;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
 import io.blipdb.replication.codec.CapturedState;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;

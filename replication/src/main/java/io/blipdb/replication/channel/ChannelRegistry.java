@@ -1,7 +1,5 @@
 package io.blipdb.replication.channel;
 
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.channel.ChannelOperation.Advertise;
 import io.blipdb.replication.channel.ChannelOperation.Expire;
@@ -9,8 +7,6 @@ import io.blipdb.replication.channel.ChannelOperation.Fence;
 import io.blipdb.replication.channel.ChannelOperation.Open;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.CapturedState;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,51 +20,34 @@ import org.jspecify.annotations.Nullable;
  * thread changes it.
  */
 public final class ChannelRegistry {
-    private static final class Channel {
-        private final Map<Integer, byte[]> outcomeByStreamId = new HashMap<>();
-        private volatile Fence fence;
-
-        Channel(Fence fence) {
-            this.fence = fence;
-        }
-
-        /** Reads no key or value, each of which would be a CPU cache miss. */
-        CapturedState captureState() {
-            Fence capturedFence = fence;
-            List<Integer> streamIds = new ArrayList<>(outcomeByStreamId.keySet());
-            List<byte[]> outcomes = new ArrayList<>(outcomeByStreamId.values());
-            return writer -> {
-                capturedFence.writeTo(writer);
-                writer.writeVarint(streamIds.size());
-                for (int index = 0; index < streamIds.size(); index++) {
-                    writer.writeVarint(streamIds.get(index)).writeArray(outcomes.get(index));
-                }
-            };
-        }
-    }
-
-    private final Map<Long, Channel> channels = new ConcurrentHashMap<>();
+    private final Map<Long, ChannelState> channels = new ConcurrentHashMap<>();
     private final Map<Integer, Advertise> addressByMemberId = new ConcurrentHashMap<>();
     private volatile byte[] signingKey = {};
 
     /** Returns whether the stream of {@code tag} may commit. A channel that is not open admits nothing. */
     public boolean admitsCommit(CommitTag tag) {
-        Channel channel = channels.get(tag.channelId());
-        return channel != null && !channel.fence.isFenced(tag.streamId());
+        ChannelState channel = channels.get(tag.channelId());
+        return channel != null && channel.admitsCommit(tag.streamId());
+    }
+
+    /** Loads what the commit of {@code tag} uses into the CPU cache. The caller must store the meaningless result. */
+    public int prefetchStream(CommitTag tag) {
+        ChannelState channel = channels.get(tag.channelId());
+        return channel == null ? 0 : channel.prefetchStream(tag.streamId());
     }
 
     /** A stream has one request at a time, and each outcome includes the earlier commits of its request. */
     public void recordCommit(CommitTag tag) {
-        Channel channel = channels.get(tag.channelId());
+        ChannelState channel = channels.get(tag.channelId());
         if (channel != null) {
-            channel.outcomeByStreamId.put(tag.streamId(), tag.outcome());
+            channel.recordOutcome(tag.streamId(), tag.outcome());
         }
     }
 
     public void applyOperation(ChannelOperation operation) {
         switch (operation) {
             case Open(long channelId, byte[] candidateKey) -> {
-                channels.putIfAbsent(channelId, new Channel(new Fence(channelId, 0, 0, Set.of(), Set.of())));
+                channels.putIfAbsent(channelId, new ChannelState(new Fence(channelId, 0, 0, Set.of(), Set.of())));
                 if (signingKey.length == 0) {
                     signingKey = candidateKey;
                 }
@@ -76,7 +55,7 @@ public final class ChannelRegistry {
             case Fence fence -> applyFence(fence);
             case Expire(long channelId, long fenceNumber) ->
                 channels.computeIfPresent(
-                        channelId, (_, channel) -> channel.fence.number() == fenceNumber ? null : channel);
+                        channelId, (_, channel) -> channel.getFence().number() == fenceNumber ? null : channel);
             case Advertise address -> addressByMemberId.put(address.memberId(), address);
         }
     }
@@ -87,19 +66,18 @@ public final class ChannelRegistry {
      */
     public Optional<Map<Integer, byte[]>> findOutcomes(Fence fence) {
         return Optional.ofNullable(channels.get(fence.channelId()))
-                .map(channel -> ImmutableMap.copyOf(
-                        Maps.filterKeys(channel.outcomeByStreamId, fence.awaitedStreamIds()::contains)));
+                .map(channel -> channel.findOutcomes(fence.awaitedStreamIds()));
     }
 
     /** Returns null if the channel is not open. Thread-safe. */
     public @Nullable Fence findFence(long channelId) {
-        Channel channel = channels.get(channelId);
-        return channel == null ? null : channel.fence;
+        ChannelState channel = channels.get(channelId);
+        return channel == null ? null : channel.getFence();
     }
 
     /** Returns the latest fence of each open channel. Thread-safe. */
     public List<Fence> listFences() {
-        return channels.values().stream().map(channel -> channel.fence).toList();
+        return channels.values().stream().map(channel -> channel.getFence()).toList();
     }
 
     /** Thread-safe. */
@@ -116,7 +94,7 @@ public final class ChannelRegistry {
         byte[] key = signingKey;
         List<Advertise> addresses = List.copyOf(addressByMemberId.values());
         List<CapturedState> capturedChannels =
-                channels.values().stream().map(Channel::captureState).toList();
+                channels.values().stream().map(ChannelState::captureState).toList();
         return writer -> {
             writer.writeArray(key).writeList(addresses, address -> address.writeTo(writer));
             writer.writeList(capturedChannels, channel -> channel.writeTo(writer));
@@ -128,23 +106,17 @@ public final class ChannelRegistry {
         signingKey = reader.readArray();
         reader.readList(() -> Advertise.readFrom(reader)).forEach(this::applyOperation);
         for (int channelCount = reader.readLength(); channelCount > 0; channelCount--) {
-            var channel = new Channel(Fence.readFrom(reader));
-            for (int outcomeCount = reader.readLength(); outcomeCount > 0; outcomeCount--) {
-                channel.outcomeByStreamId.put(reader.readVarintAsInt(), reader.readArray());
-            }
-            channels.put(channel.fence.channelId(), channel);
+            ChannelState channel = ChannelState.readFrom(reader);
+            channels.put(channel.getFence().channelId(), channel);
         }
     }
 
     private void applyFence(Fence fence) {
-        Channel channel = channels.get(fence.channelId());
-        if (channel == null || fence.number() <= channel.fence.number()) {
+        ChannelState channel = channels.get(fence.channelId());
+        if (channel == null || fence.number() <= channel.getFence().number()) {
             return;
         }
-        channel.fence = fence;
-        channel.outcomeByStreamId
-                .keySet()
-                .removeIf(id -> fence.isFenced(id) && !fence.awaitedStreamIds().contains(id));
+        channel.applyFence(fence);
         if (fence.closesChannel()) {
             channels.remove(fence.channelId());
         }

@@ -1,9 +1,8 @@
 package io.blipdb.storage.buffer;
 
-import io.blipdb.storage.index.SearchKey;
-
 import io.blipdb.storage.Mutation;
 import io.blipdb.storage.ValuePrefixes;
+import io.blipdb.storage.index.SearchKey;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

@@ -104,7 +104,8 @@ final class KeyTrie {
         while (isNode(pointer)) {
             pointer = readSlot(selectSlot(pointer, key));
         }
-        return (pointer & ~ADDRESS_MASK) == createLeaf(key, 0) && getEntry(pointer).findMismatchIndex(key) < 0
+        return (pointer & ~ADDRESS_MASK) == createLeaf(key, 0)
+                        && getEntry(pointer).findMismatchIndex(key) < 0
                 ? getAddress(pointer)
                 : NO_ADDRESS;
     }

@@ -121,7 +121,12 @@ final class SnapshotCursor implements StoreCursor {
         for (int index = layerCount - 1; index >= 0; index--) {
             boolean hasRangeTombstone = stack.layers()[index].buffer().hasRangeTombstone(rangeStart, rangeEnd);
             newestLayer = new LayerCursor(
-                    index, new TrieCursor(rangeStart, rangeEnd, reverse), newestLayer, base, cacheOnly, hasRangeTombstone);
+                    index,
+                    new TrieCursor(rangeStart, rangeEnd, reverse),
+                    newestLayer,
+                    base,
+                    cacheOnly,
+                    hasRangeTombstone);
         }
         return LayerCursor.findNextKey(newestLayer, base, stack.layers());
     }
