@@ -2,6 +2,7 @@ package io.blipdb.replication;
 
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
+import io.blipdb.storage.Varints;
 
 /**
  * Names the routed session that a writeset belongs to. The writeset commits only while that stream is not fenced.
@@ -12,6 +13,10 @@ import io.blipdb.replication.codec.BinaryWriter;
 public record CommitTag(long channelId, int streamId, byte[] outcome) {
     public static CommitTag readFrom(BinaryReader reader) {
         return new CommitTag(reader.readLong(), reader.readVarintAsInt(), reader.readArray());
+    }
+
+    public int computeEncodedBytes() {
+        return Long.BYTES + Varints.computeVarintBytes(streamId) + BinaryWriter.computeArrayBytes(outcome);
     }
 
     public void writeTo(BinaryWriter writer) {

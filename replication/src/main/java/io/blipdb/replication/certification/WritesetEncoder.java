@@ -4,36 +4,33 @@ import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.codec.BinaryWriter;
 import io.blipdb.storage.Varints;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a {@link Writeset}: version, last seen seqno, transaction id, then each access followed by its operand. */
 public final class WritesetEncoder {
-    public static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
+    private static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
 
     private static final int LAST_SEEN_SEQNO_OFFSET = 1;
 
     private final BinaryWriter writer;
 
-    public WritesetEncoder(long transactionId, int expectedBytes) {
-        writer = new BinaryWriter(expectedBytes);
-        writer.writeByte(Writeset.FORMAT_VERSION).writeLong(0).writeLong(transactionId);
+    public WritesetEncoder(long transactionId, int expectedEntryBytes) {
+        this(transactionId, null, expectedEntryBytes);
+    }
+
+    /** If {@code expectedEntryBytes} is the exact size of the entries, the payload is never copied. */
+    public WritesetEncoder(long transactionId, @Nullable CommitTag tag, int expectedEntryBytes) {
+        writer = new BinaryWriter(HEADER_BYTES + (tag == null ? 0 : tag.computeEncodedBytes()) + expectedEntryBytes);
+        writer.writeByte(Writeset.FORMAT_VERSION | (tag == null ? 0 : Writeset.TAGGED_FLAG));
+        writer.writeLong(0).writeLong(transactionId);
+        if (tag != null) {
+            tag.writeTo(writer);
+        }
     }
 
     /** Sets the seqno in an encoded writeset, so that validation can be the last step before the broadcast. */
     public static void setLastSeenSeqno(byte[] payload, long lastSeenSeqno) {
         ByteBuffer.wrap(payload).putLong(LAST_SEEN_SEQNO_OFFSET, lastSeenSeqno);
-    }
-
-    /** Returns a copy of the encoded writeset {@code payload} that carries {@code tag}. */
-    public static byte[] addTag(byte[] payload, CommitTag tag) {
-        var header = new BinaryWriter(2 * HEADER_BYTES + tag.outcome().length).writeBytes(payload, HEADER_BYTES);
-        tag.writeTo(header);
-        int bodyBytes = payload.length - HEADER_BYTES;
-        byte[] tagged = Arrays.copyOf(header.getBackingArray(), header.getSizeBytes() + bodyBytes);
-        System.arraycopy(payload, HEADER_BYTES, tagged, header.getSizeBytes(), bodyBytes);
-        tagged[0] |= Writeset.TAGGED_FLAG;
-        return tagged;
     }
 
     public static int computeReadBytes(Access access) {
@@ -45,11 +42,13 @@ public final class WritesetEncoder {
     }
 
     public static int computeDeltaBytes(GuardedDelta delta, Access access) {
+        int stepBytes = 0;
+        for (byte[] step : delta.steps()) {
+            stepBytes += BinaryWriter.computeArrayBytes(step);
+        }
         return access.computeEncodedBytes()
                 + Varints.computeVarintBytes(delta.steps().size())
-                + delta.steps().stream()
-                        .mapToInt(BinaryWriter::computeArrayBytes)
-                        .sum()
+                + stepBytes
                 + Varints.computeVarintBytes(delta.baseSeqno())
                 + BinaryWriter.computeArrayBytes(delta.result());
     }

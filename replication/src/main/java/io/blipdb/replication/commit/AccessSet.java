@@ -58,7 +58,8 @@ public final class AccessSet {
         if (shouldSearchFromWindow(window, sinceSeqno)) {
             return window.findCommittedAccess(sinceSeqno, updateIndex()::conflictsAfter);
         }
-        for (Access access : accesses) {
+        for (int accessIndex = 0; accessIndex < accesses.size(); accessIndex++) {
+            Access access = accesses.get(accessIndex);
             if (window.hasConflict(access, sinceSeqno)) {
                 return access;
             }

@@ -7,7 +7,6 @@ import com.google.common.primitives.Longs;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Group;
 import io.blipdb.group.VersionRange;
-import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.Access;
@@ -79,9 +78,9 @@ public final class Committer {
 
     /** Starts a commit, and takes over the caller's reference to {@code snapshot}. */
     public CompletableFuture<@Nullable Void> submitCommit(
-            CommitRequest request, @Nullable CommitTag tag, SharedSnapshot snapshot, Executor executor) {
+            CommitRequest request, SharedSnapshot snapshot, Executor executor) {
         var waiter = new Waiter(executor);
-        var commit = new PendingCommit(request, tag, snapshot, waiter, ticker.read());
+        var commit = new PendingCommit(request, snapshot, waiter, ticker.read());
         if (request.isLarge()) {
             submitAfter(request.acquireTurn(), commit);
         } else {

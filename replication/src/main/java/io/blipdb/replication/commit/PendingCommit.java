@@ -2,8 +2,6 @@ package io.blipdb.replication.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import io.blipdb.replication.CommitTag;
-import io.blipdb.replication.certification.WritesetEncoder;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
 import io.blipdb.replication.snapshot.Waiter;
@@ -13,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 /** A commit from its request to its outcome, and the context of its broadcasts. One thread at a time owns it. */
 public final class PendingCommit {
     private final CommitRequest request;
-    private final @Nullable CommitTag tag;
     private final Waiter waiter;
     private final long startNanos;
 
@@ -24,10 +21,8 @@ public final class PendingCommit {
     private @Nullable CompletableFuture<byte[]> trailer;
     private long rejectedBytes;
 
-    PendingCommit(
-            CommitRequest request, @Nullable CommitTag tag, SharedSnapshot snapshot, Waiter waiter, long startNanos) {
+    PendingCommit(CommitRequest request, SharedSnapshot snapshot, Waiter waiter, long startNanos) {
         this.request = request;
-        this.tag = tag;
         this.snapshot = snapshot;
         this.waiter = waiter;
         this.startNanos = startNanos;
@@ -48,16 +43,9 @@ public final class PendingCommit {
     /** Returns a payload that the group has not seen, so that its header may be changed. */
     CommitRequest.Encoded prepareWriteset() {
         encoded = encoded == null
-                ? encodeWriteset()
+                ? request.encodeWriteset()
                 : new CommitRequest.Encoded(encoded.payload().clone(), encoded.accesses());
         return encoded;
-    }
-
-    private CommitRequest.Encoded encodeWriteset() {
-        CommitRequest.Encoded untagged = request.encodeWriteset();
-        return tag == null
-                ? untagged
-                : new CommitRequest.Encoded(WritesetEncoder.addTag(untagged.payload(), tag), untagged.accesses());
     }
 
     /** Returns the trailer for the next broadcast. */

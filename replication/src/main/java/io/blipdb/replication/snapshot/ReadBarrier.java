@@ -1,7 +1,7 @@
 package io.blipdb.replication.snapshot;
 
-import com.google.common.collect.ImmutableList;
 import io.blipdb.group.BarrierCallback;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -17,8 +17,8 @@ public final class ReadBarrier {
 
     private final Consumer<BarrierCallback> roundRequester;
     private final AppliedState appliedState;
-    /** About one waiter for each executor. The list is immutable, and is replaced before its round is requested. */
-    private volatile List<Waiter> queuedWaiters = ImmutableList.of();
+    /** About one waiter for each executor. The list is never modified, and is replaced before its round is requested. */
+    private volatile List<Waiter> queuedWaiters = List.of();
 
     private int roundsInFlight;
 
@@ -29,17 +29,17 @@ public final class ReadBarrier {
 
     /** Callers with the same {@code executor} share the future, so most of them write nothing that threads share. */
     public CompletableFuture<@Nullable Void> awaitBarrier(Executor executor) {
-        for (Waiter queued : queuedWaiters) {
-            if (queued.executor().equals(executor)) {
-                return queued.future();
+        List<Waiter> queued = queuedWaiters;
+        for (int index = 0; index < queued.size(); index++) {
+            if (queued.get(index).executor().equals(executor)) {
+                return queued.get(index).future();
             }
         }
         var waiter = new Waiter(executor);
         synchronized (this) {
-            queuedWaiters = ImmutableList.<Waiter>builder()
-                    .addAll(queuedWaiters)
-                    .add(waiter)
-                    .build();
+            Waiter[] extended = queuedWaiters.toArray(new Waiter[queuedWaiters.size() + 1]);
+            extended[extended.length - 1] = waiter;
+            queuedWaiters = Arrays.asList(extended);
             if (roundsInFlight == MAX_ROUNDS_IN_FLIGHT) {
                 return waiter.future();
             }
@@ -58,7 +58,7 @@ public final class ReadBarrier {
                 return;
             }
             waiters = queuedWaiters;
-            queuedWaiters = ImmutableList.of();
+            queuedWaiters = List.of();
         }
         roundRequester.accept(new Round(waiters));
     }

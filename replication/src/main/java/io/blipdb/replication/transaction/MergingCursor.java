@@ -6,6 +6,7 @@ import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
 import io.blipdb.storage.StoreCursor;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -15,22 +16,30 @@ final class MergingCursor implements Cursor {
     /** The range from {@code from} (inclusive) to {@code to} (exclusive), and the direction. */
     record Range(byte[] from, byte[] to, boolean reverse) {}
 
-    /** The transaction's side of a cursor. */
-    interface Listener {
+    /** The side of a transaction that has writes or records its reads. */
+    interface Owner {
+        TransactionTable getTable();
+
         /** Returns the value that {@code write} gives to its key. */
         byte @Nullable [] resolveWrite(Write write);
 
+        /** Claims the lock of the whole range, if the cursor locks what it traverses and waits for it. */
+        void lockRange(byte[] from, byte[] to);
+
         /** Called once. {@code to} may equal {@code from}; {@code entryCount} is the number of entries passed. */
-        void onClosed(Cursor cursor, byte[] from, byte[] to, long entryCount);
+        void recordRange(byte[] from, byte[] to, long entryCount);
     }
+
+    /** Links the open cursors of the snapshot, latest first. */
+    @Nullable
+    MergingCursor previousOpenCursor;
 
     private final Range range;
     private final TransactionSnapshot snapshot;
     private final StoreCursor stored;
-    private final WriteBuffer writes;
+    private final @Nullable Owner owner;
     private final NavigableSet<byte[]> writtenKeys;
     private final int visibleWriteCount;
-    private final Listener listener;
     private byte @Nullable [] storedKey;
     private byte @Nullable [] writtenKey;
     private byte @Nullable [] currentKey;
@@ -39,16 +48,25 @@ final class MergingCursor implements Cursor {
     private boolean closed;
     private long passedCount;
 
-    MergingCursor(Range range, TransactionSnapshot snapshot, WriteBuffer writes, Listener listener) {
+    /** Without an {@code owner} it reads the snapshot alone. */
+    MergingCursor(Range range, TransactionSnapshot snapshot, StoreCursor stored, @Nullable Owner owner) {
         this.range = range;
         this.snapshot = snapshot;
-        this.writes = writes;
-        this.writtenKeys = writes.sortKeys();
-        this.visibleWriteCount = writes.getWriteCount();
-        this.listener = listener;
-        this.stored = snapshot.openCursor(range);
-        if (visibleWriteCount > 0) {
+        this.stored = stored;
+        this.owner = owner;
+        if (owner == null || owner.getTable().getWriteCount() == 0) {
+            visibleWriteCount = 0;
+            writtenKeys = Collections.emptyNavigableSet();
+        } else {
+            visibleWriteCount = owner.getTable().getWriteCount();
+            writtenKeys = owner.getTable().sortKeys();
             setWrittenKey(range.reverse() ? writtenKeys.lower(range.to()) : writtenKeys.ceiling(range.from()));
+        }
+    }
+
+    void lockRange() {
+        if (owner != null) {
+            owner.lockRange(range.from(), range.to());
         }
     }
 
@@ -60,9 +78,9 @@ final class MergingCursor implements Cursor {
                 closeRange(range.from(), range.to());
                 return false;
             }
-            Write write = writes.findWrite(key, visibleWriteCount);
+            Write write = visibleWriteCount == 0 ? null : getOwner().getTable().findWrite(key, visibleWriteCount);
             // A null value of a stored key is read on demand, since index-only scans never ask for it.
-            currentValue = write == null ? null : listener.resolveWrite(write);
+            currentValue = write == null ? null : getOwner().resolveWrite(write);
             if (write == null ? storedKeyConsumed : currentValue != null) {
                 currentKey = key;
                 passedCount++;
@@ -82,7 +100,9 @@ final class MergingCursor implements Cursor {
 
     @Override
     public OptionalLong findEntryCount() {
-        OptionalLong entryCount = writtenKey == null && !writes.hasRangeDeletions()
+        boolean hasRangeDeletions =
+                visibleWriteCount > 0 && getOwner().getTable().hasRangeDeletions();
+        OptionalLong entryCount = !closed && writtenKey == null && !hasRangeDeletions
                 ? snapshot.findEntryCount(stored)
                 : OptionalLong.empty();
         if (entryCount.isPresent()) {
@@ -114,7 +134,7 @@ final class MergingCursor implements Cursor {
         if (closed) {
             return;
         }
-        if (currentKey == null) {
+        if (currentKey == null || owner == null) {
             closeRange(range.from(), range.from());
         } else if (range.reverse()) {
             closeRange(currentKey, range.to());
@@ -148,6 +168,13 @@ final class MergingCursor implements Cursor {
     private void closeRange(byte[] from, byte[] to) {
         closed = true;
         stored.close();
-        listener.onClosed(this, from, to, passedCount);
+        snapshot.removeCursor(this);
+        if (owner != null) {
+            owner.recordRange(from, to, passedCount);
+        }
+    }
+
+    private Owner getOwner() {
+        return requireNonNull(owner);
     }
 }

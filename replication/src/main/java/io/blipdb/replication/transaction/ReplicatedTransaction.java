@@ -3,7 +3,6 @@ package io.blipdb.replication.transaction;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
 import io.blipdb.replication.ColumnMask;
@@ -21,12 +20,9 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
-import io.blipdb.replication.commit.CommitRequest;
 import io.blipdb.replication.lock.ContentionTracker;
-import io.blipdb.replication.lock.LockOwner;
 import io.blipdb.replication.lock.LockPurpose;
 import io.blipdb.replication.lock.LockSets;
-import io.blipdb.replication.resource.WriteLimits;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.SharedSnapshot;
@@ -36,13 +32,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Implements the life cycle of a {@link Transaction}, and maps its operations to kinds of access. */
-public final class ReplicatedTransaction implements Transaction, CommitRequest {
-    private static final long MAX_INLINE_ENCODING_BYTES = 256 << 10;
-
+public final class ReplicatedTransaction implements Transaction {
     /** From this retry on, a transaction first locks everything that its predecessor used. */
     private static final int FIRST_LOCKING_RETRY = 2;
 
@@ -51,11 +44,11 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
             Keys.getKeyspaceStart(Keys.CATALOG_KEYSPACE_ID),
             Keys.getKeyspaceEnd(Keys.CATALOG_KEYSPACE_ID),
             ColumnMask.ALL);
+    private static final Savepoint NO_WRITES = new Savepoint(0);
     static final CompletableFuture<@Nullable Void> COMPLETED = CompletableFuture.<@Nullable Void>completedFuture(null);
 
     private final TransactionServices services;
     private final IsolationLevel isolationLevel;
-    private final Executor executor;
     private final TransactionSettings settings;
     private final TransactionSnapshot snapshot;
 
@@ -64,11 +57,10 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     private int retryCount;
     private List<Access> plannedLocks = List.of();
-    private List<Access> committedAccesses = List.of();
     private boolean keepsLocksAfterFailedCommit;
 
-    /** The commit after whose failure the locks are still held, until a retry takes them or the caller closes. */
-    private @Nullable CompletableFuture<?> lockKeepingCommit;
+    /** Present from the commit until a retry takes its locks or the caller closes. */
+    private @Nullable TransactionCommit commit;
 
     private boolean localRead;
     private boolean singleQuery;
@@ -91,7 +83,6 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         this.services = services;
         this.settings = settings;
         this.isolationLevel = isolationLevel;
-        this.executor = executor;
         this.snapshot = new TransactionSnapshot(services, executor);
     }
 
@@ -111,6 +102,11 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     @Override
     public CompletableFuture<@Nullable Void> beginStatement() {
         checkState(!ended, "The transaction has ended");
+        if (singleQuery && data == null && plannedLocks.isEmpty() && !snapshot.isPresent()) {
+            return services.appliedState().isPrimary()
+                    ? snapshot.takeOnFirstUse(snapshot.requestBarrier())
+                    : createNotPrimaryFuture();
+        }
         cancelStatement();
         if (snapshot.isPresent()) {
             endPreviousStatement();
@@ -128,7 +124,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         CompletableFuture<@Nullable Void> barrier =
                 plannedLocks.isEmpty() ? snapshot.requestBarrier() : acquirePlannedLocks();
         return snapshot.isPresent()
-                ? snapshot.advanceAfter(barrier, getData().getAccessLog())
+                ? snapshot.advanceAfter(barrier, getData().getTable())
                 : snapshot.takeLatestAfter(barrier);
     }
 
@@ -138,8 +134,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
             getData().discardStatement();
         } else if (recordsSnapshotReads) {
             recordsSnapshotReads = false;
-            getData().closeCursors();
-            getData().getAccessLog().removeSnapshotReads();
+            getData().removeSnapshotReads();
         }
         getData().endStatement();
     }
@@ -189,7 +184,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
             return COMPLETED;
         }
         try {
-            getData().closeCursors();
+            snapshot.closeCursors();
             CompletableFuture<@Nullable Void> confirmation =
                     getData().getLocks().confirmStatement();
             return speculative && !hasWrites()
@@ -202,7 +197,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     private CompletableFuture<@Nullable Void> confirmSpeculativeReads() {
         endLastStatement();
-        return snapshot.advanceAfter(snapshot.requestBarrier(), getData().getAccessLog());
+        return snapshot.advanceAfter(snapshot.requestBarrier(), getData().getTable());
     }
 
     @Override
@@ -214,7 +209,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     public void restartStatement() {
         getData().discardStatement();
         if ((updateLocksAllowed || snapshot.isUnverified() || settings.getStatementKind() == StatementKind.AUTOCOMMIT)
-                && getData().getAccessLog().getAccessSet().getAccesses().isEmpty()) {
+                && getData().getTable().getAccesses().isEmpty()) {
             // Nothing depends on the old snapshot, on which a statement that has waited for a lock would restart again.
             snapshot.moveToLatest();
         }
@@ -226,7 +221,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         if (settings.hasLockOwner()) {
             services.locks().cancelWait(settings.getLockOwner());
         }
-        if (data != null && data.getLocks().hasFailedConfirmation()) {
+        if (!ended && data != null && data.getLocks().hasFailedConfirmation()) {
             data.discardStatement();
         }
     }
@@ -271,8 +266,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public Cursor scanCatalog(byte[] from, byte[] to) {
-        return getData()
-                .openCursor(new MergingCursor.Range(from, to, false), WriteBuffer.EMPTY, 0, null, LockWaitPolicy.WAIT);
+        return snapshot.openCursor(new MergingCursor.Range(from, to, false), null);
     }
 
     @Override
@@ -282,31 +276,27 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
             getData().getUpdateLocks().prepareKeyRead(key, columnMask);
         }
         AccessKind kind = getAccessKind(mode);
-        if (kind != null && kind.isColumnRead()) {
-            getData().recordRead(Access.ofKey(kind, key, columnMask | ColumnMask.EXISTENCE));
-        } else if (kind != null && !getData().lockAndRecord(kind, key, waitPolicy)) {
-            return null;
-        }
-        return data == null ? snapshot.readValue(key) : data.readValue(key, columnMask);
+        return kind == null && data == null
+                ? snapshot.readValue(key)
+                : getData().readKey(key, columnMask, kind, waitPolicy);
     }
 
     @Override
     public byte @Nullable [] getUncertified(byte[] key) {
-        return getData().readValue(key, ColumnMask.ALL);
+        return data == null ? snapshot.readValue(key) : data.readKey(key, ColumnMask.ALL, null, LockWaitPolicy.WAIT);
     }
 
     @Override
     public Cursor scan(
             byte[] from, byte[] to, boolean reverse, long columnMask, LockMode mode, LockWaitPolicy waitPolicy) {
         checkCertifiable(mode, waitPolicy);
-        AccessKind kind = waitPolicy == LockWaitPolicy.SKIP_LOCKED ? null : getAccessKind(mode);
+        var range = new MergingCursor.Range(from, to, reverse);
+        AccessKind kind = getAccessKind(mode);
+        if (kind == null && data == null) {
+            return snapshot.openCursor(range, null);
+        }
         return getData()
-                .openCursor(
-                        new MergingCursor.Range(from, to, reverse),
-                        getData().getWrites(),
-                        columnMask,
-                        kind,
-                        waitPolicy);
+                .openCursor(range, columnMask, waitPolicy == LockWaitPolicy.SKIP_LOCKED ? null : kind, waitPolicy);
     }
 
     @Override
@@ -321,7 +311,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public boolean lockRow(byte[] key, LockMode mode, LockWaitPolicy waitPolicy) {
-        return getData().lockAndRecord(getLockingKind(mode), key, waitPolicy);
+        return getData().lockKey(key, getLockingKind(mode), waitPolicy);
     }
 
     @Override
@@ -331,7 +321,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public void requireUnchanged(byte[] key, long columnMask) {
-        getData().recordRead(Access.ofKey(AccessKind.READ, key, columnMask | ColumnMask.EXISTENCE));
+        getData().recordRead(key, AccessKind.READ, columnMask);
     }
 
     @Override
@@ -347,20 +337,20 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     public void recordPlainRead(byte[] key) {
         AccessKind kind = getAccessKind(LockMode.PLAIN);
         if (kind != null) {
-            getData().recordRead(Access.ofKey(kind, key, ColumnMask.ALL));
+            getData().recordRead(key, kind, ColumnMask.ALL);
         }
     }
 
     @Override
     public void put(byte[] key, byte[] value, long changedColumnMask) {
-        getData().addWrite(lockForWrite(key, changedColumnMask), value, null);
+        getData().writeKey(key, value, changedColumnMask);
     }
 
     /** The snapshot may have advanced past the transaction's own write. */
     @Override
     public long getMaximum(byte[] key) {
         byte[] committed = snapshot.readValue(key);
-        Write write = getData().getWrites().findWrite(key);
+        Write write = getData().getTable().findWrite(key, getWriteCount());
         byte[] maximum =
                 write != null && Arrays.compareUnsigned(write.value(), committed) > 0 ? write.value() : committed;
         return maximum == null ? 0 : Longs.fromByteArray(maximum);
@@ -368,50 +358,32 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public void putUncertified(byte[] key, byte[] value) {
-        getData().addWrite(Access.ofKey(AccessKind.UNCERTIFIED_WRITE, key, ColumnMask.ALL), value, null);
+        getData().writeUncertified(key, value);
     }
 
     @Override
     public boolean insert(byte[] key, byte[] value) {
-        Access access = lockForWrite(key, ColumnMask.ALL);
-        if (getData().readValue(key, ColumnMask.EXISTENCE) != null) {
-            requireUnchanged(key, ColumnMask.EXISTENCE);
-            return false;
-        }
-        getData().addWrite(access, value, null);
-        return true;
+        return getData().insertKey(key, value);
     }
 
     @Override
     public void delete(byte[] key) {
-        getData().addWrite(lockForWrite(key, ColumnMask.ALL), null, null);
+        getData().writeKey(key, null, ColumnMask.ALL);
     }
 
     @Override
     public void writeIndexEntry(byte[] key, byte @Nullable [] value) {
-        Access access = Access.ofKey(AccessKind.WRITE, key, ColumnMask.ALL);
-        getData().getLocks().getClaims().addIndexEntry(access);
-        getData().addWrite(access, value, null);
+        getData().writeIndexEntry(key, value);
     }
 
     @Override
     public void deleteRange(byte[] from, byte[] to) {
-        addRangeDeletion(AccessKind.WRITE, from, to);
+        getData().deleteRange(from, to, AccessKind.WRITE);
     }
 
     @Override
     public void deleteRangeUncertified(byte[] from, byte[] to) {
-        addRangeDeletion(AccessKind.UNCERTIFIED_WRITE, from, to);
-    }
-
-    private void addRangeDeletion(AccessKind kind, byte[] from, byte[] to) {
-        if (Arrays.compareUnsigned(from, to) < 0) {
-            var access = new Access(kind, from, to, ColumnMask.ALL);
-            if (kind.needsLock()) {
-                getData().getLocks().getClaims().ranges.add(access);
-            }
-            getData().addWrite(access, null, null);
-        }
+        getData().deleteRange(from, to, AccessKind.UNCERTIFIED_WRITE);
     }
 
     @Override
@@ -419,7 +391,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         ContentionTracker contention = services.contention();
         if (!certifiesReads && contention.isHotCounter(counterKey) && !contention.isObservedCounter(counterKey)) {
             certifiesReads = true;
-            getData().getAccessLog().certifySnapshotReads();
+            getData().certifySnapshotReads();
         }
         return certifiesReads;
     }
@@ -436,7 +408,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public void requireDiskSpace(byte[] key) {
-        services.resources().getLimits().checkDiskSpace(getData().getWrites().getEncodedBytes());
+        services.resources().getLimits().checkDiskSpace(getData().getTable().getEncodedBytes());
         addsData = true;
     }
 
@@ -447,13 +419,13 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     @Override
     public Savepoint createSavepoint() {
-        return new Savepoint(getWriteCount());
+        return hasWrites() ? new Savepoint(getWriteCount()) : NO_WRITES;
     }
 
     @Override
     public void rollbackTo(Savepoint savepoint) {
-        if (!ended) {
-            getData().rollbackTo(savepoint.writeCount());
+        if (!ended && data != null) {
+            data.getTable().rollbackTo(savepoint.writeCount());
         }
     }
 
@@ -473,26 +445,16 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
             return createNotPrimaryFuture();
         }
         checkState(!localRead && !singleQuery, "A read-only transaction has writes");
-        ended = true;
         endLastStatement();
-        LockOwner owner = settings.getLockOwner();
-        owner.setCommitting(true);
-        CompletableFuture<@Nullable Void> outcome =
-                services.committer().submitCommit(this, tag, requireNonNull(snapshot.detach()), executor);
-        lockKeepingCommit = keepsLocksAfterFailedCommit ? outcome : null;
-        return !owner.holdsPromisedLocks()
-                ? outcome
-                : outcome.exceptionallyCompose(failure -> {
-                    boolean isConflict = failure instanceof TransactionException exception
-                            && exception.getReason() == TransactionException.Reason.CONFLICT;
-                    return CompletableFuture.<@Nullable Void>failedFuture(
-                            isConflict ? requireNonNullElse(owner.findLockLoss(), failure) : failure);
-                });
+        ended = true;
+        commit = new TransactionCommit(
+                services, getData(), settings.getLockOwner(), tag, addsData, keepsLocksAfterFailedCommit);
+        return commit.submit(requireNonNull(snapshot.detach()), snapshot.getExecutor());
     }
 
     @Override
     public CompletableFuture<@Nullable Void> rollback() {
-        if (ended && (lockKeepingCommit == null || !lockKeepingCommit.isCompletedExceptionally())) {
+        if (ended && (commit == null || !commit.hasKeptLocks())) {
             close();
             return COMPLETED;
         }
@@ -509,7 +471,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
             cancelStatement();
             discardState();
         }
-        lockKeepingCommit = null;
+        commit = null;
         return services.locks().releaseLocks(settings.getLockOwner()).whenComplete((_, _) -> releaseLocks());
     }
 
@@ -518,9 +480,9 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         if (!ended) {
             discardState();
             releaseLocks();
-        } else if (lockKeepingCommit != null && lockKeepingCommit.state() != Future.State.SUCCESS) {
-            lockKeepingCommit.whenComplete((_, _) -> releaseLocks());
-            lockKeepingCommit = null;
+        } else if (commit != null) {
+            commit.releaseKeptLocks(this::releaseLocks);
+            commit = null;
         }
     }
 
@@ -532,21 +494,19 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     @Override
     public Transaction beginRetry() {
         checkState(
-                !ended || (lockKeepingCommit != null && lockKeepingCommit.isCompletedExceptionally()),
+                !ended || (commit != null && commit.hasKeptLocks()),
                 "Only an open transaction, or one that has kept its locks after a failed commit, can be retried");
-        var retry = new ReplicatedTransaction(services, isolationLevel, executor, settings);
+        var retry = new ReplicatedTransaction(services, isolationLevel, snapshot.getExecutor(), settings);
         retry.retryCount = retryCount + 1;
         retry.updateLocksAllowed = updateLocksAllowed;
         retry.singleQuery = singleQuery;
         if (retry.retryCount >= FIRST_LOCKING_RETRY) {
-            List<Access> accesses = new ArrayList<>(
-                    ended
-                            ? committedAccesses
-                            : getData().getAccessLog().getAccessSet().getAccesses());
+            List<Access> accesses =
+                    new ArrayList<>(commit == null ? getData().getTable().getAccesses() : commit.getAccesses());
             accesses.remove(CATALOG_READ);
             retry.plannedLocks = LockSets.coverAccesses(accesses);
         }
-        lockKeepingCommit = null;
+        commit = null;
         settings.getLockOwner().setCommitting(false);
         if (!ended) {
             cancelStatement();
@@ -583,8 +543,8 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
 
     private void discardState() {
         ended = true;
+        snapshot.closeCursors();
         if (data != null) {
-            data.closeCursors();
             data.releaseResources();
         }
         SharedSnapshot detached = snapshot.detach();
@@ -601,48 +561,9 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         }
     }
 
-    @Override
-    public boolean isLarge() {
-        return getData().getWrites().getEncodedBytes()
-                        + getData().getAccessLog().getWeightBytes()
-                > MAX_INLINE_ENCODING_BYTES;
-    }
-
-    /** The turn is a lock, so the writeset's commit releases it, and it is revoked if this node fails. */
-    @Override
-    public @Nullable CompletableFuture<@Nullable Void> acquireTurn() {
-        if (!services.resources().getLimits().needsTurn(getData().getWrites().getEncodedBytes())) {
-            return null;
-        }
-        Access turn = Access.ofKey(AccessKind.EXCLUSIVE, Keys.getKeyspaceStart(Keys.TURN_KEYSPACE_ID), ColumnMask.ALL);
-        return services.locks()
-                .acquireLocks(settings.getLockOwner(), List.of(turn), List.of(), LockPurpose.PROGRESS, Long.MAX_VALUE);
-    }
-
-    @Override
-    public Encoded encodeWriteset() {
-        Encoded writeset = getData().takeWriteset(settings.getLockOwner().getId());
-        committedAccesses = writeset.accesses().getAccesses();
-        WriteLimits limits = services.resources().getLimits();
-        limits.checkWritesetSize(
-                writeset.payload().length, writeset.accesses().getAccesses().size());
-        if (addsData) {
-            limits.checkDiskSpace(writeset.payload().length);
-        }
-        return writeset;
-    }
-
-    @Override
-    public void releaseResources(long commitSeqno, CompletionBatch completions) {
-        getData().releaseResources();
-        if (commitSeqno != 0 || !keepsLocksAfterFailedCommit) {
-            services.locks().endTransaction(settings.getLockOwner(), completions);
-        }
-    }
-
     private TransactionData getData() {
         if (data == null) {
-            data = new TransactionData(services, settings, snapshot, executor);
+            data = new TransactionData(services, settings, snapshot);
             data.getUpdateLocks().setEnabled(updateLocksAllowed);
         }
         return data;
@@ -652,7 +573,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
         cancelStatement();
         if (speculative) {
             // Privileges and table locks are checked in a cached catalog, so their reads are not recorded by key.
-            getData().getAccessLog().addAccess(CATALOG_READ);
+            getData().getTable().addAccess(CATALOG_READ);
         }
         getData().endStatement();
     }
@@ -666,13 +587,7 @@ public final class ReplicatedTransaction implements Transaction, CommitRequest {
     }
 
     private int getWriteCount() {
-        return data == null ? 0 : data.getWrites().getWriteCount();
-    }
-
-    private Access lockForWrite(byte[] key, long changedColumnMask) {
-        Access access = Access.ofKey(AccessKind.WRITE, key, changedColumnMask);
-        getData().getLocks().getClaims().addWrite(access);
-        return access;
+        return data == null ? 0 : data.getWriteCount();
     }
 
     /** Returns null for a read that is not recorded. */

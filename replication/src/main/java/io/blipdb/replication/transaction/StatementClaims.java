@@ -4,11 +4,17 @@ import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.LockSets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The accesses of the current statement that need a lock and do not have it yet. */
+/** The accesses of the current statement that need a lock and do not have it yet. The next statement reuses it. */
 final class StatementClaims {
+    /** The locking reads that are confirmed together. Their entries refer to it, so a grant marks all of them at once. */
+    static final class Request {
+        /** Whether the locks exclude across nodes until the transaction ends, and their rows were unchanged at the grant. */
+        private boolean isPromised;
+    }
+
     final List<Access> readKeys = new ArrayList<>();
     final List<Access> ranges = new ArrayList<>();
     final List<Access> writtenKeys = new ArrayList<>();
@@ -25,21 +31,36 @@ final class StatementClaims {
     /** Whether the statement has read with SKIP LOCKED, whose result no validation covers. */
     boolean skipsLockedRows;
 
+    private @Nullable Request request;
+
+    /** Returns whether the lock for an access of {@code kind} to {@code entry} is held or already claimed. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isLocked(TableEntry entry, AccessKind kind) {
+        Request lockRequest = entry.findLockRequest(kind);
+        return lockRequest != null && (lockRequest == request || lockRequest.isPromised);
+    }
+
     void addRead(Access access) {
-        if (access.end() != null) {
-            ranges.add(access);
-        } else if (readKeys.isEmpty() || !access.equals(readKeys.getLast())) {
+        if (access.end() == null) {
             readKeys.add(access);
             rowCount++;
+        } else {
+            ranges.add(access);
         }
     }
 
+    void addRead(TableEntry entry, Access access) {
+        addRead(access);
+        if (request == null) {
+            request = new Request();
+        }
+        entry.lockRequest = request;
+        entry.isLockExclusive = access.kind() == AccessKind.EXCLUSIVE;
+    }
+
     /** Beyond the limit, certification alone protects a write. */
-    void addWrite(Access access) {
-        boolean isClaimed = !readKeys.isEmpty()
-                && readKeys.getLast().kind() == AccessKind.EXCLUSIVE
-                && Arrays.equals(readKeys.getLast().key(), access.key());
-        if (!isClaimed && writtenKeys.size() < LockSets.MAX_LOCK_COUNT) {
+    void addWrite(TableEntry entry, Access access) {
+        if (!isLocked(entry, access.kind()) && writtenKeys.size() < LockSets.MAX_LOCK_COUNT) {
             writtenKeys.add(access);
         }
     }
@@ -58,13 +79,34 @@ final class StatementClaims {
         return !hasReads() && writtenKeys.isEmpty() && indexEntries.isEmpty() && immediateLocks.isEmpty();
     }
 
+    /** Records that the reads have locks that exclude across nodes, so that no later statement claims them. */
+    void recordPromise() {
+        if (request != null) {
+            request.isPromised = true;
+        }
+    }
+
+    void clear() {
+        if (!isEmpty()) {
+            readKeys.clear();
+            ranges.clear();
+            writtenKeys.clear();
+            indexEntries.clear();
+            immediateLocks.clear();
+        }
+        rowCount = 0;
+        skipsLockedRows = false;
+        request = null;
+    }
+
     static List<Access> concat(List<Access> first, List<Access> second) {
         if (first.isEmpty() || second.isEmpty()) {
             return first.isEmpty() ? second : first;
         }
         List<Access> both = new ArrayList<>(first.size() + second.size());
-        both.addAll(first);
-        both.addAll(second);
+        for (int index = 0; index < first.size() + second.size(); index++) {
+            both.add(index < first.size() ? first.get(index) : second.get(index - first.size()));
+        }
         return both;
     }
 }

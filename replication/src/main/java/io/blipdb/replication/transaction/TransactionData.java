@@ -1,9 +1,10 @@
 package io.blipdb.replication.transaction;
 
-import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockWaitPolicy;
@@ -18,34 +19,28 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** The reads and writes of one transaction over its snapshot, and what each of them records for certification. */
+/**
+ * The reads and writes of one transaction over its snapshot. Each looks up its key in the {@link TransactionTable} once,
+ * and then claims the lock, records the access and finds the value through that entry.
+ */
 final class TransactionData implements TransactionLocks.Statement {
-    /** {@code lock} is present if the cursor locks what it traverses and waits for it, and spans its whole range. */
-    private record OpenCursor(Cursor cursor, @Nullable Access lock) {}
-
     private final TransactionServices services;
     private final TransactionSnapshot snapshot;
     private final TransactionLocks locks;
     private final UpdateLocks updateLocks;
-    private final List<OpenCursor> openCursors = new ArrayList<>(0);
-    private final List<Access> discardedDeltaReads = new ArrayList<>(0);
-    private final Executor executor;
-    private AccessLog accessLog = new AccessLog();
-    private WriteBuffer writes = WriteBuffer.EMPTY;
+    private final ReadCompactor readCompactor = new ReadCompactor();
+
+    /** Null once the writeset is encoded, so that a large transaction is not in memory twice. */
+    private @Nullable TransactionTable table = new TransactionTable();
+
     private long reservedBytes;
     private @Nullable CompletableFuture<@Nullable Void> lastAdvance;
 
-    TransactionData(
-            TransactionServices services,
-            TransactionSettings settings,
-            TransactionSnapshot snapshot,
-            Executor executor) {
+    TransactionData(TransactionServices services, TransactionSettings settings, TransactionSnapshot snapshot) {
         this.services = services;
         this.snapshot = snapshot;
-        this.executor = executor;
         this.locks = new TransactionLocks(services, settings, snapshot, this);
         this.updateLocks = new UpdateLocks(services, locks);
     }
@@ -58,217 +53,176 @@ final class TransactionData implements TransactionLocks.Statement {
         return updateLocks;
     }
 
-    AccessLog getAccessLog() {
-        return accessLog;
+    TransactionTable getTable() {
+        return requireNonNull(table, "The transaction has ended");
     }
 
-    WriteBuffer getWrites() {
-        return writes;
+    int getWriteCount() {
+        return table == null ? 0 : table.getWriteCount();
     }
 
-    /** Returns the value of {@code key} after the transaction's own writes. The caller records the read. */
-    byte @Nullable [] readValue(byte[] key, long columnMask) {
-        Write write = writes.findWrite(key);
-        return write == null ? snapshot.readValue(key) : resolveWrite(write, columnMask);
+    /** Returns the value of {@code key}, or null if it is absent or skipped. A null {@code kind} records nothing. */
+    byte @Nullable [] readKey(byte[] key, long columnMask, @Nullable AccessKind kind, LockWaitPolicy policy) {
+        TableEntry entry = getTable().getEntry(key);
+        if (kind == null || kind.isColumnRead()) {
+            if (kind != null) {
+                recordRead(entry, kind, columnMask);
+            }
+            return readValue(entry, columnMask);
+        }
+        if (!lockEntry(entry, kind, policy)) {
+            return null;
+        }
+        byte[] value = readValue(entry, columnMask);
+        if (entry.row == null && getTable().findWrite(entry) == null) {
+            getTable().cacheRow(entry, value);
+        }
+        return value;
     }
 
     /** Opens a cursor whose traversed range is recorded as {@code kind}, or not at all if that is null. */
-    Cursor openCursor(
-            MergingCursor.Range range,
-            WriteBuffer visibleWrites,
-            long columnMask,
-            @Nullable AccessKind kind,
-            LockWaitPolicy policy) {
+    Cursor openCursor(MergingCursor.Range range, long columnMask, @Nullable AccessKind kind, LockWaitPolicy policy) {
         locks.getClaims().skipsLockedRows |= policy == LockWaitPolicy.SKIP_LOCKED;
         reserveReadMemory();
-        Access lock = null;
         if (kind != null && Arrays.compareUnsigned(range.from(), range.to()) < 0) {
-            var access = new Access(kind, range.from(), range.to(), columnMask | ColumnMask.EXISTENCE);
-            updateLocks.lockIfPredicted(access);
-            lock = kind.isColumnRead() || policy != LockWaitPolicy.WAIT ? null : access;
+            updateLocks.lockIfPredicted(new Access(kind, range.from(), range.to(), columnMask | ColumnMask.EXISTENCE));
         }
-        Cursor opened = new MergingCursor(range, snapshot, visibleWrites, new MergingCursor.Listener() {
-            @Override
-            public byte @Nullable [] resolveWrite(Write write) {
-                return TransactionData.this.resolveWrite(write, columnMask);
-            }
-
-            @Override
-            public void onClosed(Cursor cursor, byte[] from, byte[] to, long entryCount) {
-                openCursors.removeIf(open -> open.cursor().equals(cursor));
-                locks.getClaims().rowCount += kind == null ? 0 : entryCount;
-                if (kind != null && Arrays.compareUnsigned(from, to) < 0) {
-                    var access = new Access(kind, from, to, columnMask | ColumnMask.EXISTENCE);
-                    if (!kind.isColumnRead()) {
-                        locks.claimRead(access, policy);
-                    }
-                    recordAccess(access);
-                    updateLocks.trackRead(access);
-                }
-            }
-        });
-        openCursors.add(new OpenCursor(opened, lock));
-        return opened;
+        return snapshot.openCursor(range, new Scan(columnMask, kind, policy));
     }
 
     /** The rest of each open scan is locked now, because a row that changed later could not be read again. */
     void disableRestart() {
-        for (OpenCursor open : openCursors) {
-            if (open.lock() != null) {
-                locks.claimRead(open.lock(), LockWaitPolicy.WAIT);
-            }
-        }
+        snapshot.lockOpenCursors();
         locks.disableRestart();
     }
 
     /** Claims the lock of a single-key read and records it, and returns false if SKIP_LOCKED skips it. */
-    @CanIgnoreReturnValue
-    boolean lockAndRecord(AccessKind kind, byte[] key, LockWaitPolicy policy) {
-        Access access = Access.ofKey(kind, key, ColumnMask.ALL);
-        Write write = writes.findWrite(key);
-        if (write != null && write.delta() != null) {
-            services.contention().recordObservedCounter(key);
-        }
-        if (!locks.claimRead(access, policy)) {
-            return false;
-        }
-        recordAccess(access);
-        reserveMemory();
-        return true;
+    boolean lockKey(byte[] key, AccessKind kind, LockWaitPolicy policy) {
+        return lockEntry(getTable().getEntry(key), kind, policy);
     }
 
-    void recordRead(Access access) {
-        recordAccess(access);
-        reserveReadMemory();
+    void recordRead(byte[] key, AccessKind kind, long columnMask) {
+        recordRead(getTable().getEntry(key), kind, columnMask);
     }
 
-    private void recordAccess(Access access) {
-        checkArgument(Keys.getKeyspaceId(access.key()) >= 0, "Negative keyspace ids are reserved");
-        accessLog.addAccess(access);
+    /** Locks {@code key} and writes it, or deletes it if {@code value} is null. */
+    void writeKey(byte[] key, byte @Nullable [] value, long changedColumnMask) {
+        lockAndWrite(getTable().getEntry(key), AccessKind.WRITE, changedColumnMask, value, null);
     }
 
-    void addWrite(Access access, byte @Nullable [] value, @Nullable GuardedDelta delta) {
-        recordAccess(access);
-        if (writes == WriteBuffer.EMPTY) {
-            writes = new WriteBuffer();
+    boolean insertKey(byte[] key, byte[] value) {
+        TableEntry entry = getTable().getEntry(key);
+        if (readValue(entry, ColumnMask.EXISTENCE) == null) {
+            lockAndWrite(entry, AccessKind.WRITE, ColumnMask.ALL, value, null);
+            return true;
         }
-        writes.addWrite(access, value, delta);
-        services.resources().getLimits().checkWritesetSize(writes.getEncodedBytes(), 0);
-        reserveMemory();
+        locks.getClaims().addWrite(entry, entry.createAccess(AccessKind.WRITE, ColumnMask.ALL));
+        recordRead(entry, AccessKind.READ, ColumnMask.EXISTENCE);
+        return false;
+    }
+
+    void writeIndexEntry(byte[] key, byte @Nullable [] value) {
+        locks.getClaims()
+                .addIndexEntry(addWrite(getTable().getEntry(key), AccessKind.WRITE, ColumnMask.ALL, value, null));
+    }
+
+    void writeUncertified(byte[] key, byte[] value) {
+        addWrite(getTable().getEntry(key), AccessKind.UNCERTIFIED_WRITE, ColumnMask.ALL, value, null);
+    }
+
+    void deleteRange(byte[] from, byte[] to, AccessKind kind) {
+        if (Arrays.compareUnsigned(from, to) < 0) {
+            Access access = addWrite(getTable().getEntry(from, to), kind, ColumnMask.ALL, null, null);
+            if (kind.needsLock()) {
+                locks.getClaims().ranges.add(access);
+            }
+        }
     }
 
     boolean addDelta(byte[] key, byte[] step, long columnMask) {
-        Write previous = writes.findWrite(key);
+        TableEntry entry = getTable().getEntry(key);
+        Write previous = getTable().findWrite(entry);
         if (previous == null && services.contention().isObservedCounter(key)) {
             return false;
         }
-        byte[] result = GuardedDelta.applySteps(services.deltaEvaluator(), readValue(key, 0), List.of(step));
+        List<byte[]> steps = List.of(step);
+        byte[] result = GuardedDelta.applySteps(services.deltaEvaluator(), readValue(entry, 0), steps);
         if (result == null) {
             return false;
         }
-        List<byte[]> steps = new ArrayList<>();
         if (previous != null) {
             GuardedDelta earlier = previous.delta();
             if (earlier == null || earlier.steps().size() == GuardedDelta.MAX_STEP_COUNT) {
                 if (earlier != null) {
                     // The result depends on the snapshot's row, also after a rollback of this write.
-                    recordAccess(Access.ofKey(AccessKind.READ, key, ColumnMask.ALL));
+                    getTable().addAccess(entry, AccessKind.READ, ColumnMask.ALL);
                 }
-                Access write = Access.ofKey(AccessKind.WRITE, key, columnMask);
-                locks.getClaims().addWrite(write);
-                addWrite(write, result, null);
+                lockAndWrite(entry, AccessKind.WRITE, columnMask, result, null);
                 return true;
             }
-            steps.addAll(earlier.steps());
+            steps = new ArrayList<>(earlier.steps());
+            steps.add(step);
         }
-        steps.add(step);
-        Access access = Access.ofKey(AccessKind.DELTA, key, columnMask & ~ColumnMask.EXISTENCE);
-        locks.getClaims().addWrite(access);
         var delta = new GuardedDelta(key, steps, snapshot.getCurrent().getSeqno(), result);
-        accessLog.addDelta(delta);
-        addWrite(access, null, delta);
+        lockAndWrite(entry, AccessKind.DELTA, columnMask & ~ColumnMask.EXISTENCE, null, delta);
         services.counters().increment(Counter.GUARDED_DELTAS);
         return true;
     }
 
-    /**
-     * The guard of a discarded delta is not evaluated at commit, so the row on which it holds becomes a read. That is
-     * the row of the current snapshot, and all of it, because a guard may use columns that the delta does not change.
-     */
-    void rollbackTo(int writeCount) {
-        while (writes.getWriteCount() > writeCount) {
-            Access discarded = writes.removeLastWrite().access();
-            if (discarded.kind() == AccessKind.DELTA) {
-                discardedDeltaReads.add(Access.ofKey(AccessKind.READ, discarded.key(), ColumnMask.ALL));
-            }
+    /** Makes the earlier reads of a REPEATABLE READ transaction part of its writeset. */
+    void certifySnapshotReads() {
+        getTable().rewriteAccesses(accesses -> {
+            accesses.replaceAll(access -> access.kind() == AccessKind.SNAPSHOT_READ ? access.toRead() : access);
+            return accesses;
+        });
+    }
+
+    /** Forgets the plain reads with which the first statement at READ COMMITTED was validated. */
+    void removeSnapshotReads() {
+        snapshot.closeCursors();
+        if (getTable().getAccesses().stream().anyMatch(access -> access.kind() == AccessKind.SNAPSHOT_READ)) {
+            getTable().rewriteAccesses(accesses -> {
+                accesses.removeIf(access -> access.kind() == AccessKind.SNAPSHOT_READ);
+                return accesses;
+            });
         }
     }
 
-    /** Completes the record of the current statement, whose results the client has seen. */
     void endStatement() {
-        closeCursors();
-        while (!discardedDeltaReads.isEmpty()) {
-            recordAccess(discardedDeltaReads.removeLast());
-        }
-        accessLog.beginStatement();
+        snapshot.closeCursors();
+        getTable().endStatement();
     }
 
     void discardStatement() {
-        closeCursors();
-        discardedDeltaReads.clear();
+        snapshot.closeCursors();
         locks.discardClaims();
-        accessLog.discardStatement();
+        getTable().discardStatement();
     }
 
-    void closeCursors() {
-        while (!openCursors.isEmpty()) {
-            openCursors.getLast().cursor().close();
-        }
-    }
-
-    /** Encodes the writeset and drops the buffers, so that a large transaction is not in memory twice. */
-    CommitRequest.Encoded takeWriteset(long transactionId) {
-        List<Access> accesses = accessLog.getAccessSet().getAccesses();
-        updateLocks.recordOutcome(accesses, false);
-        CommitRequest.Encoded writeset = WritesetBuilder.buildWriteset(transactionId, writes, accesses);
-        writes = WriteBuffer.EMPTY;
-        accessLog = new AccessLog();
+    CommitRequest.Encoded takeWriteset(long transactionId, @Nullable CommitTag tag) {
+        updateLocks.recordOutcome(getTable().getAccesses(), false);
+        CommitRequest.Encoded writeset = WritesetBuilder.buildWriteset(transactionId, tag, getTable());
+        table = null;
         return writeset;
     }
 
     void releaseResources() {
-        updateLocks.recordOutcome(
-                accessLog.getAccessSet().getAccesses(), lastAdvance != null && lastAdvance.isCompletedExceptionally());
+        if (table != null) {
+            updateLocks.recordOutcome(
+                    table.getAccesses(), lastAdvance != null && lastAdvance.isCompletedExceptionally());
+        }
         services.memoryBudget().releaseReservation(reservedBytes);
         reservedBytes = 0;
     }
 
-    private void reserveReadMemory() {
-        if (estimateHeapBytes() - reservedBytes > MemoryBudget.UNIT_BYTES) {
-            if (!services.memoryBudget().hasCapacityForReads(estimateHeapBytes())) {
-                accessLog.shrinkReads();
-            }
-            reserveMemory();
-        }
-    }
-
-    private void reserveMemory() {
-        reservedBytes = services.memoryBudget().growReservation(reservedBytes, estimateHeapBytes());
-    }
-
-    /** Counts half of the nominal weight, because accesses share their keys with the writes and are not indexed. */
-    private long estimateHeapBytes() {
-        return writes.estimateHeapBytes() + accessLog.getWeightBytes() / 2;
-    }
-
     @Override
     public List<Access> getAccesses() {
-        return accessLog.getStatementAccesses();
+        return getTable().getStatementAccesses();
     }
 
     @Override
     public boolean hasWrites() {
-        return writes.getWriteCount() > 0;
+        return getWriteCount() > 0;
     }
 
     @Override
@@ -276,9 +230,89 @@ final class TransactionData implements TransactionLocks.Statement {
         long seqno = services.appliedState().getWindow().getCertifiedSeqno();
         // The cursors must be closed before the snapshot under them is.
         discardStatement();
-        CompletableFuture<@Nullable Void> applied = services.appliedState().awaitSeqno(seqno, executor);
-        lastAdvance = snapshot.advanceAfter(applied, accessLog);
+        lastAdvance = snapshot.advanceAfter(snapshot.awaitSeqno(seqno), getTable());
         return new RestartStatementException(lastAdvance);
+    }
+
+    @CanIgnoreReturnValue
+    private boolean lockEntry(TableEntry entry, AccessKind kind, LockWaitPolicy policy) {
+        Write write = getTable().findWrite(entry);
+        if (write != null && write.delta() != null) {
+            services.contention().recordObservedCounter(entry.key);
+        }
+        if (!claimAndRecord(entry, kind, ColumnMask.ALL, policy)) {
+            return false;
+        }
+        reserveMemory();
+        return true;
+    }
+
+    @CanIgnoreReturnValue
+    private boolean claimAndRecord(TableEntry entry, AccessKind kind, long columnMask, LockWaitPolicy policy) {
+        boolean needsClaim = !locks.getClaims().isLocked(entry, kind);
+        if (policy != LockWaitPolicy.WAIT) {
+            if (!locks.claimRead(entry.createAccess(kind, columnMask), policy)) {
+                return false;
+            }
+            needsClaim = false;
+        }
+        Access access = getTable().addAccess(entry, kind, columnMask);
+        if (needsClaim) {
+            locks.getClaims().addRead(entry, access);
+        }
+        return true;
+    }
+
+    private void recordRead(TableEntry entry, AccessKind kind, long columnMask) {
+        addRead(entry, kind, columnMask);
+        reserveReadMemory();
+    }
+
+    /** Compaction may take {@code entry} out of the table, but only if it has no write. */
+    private void addRead(TableEntry entry, AccessKind kind, long columnMask) {
+        int accessCount = getTable().getAccesses().size();
+        getTable().addAccess(entry, kind, columnMask | ColumnMask.EXISTENCE);
+        if (getTable().getAccesses().size() > accessCount && ReadCompactor.isPlainRead(kind, entry.key)) {
+            readCompactor.recordRead(getTable());
+        }
+    }
+
+    private void lockAndWrite(
+            TableEntry entry, AccessKind kind, long columnMask, byte @Nullable [] value, @Nullable GuardedDelta delta) {
+        locks.getClaims().addWrite(entry, addWrite(entry, kind, columnMask, value, delta));
+    }
+
+    @CanIgnoreReturnValue
+    private Access addWrite(
+            TableEntry entry, AccessKind kind, long columnMask, byte @Nullable [] value, @Nullable GuardedDelta delta) {
+        Access access = getTable().addWrite(entry, kind, columnMask, value, delta);
+        services.resources().getLimits().checkWritesetSize(getTable().getEncodedBytes(), 0);
+        reserveMemory();
+        return access;
+    }
+
+    private void reserveReadMemory() {
+        long heapBytes = getTable().estimateHeapBytes();
+        if (heapBytes - reservedBytes > MemoryBudget.UNIT_BYTES) {
+            if (!services.memoryBudget().hasCapacityForReads(heapBytes)) {
+                readCompactor.shrinkReads(getTable());
+            }
+            reserveMemory();
+        }
+    }
+
+    private void reserveMemory() {
+        reservedBytes = services.memoryBudget()
+                .growReservation(reservedBytes, getTable().estimateHeapBytes());
+    }
+
+    /** Returns the value of a key after the transaction's own writes. The caller records the read. */
+    private byte @Nullable [] readValue(TableEntry entry, long columnMask) {
+        Write write = getTable().findWrite(entry);
+        if (write != null) {
+            return resolveWrite(write, columnMask);
+        }
+        return entry.row == null ? snapshot.readValue(entry.key) : entry.row;
     }
 
     private byte @Nullable [] resolveWrite(Write write, long columnMask) {
@@ -288,7 +322,7 @@ final class TransactionData implements TransactionLocks.Statement {
         }
         if ((write.access().columnMask() & columnMask) != 0) {
             // The client sees the result, so no other delta may be ordered before this one any more.
-            lockAndRecord(AccessKind.EXCLUSIVE, delta.key(), LockWaitPolicy.WAIT);
+            lockEntry(getTable().getEntry(delta.key()), AccessKind.EXCLUSIVE, LockWaitPolicy.WAIT);
         }
         byte[] value =
                 GuardedDelta.applySteps(services.deltaEvaluator(), snapshot.readValue(delta.key()), delta.steps());
@@ -299,5 +333,54 @@ final class TransactionData implements TransactionLocks.Statement {
                     Keys.getKeyspaceId(delta.key()));
         }
         return value;
+    }
+
+    private final class Scan implements MergingCursor.Owner {
+        private final long columnMask;
+        private final @Nullable AccessKind kind;
+        private final LockWaitPolicy policy;
+
+        Scan(long columnMask, @Nullable AccessKind kind, LockWaitPolicy policy) {
+            this.columnMask = columnMask;
+            this.kind = kind;
+            this.policy = policy;
+        }
+
+        @Override
+        public TransactionTable getTable() {
+            return TransactionData.this.getTable();
+        }
+
+        @Override
+        public byte @Nullable [] resolveWrite(Write write) {
+            return TransactionData.this.resolveWrite(write, columnMask);
+        }
+
+        @Override
+        public void lockRange(byte[] from, byte[] to) {
+            if (kind != null
+                    && !kind.isColumnRead()
+                    && policy == LockWaitPolicy.WAIT
+                    && Arrays.compareUnsigned(from, to) < 0) {
+                locks.claimRead(new Access(kind, from, to, columnMask | ColumnMask.EXISTENCE), policy);
+            }
+        }
+
+        @Override
+        public void recordRange(byte[] from, byte[] to, long entryCount) {
+            if (kind == null) {
+                return;
+            }
+            locks.getClaims().rowCount += entryCount;
+            if (Arrays.compareUnsigned(from, to) < 0) {
+                TableEntry entry = getTable().getEntry(from, to);
+                if (kind.isColumnRead()) {
+                    addRead(entry, kind, columnMask);
+                } else {
+                    claimAndRecord(entry, kind, columnMask | ColumnMask.EXISTENCE, policy);
+                }
+                updateLocks.trackRead(entry.createAccess(kind, columnMask | ColumnMask.EXISTENCE));
+            }
+        }
     }
 }

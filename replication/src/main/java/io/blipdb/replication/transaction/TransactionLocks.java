@@ -57,7 +57,7 @@ final class TransactionLocks {
     private final TransactionSettings settings;
     private final TransactionSnapshot snapshot;
     private final Statement statement;
-    private StatementClaims claims = new StatementClaims();
+    private final StatementClaims claims = new StatementClaims();
 
     /** The locks that NOWAIT or SKIP LOCKED did not get during the current statement. */
     private @Nullable Set<Access> deniedLocks;
@@ -91,9 +91,7 @@ final class TransactionLocks {
 
     void discardClaims() {
         isConfirming = false;
-        if (!claims.isEmpty() || claims.rowCount > 0 || claims.skipsLockedRows) {
-            claims = new StatementClaims();
-        }
+        claims.clear();
     }
 
     StatementClaims getClaims() {
@@ -263,6 +261,7 @@ final class TransactionLocks {
         private final boolean isExecuting;
         private List<Access> reads = concat(claims.readKeys, claims.ranges);
         private boolean hasLockedReads;
+        private boolean promisesReads;
 
         Confirmation(boolean isExecuting) {
             this.isExecuting = isExecuting;
@@ -280,6 +279,7 @@ final class TransactionLocks {
                 return lockRemainingClaims();
             }
             hasLockedReads = true;
+            promisesReads = excludes && manager.isReplicated();
             // Its few writes travel with the request, so that no later lock of another node can fail this holder.
             boolean locksWrites = excludes && claims.writtenKeys.size() <= LARGE_ROW_COUNT;
             List<Access> keys = locksWrites ? concat(claims.readKeys, claims.writtenKeys) : claims.readKeys;
@@ -328,16 +328,23 @@ final class TransactionLocks {
         }
 
         private CompletableFuture<@Nullable Void> awaitBarrier() {
-            return continueAfter(snapshot.needsBarrier() ? snapshot.requestBarrier() : null, this::validateClaims);
+            return snapshot.needsBarrier()
+                    ? continueAfter(snapshot.requestBarrier(), this::validateClaims)
+                    : validateClaims();
         }
 
+        @SuppressWarnings("ReferenceEquality")
         private CompletableFuture<@Nullable Void> validateClaims() {
             if (snapshot.isUnverified() && (claims.skipsLockedRows || isExecuting)) {
                 throw statement.restartOnLatestSnapshot();
             }
             List<Access> accesses =
                     snapshot.isUnverified() ? statement.getAccesses() : concat(reads, claims.writtenKeys);
-            return snapshot.checkCurrent(accesses).thenCompose(isCurrent -> {
+            CompletableFuture<Boolean> check = snapshot.checkCurrent(accesses);
+            if (check == TransactionSnapshot.CURRENT) {
+                return completeConfirmation();
+            }
+            return check.thenCompose(isCurrent -> {
                 if (!isCurrent) {
                     throw restartStaleStatement();
                 }
@@ -346,6 +353,9 @@ final class TransactionLocks {
         }
 
         private CompletableFuture<@Nullable Void> completeConfirmation() {
+            if (promisesReads) {
+                claims.recordPromise();
+            }
             discardClaims();
             return ReplicatedTransaction.COMPLETED;
         }
@@ -382,7 +392,8 @@ final class TransactionLocks {
         }
 
         private boolean isContended(List<Access> accesses) {
-            for (Access access : accesses) {
+            for (int index = 0; index < accesses.size(); index++) {
+                Access access = accesses.get(index);
                 if (access.kind() != AccessKind.DELTA && services.contention().isContended(access.getContentionKey())) {
                     return true;
                 }

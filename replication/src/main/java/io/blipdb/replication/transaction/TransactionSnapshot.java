@@ -2,6 +2,7 @@ package io.blipdb.replication.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.replication.Cursor;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.GuardedDelta;
@@ -18,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +34,17 @@ final class TransactionSnapshot {
         CompletableFuture<@Nullable Void> runStep();
     }
 
+    /** The result of a {@link #checkCurrent} that has found no conflict without a wait. */
+    static final CompletableFuture<Boolean> CURRENT = CompletableFuture.completedFuture(true);
+
     private final TransactionServices services;
     private final Executor executor;
     private @Nullable SharedSnapshot current;
+    private @Nullable MergingCursor lastOpenCursor;
     private boolean blockingAllowed = true;
+
+    /** The barrier after which the first use takes the snapshot; see {@link #takeOnFirstUse}. */
+    private @Nullable CompletableFuture<@Nullable Void> firstUseBarrier;
 
     /** Whether neither a read barrier nor a lock request has completed since the transaction began. */
     private volatile boolean needsBarrier;
@@ -55,12 +64,15 @@ final class TransactionSnapshot {
         return current != null;
     }
 
-    SharedSnapshot getCurrent() {
-        return requireNonNull(current, "The transaction has no snapshot: it has ended, or no statement has begun");
+    Executor getExecutor() {
+        return executor;
     }
 
-    boolean isBlockingAllowed() {
-        return blockingAllowed;
+    SharedSnapshot getCurrent() {
+        if (current == null) {
+            takeIfBarrierHasPassed();
+        }
+        return requireNonNull(current, "The transaction has no snapshot: it has ended, or no statement has begun");
     }
 
     void setBlockingAllowed(boolean blockingAllowed) {
@@ -75,8 +87,38 @@ final class TransactionSnapshot {
         }
     }
 
-    StoreCursor openCursor(MergingCursor.Range range) {
-        return getCurrent().getContents().scan(range.from(), range.to(), range.reverse(), !blockingAllowed);
+    Cursor openCursor(MergingCursor.Range range, MergingCursor.@Nullable Owner owner) {
+        StoreCursor stored =
+                getCurrent().getContents().scan(range.from(), range.to(), range.reverse(), !blockingAllowed);
+        var cursor = new MergingCursor(range, this, stored, owner);
+        cursor.previousOpenCursor = lastOpenCursor;
+        lastOpenCursor = cursor;
+        return cursor;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    void removeCursor(MergingCursor cursor) {
+        MergingCursor successor = requireNonNull(lastOpenCursor);
+        if (successor == cursor) {
+            lastOpenCursor = cursor.previousOpenCursor;
+            return;
+        }
+        while (successor.previousOpenCursor != cursor) {
+            successor = requireNonNull(successor.previousOpenCursor);
+        }
+        successor.previousOpenCursor = cursor.previousOpenCursor;
+    }
+
+    void closeCursors() {
+        while (lastOpenCursor != null) {
+            lastOpenCursor.close();
+        }
+    }
+
+    void lockOpenCursors() {
+        for (MergingCursor cursor = lastOpenCursor; cursor != null; cursor = cursor.previousOpenCursor) {
+            cursor.lockRange();
+        }
     }
 
     boolean moveCursor(StoreCursor cursor) {
@@ -127,6 +169,10 @@ final class TransactionSnapshot {
         return recordBarrier(services.barrier().awaitBarrier(executor));
     }
 
+    CompletableFuture<@Nullable Void> awaitSeqno(long seqno) {
+        return services.appliedState().awaitSeqno(seqno, executor);
+    }
+
     /** {@code round} is a read barrier or a lock request. */
     CompletableFuture<@Nullable Void> recordBarrier(CompletableFuture<@Nullable Void> round) {
         return !needsBarrier
@@ -151,20 +197,31 @@ final class TransactionSnapshot {
      * all of whose accesses those must be, is replaced by the latest one.
      */
     CompletableFuture<Boolean> checkCurrent(List<Access> accesses) {
+        if (!isUnverified) {
+            Boolean hasConflict = findConflict(accesses);
+            if (hasConflict != null) {
+                return hasConflict ? CompletableFuture.completedFuture(false) : CURRENT;
+            }
+        }
         try (SharedSnapshot latest = services.appliedState().acquireSnapshot()) {
             if (isUnverified && latest.getCatalogVersion() != getCurrent().getCatalogVersion()) {
                 return CompletableFuture.completedFuture(false);
             }
-            Boolean hasConflict = services.validator()
-                    .tryFindConflict(new AccessSet(accesses), getCurrent().getSeqno());
+            Boolean hasConflict = isUnverified ? findConflict(accesses) : null;
             if (hasConflict == null) {
                 return checkCurrentOnWorker(accesses, latest.retain());
             }
-            if (!hasConflict && isUnverified) {
-                replaceSnapshot(latest, generation);
+            if (hasConflict) {
+                return CompletableFuture.completedFuture(false);
             }
-            return CompletableFuture.completedFuture(!hasConflict);
+            replaceSnapshot(latest, generation);
+            return CURRENT;
         }
+    }
+
+    private @Nullable Boolean findConflict(List<Access> accesses) {
+        return services.validator()
+                .tryFindConflict(new AccessSet(accesses), getCurrent().getSeqno());
     }
 
     private CompletableFuture<Boolean> checkCurrentOnWorker(List<Access> accesses, SharedSnapshot latest) {
@@ -195,6 +252,15 @@ final class TransactionSnapshot {
         }
     }
 
+    /**
+     * Lets the first use after {@code barrier} take the latest snapshot. That suits a transaction of one query, which then
+     * waits on the future that its event loop shares, and needs none of its own.
+     */
+    CompletableFuture<@Nullable Void> takeOnFirstUse(CompletableFuture<@Nullable Void> barrier) {
+        firstUseBarrier = barrier;
+        return barrier;
+    }
+
     /** After {@code prerequisite}, takes the latest local snapshot as the first one. */
     CompletableFuture<@Nullable Void> takeLatestAfter(CompletableFuture<@Nullable Void> prerequisite) {
         int expectedGeneration = generation;
@@ -205,7 +271,8 @@ final class TransactionSnapshot {
     }
 
     /** After {@code prerequisite}, moves to the latest snapshot, or fails if that conflicts with {@code accesses}. */
-    CompletableFuture<@Nullable Void> advanceAfter(CompletableFuture<@Nullable Void> prerequisite, AccessLog accesses) {
+    CompletableFuture<@Nullable Void> advanceAfter(
+            CompletableFuture<@Nullable Void> prerequisite, TransactionTable accesses) {
         var waiter = new Waiter(executor);
         int expectedGeneration = generation;
         prerequisite.whenComplete((_, failure) -> {
@@ -228,10 +295,18 @@ final class TransactionSnapshot {
 
     /** Ends the transaction's use of the snapshot, and passes its reference, if any, to the caller. */
     synchronized @Nullable SharedSnapshot detach() {
-        cancelAdvance();
+        generation++;
+        firstUseBarrier = null;
         SharedSnapshot detached = current;
         current = null;
         return detached;
+    }
+
+    private synchronized void takeIfBarrierHasPassed() {
+        if (firstUseBarrier != null && firstUseBarrier.state() == Future.State.SUCCESS) {
+            firstUseBarrier = null;
+            takeLatest();
+        }
     }
 
     private synchronized void takeFirst(int expectedGeneration) {
@@ -246,7 +321,7 @@ final class TransactionSnapshot {
     }
 
     /** Returns false if a worker has taken over, and completes {@code waiter} later. */
-    private synchronized boolean startAdvance(AccessLog accesses, int expectedGeneration, Waiter waiter) {
+    private synchronized boolean startAdvance(TransactionTable accesses, int expectedGeneration, Waiter waiter) {
         checkGeneration(expectedGeneration);
         try (SharedSnapshot latest = services.appliedState().acquireSnapshot()) {
             Validator validator = services.validator();
@@ -260,10 +335,10 @@ final class TransactionSnapshot {
         }
     }
 
-    private void advanceOnWorker(AccessLog accessLog, SharedSnapshot target, Waiter waiter) {
+    private void advanceOnWorker(TransactionTable table, SharedSnapshot target, Waiter waiter) {
         int expectedGeneration = generation;
-        var accesses = new AccessSet(new ArrayList<>(accessLog.getAccessSet().getAccesses()));
-        List<GuardedDelta> deltas = List.copyOf(accessLog.getDeltas());
+        var accesses = new AccessSet(new ArrayList<>(table.getAccesses()));
+        List<GuardedDelta> deltas = List.copyOf(table.getDeltas());
         CompletableFuture<?> validation = services.validator()
                 .validateOnWorker(accesses, getCurrent())
                 .thenCompose(_ -> services.validator().checkGuardsOnWorker(deltas, target));

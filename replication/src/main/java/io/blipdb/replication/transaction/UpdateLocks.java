@@ -71,6 +71,9 @@ final class UpdateLocks {
 
     /** Trains the predictor. With {@code conflicted}, the transaction failed before it could write. */
     void recordOutcome(List<Access> accesses, boolean conflicted) {
+        if (contendedReads.isEmpty()) {
+            return;
+        }
         for (Access read : contendedReads) {
             predictor.recordOutcome(
                     read.getContentionKey(), read.columnMask(), conflicted || hasUpdate(accesses, read));

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Write(
         int index,
+        TableEntry entry,
         Access access,
         byte @Nullable [] value,
         @Nullable GuardedDelta delta,

@@ -1,74 +1,59 @@
 package io.blipdb.replication.transaction;
 
 import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.WritesetEncoder;
 import io.blipdb.replication.commit.AccessSet;
 import io.blipdb.replication.commit.CommitRequest;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Turns a transaction's buffered writes and recorded accesses into a writeset without redundant entries. */
+/** Encodes a {@link TransactionTable} as a writeset without redundant entries, into one array of the exact size. */
 final class WritesetBuilder {
     private WritesetBuilder() {}
 
-    static CommitRequest.Encoded buildWriteset(long transactionId, WriteBuffer writes, List<Access> accessLog) {
-        List<Write> effectiveWrites = writes.listEffectiveWrites();
-        List<Access> reads = listReads(writes, accessLog);
-        var encoder = new WritesetEncoder(transactionId, computeEncodedBytes(effectiveWrites, reads));
-        List<Access> accesses = new ArrayList<>(effectiveWrites.size() + reads.size());
-        for (Write write : effectiveWrites) {
+    static CommitRequest.Encoded buildWriteset(long transactionId, @Nullable CommitTag tag, TransactionTable table) {
+        List<Write> writes = table.listEffectiveWrites();
+        List<Access> recorded = table.getAccesses();
+        List<Access> accesses = new ArrayList<>(recorded.size());
+        int entryBytes = 0;
+        for (int index = 0; index < writes.size(); index++) {
+            Write write = writes.get(index);
             accesses.add(write.access());
+            entryBytes += write.delta() == null
+                    ? WritesetEncoder.computeWriteBytes(write.access(), write.value())
+                    : WritesetEncoder.computeDeltaBytes(write.delta(), write.access());
+        }
+        for (int index = 0; index < recorded.size(); index++) {
+            Access access = recorded.get(index);
+            if (isCertifiedAsRead(access.kind()) && !hasPlainWrite(table, table.getAccessEntry(index))) {
+                Access read = convertToRead(access);
+                accesses.add(read);
+                entryBytes += WritesetEncoder.computeReadBytes(read);
+            }
+        }
+        var encoder = new WritesetEncoder(transactionId, tag, entryBytes);
+        for (int index = 0; index < writes.size(); index++) {
+            Write write = writes.get(index);
             if (write.delta() == null) {
                 encoder.addWrite(write.access(), write.value());
             } else {
                 encoder.addDelta(write.delta(), write.access().columnMask());
             }
         }
-        for (Access read : reads) {
-            accesses.add(read);
-            encoder.addRead(read);
+        for (int index = writes.size(); index < accesses.size(); index++) {
+            encoder.addRead(accesses.get(index));
         }
         return new CommitRequest.Encoded(encoder.toByteArray(), new AccessSet(accesses));
     }
 
-    /** The exact size saves a copy of the payload. */
-    private static int computeEncodedBytes(List<Write> writes, List<Access> reads) {
-        int sizeBytes = WritesetEncoder.HEADER_BYTES;
-        for (Write write : writes) {
-            sizeBytes += write.delta() == null
-                    ? WritesetEncoder.computeWriteBytes(write.access(), write.value())
-                    : WritesetEncoder.computeDeltaBytes(write.delta(), write.access());
-        }
-        for (Access read : reads) {
-            sizeBytes += WritesetEncoder.computeReadBytes(read);
-        }
-        return sizeBytes;
-    }
-
-    private static List<Access> listReads(WriteBuffer writes, List<Access> accessLog) {
-        List<Access> reads = new ArrayList<>();
-        Set<Access> seenReads = new HashSet<>();
-        Write lastWrite = null;
-        for (Access access : accessLog) {
-            if (!isCertifiedAsRead(access.kind())
-                    || (access.kind() == AccessKind.WRITE && writes.isEveryWriteEffective())) {
-                continue;
-            }
-            Write write = access.end() == null ? writes.findPlainWrite(access.key(), lastWrite) : null;
-            if (write != null) {
-                lastWrite = write;
-            } else {
-                Access read = convertToRead(access);
-                if (seenReads.add(read)) {
-                    reads.add(read);
-                }
-            }
-        }
-        return reads;
+    /** A write of kind WRITE conflicts with everything that a read of its key would. */
+    private static boolean hasPlainWrite(TransactionTable table, TableEntry entry) {
+        Write write = entry.end == null ? table.findWrite(entry) : null;
+        return write != null && write.access().kind() == AccessKind.WRITE;
     }
 
     private static boolean isCertifiedAsRead(AccessKind kind) {

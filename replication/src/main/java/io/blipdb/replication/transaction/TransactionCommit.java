@@ -1,0 +1,117 @@
+package io.blipdb.replication.transaction;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.CommitTag;
+import io.blipdb.replication.Keys;
+import io.blipdb.replication.TransactionException;
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.commit.CommitRequest;
+import io.blipdb.replication.lock.LockOwner;
+import io.blipdb.replication.lock.LockPurpose;
+import io.blipdb.replication.resource.WriteLimits;
+import io.blipdb.replication.snapshot.CompletionBatch;
+import io.blipdb.replication.snapshot.SharedSnapshot;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** A transaction with writes, from its request to commit until the outcome. */
+final class TransactionCommit implements CommitRequest {
+    private static final long MAX_INLINE_ENCODING_BYTES = 256 << 10;
+
+    private final TransactionServices services;
+    private final TransactionData data;
+    private final LockOwner owner;
+    private final @Nullable CommitTag tag;
+    private final boolean addsData;
+    private final boolean keepsLocksAfterFailure;
+    private List<Access> accesses = List.of();
+    private CompletableFuture<@Nullable Void> outcome = ReplicatedTransaction.COMPLETED;
+
+    TransactionCommit(
+            TransactionServices services,
+            TransactionData data,
+            LockOwner owner,
+            @Nullable CommitTag tag,
+            boolean addsData,
+            boolean keepsLocksAfterFailure) {
+        this.services = services;
+        this.data = data;
+        this.owner = owner;
+        this.tag = tag;
+        this.addsData = addsData;
+        this.keepsLocksAfterFailure = keepsLocksAfterFailure;
+    }
+
+    /** Takes over the caller's reference to {@code snapshot}. A conflict after the loss of a lock is reported as that. */
+    CompletableFuture<@Nullable Void> submit(SharedSnapshot snapshot, Executor executor) {
+        owner.setCommitting(true);
+        outcome = services.committer().submitCommit(this, snapshot, executor);
+        return !owner.holdsPromisedLocks()
+                ? outcome
+                : outcome.exceptionallyCompose(failure -> {
+                    boolean isConflict = failure instanceof TransactionException exception
+                            && exception.getReason() == TransactionException.Reason.CONFLICT;
+                    return CompletableFuture.<@Nullable Void>failedFuture(
+                            isConflict ? requireNonNullElse(owner.findLockLoss(), failure) : failure);
+                });
+    }
+
+    /** Returns whether the commit has failed, and its locks wait for a retry or a release. */
+    boolean hasKeptLocks() {
+        return keepsLocksAfterFailure && outcome.isCompletedExceptionally();
+    }
+
+    /** Runs {@code release} after the outcome, if the commit may keep its locks. */
+    void releaseKeptLocks(Runnable release) {
+        if (keepsLocksAfterFailure && outcome.state() != Future.State.SUCCESS) {
+            outcome.whenComplete((_, _) -> release.run());
+        }
+    }
+
+    /** Returns the accesses of the writeset, or none if it was not encoded. */
+    List<Access> getAccesses() {
+        return accesses;
+    }
+
+    @Override
+    public boolean isLarge() {
+        TransactionTable table = data.getTable();
+        return table.getEncodedBytes() + table.getAccessWeightBytes() > MAX_INLINE_ENCODING_BYTES;
+    }
+
+    /** The turn is a lock, so the writeset's commit releases it, and it is revoked if this node fails. */
+    @Override
+    public @Nullable CompletableFuture<@Nullable Void> acquireTurn() {
+        if (!services.resources().getLimits().needsTurn(data.getTable().getEncodedBytes())) {
+            return null;
+        }
+        Access turn = Access.ofKey(AccessKind.EXCLUSIVE, Keys.getKeyspaceStart(Keys.TURN_KEYSPACE_ID), ColumnMask.ALL);
+        return services.locks().acquireLocks(owner, List.of(turn), List.of(), LockPurpose.PROGRESS, Long.MAX_VALUE);
+    }
+
+    @Override
+    public Encoded encodeWriteset() {
+        Encoded writeset = data.takeWriteset(owner.getId(), tag);
+        accesses = writeset.accesses().getAccesses();
+        WriteLimits limits = services.resources().getLimits();
+        limits.checkWritesetSize(writeset.payload().length, accesses.size());
+        if (addsData) {
+            limits.checkDiskSpace(writeset.payload().length);
+        }
+        return writeset;
+    }
+
+    @Override
+    public void releaseResources(long commitSeqno, CompletionBatch completions) {
+        data.releaseResources();
+        if (commitSeqno != 0 || !keepsLocksAfterFailure) {
+            services.locks().endTransaction(owner, completions);
+        }
+    }
+}
