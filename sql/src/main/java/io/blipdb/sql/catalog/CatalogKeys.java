@@ -89,7 +89,7 @@ public final class CatalogKeys {
     }
 
     /** NUL can separate the parts because no name may contain it. */
-    private static byte[] encodeCatalogKey(byte kind, String... nameParts) {
+    static byte[] encodeCatalogKey(byte kind, String... nameParts) {
         return Bytes.concat(
                 Keys.getKeyspaceStart(Keys.CATALOG_KEYSPACE_ID),
                 new byte[] {kind},

@@ -8,37 +8,26 @@ import io.blipdb.replication.Keys;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Account;
-import io.blipdb.sql.account.Accounts;
-import java.util.ArrayList;
+import io.blipdb.sql.catalog.CatalogObjects.GlobalVariable;
+import io.blipdb.sql.catalog.CatalogObjects.StoredObject;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /**
  * Builds a {@link Catalog} from keyspace 0. It reads only the records that differ from the newest version that it has
  * loaded. Thread-safe.
  */
 final class CatalogLoader {
-    /** {@code object} is shared by all catalogs in which the record has this {@code encoding}. */
-    private record StoredObject(byte[] encoding, Object object) {}
-
-    private record GlobalVariable(String name, String text) {}
-
-    private record Contents(long version, NavigableMap<byte[], StoredObject> objectsByKey) {}
+    private record Contents(long version, CatalogObjects objects) {}
 
     private final TransactionManager transactionManager;
     private final Account initialRoot;
-
-    /** The catalog of version 0 is empty. */
-    private volatile Contents newest = new Contents(0, new TreeMap<>(Arrays::compareUnsigned));
+    private volatile Contents newest;
 
     CatalogLoader(TransactionManager transactionManager, Account initialRoot) {
         this.transactionManager = transactionManager;
         this.initialRoot = initialRoot;
+        this.newest = new Contents(0, new CatalogObjects(initialRoot));
     }
 
     Catalog loadCatalog(Transaction transaction) {
@@ -46,9 +35,9 @@ final class CatalogLoader {
         long version = transaction.getCatalogVersion();
         List<byte[]> changedKeys = transactionManager.findChangedCatalogKeys(
                 Math.min(previous.version(), version), Math.max(previous.version(), version));
-        NavigableMap<byte[], StoredObject> objects = new TreeMap<>(previous.objectsByKey());
+        CatalogObjects objects;
         if (changedKeys == null) {
-            objects.clear();
+            objects = new CatalogObjects(initialRoot);
             readObjects(
                     transaction,
                     Keys.getKeyspaceStart(Keys.CATALOG_KEYSPACE_ID),
@@ -56,62 +45,33 @@ final class CatalogLoader {
                     previous,
                     objects);
         } else {
+            objects = new CatalogObjects(previous.objects());
             for (byte[] key : changedKeys) {
-                objects.remove(key);
+                objects.setRecord(key, null);
                 readObjects(transaction, key, Keys.getSuccessor(key), previous, objects);
             }
         }
+        objects.finishChanges();
         if (version > newest.version()) {
             newest = new Contents(version, objects);
         }
-        return createCatalog(version, objects.values());
+        return new Catalog(version, objects, TemporarySchema.EMPTY);
     }
 
     private void readObjects(
-            Transaction transaction, byte[] from, byte[] to, Contents previous, Map<byte[], StoredObject> objects) {
+            Transaction transaction, byte[] from, byte[] to, Contents previous, CatalogObjects objects) {
         try (Cursor cursor = transaction.scanCatalog(from, to)) {
             while (cursor.next()) {
                 byte[] key = cursor.getKey();
                 byte[] encoding = cursor.getValue();
-                StoredObject known = previous.objectsByKey().get(key);
-                objects.put(
+                StoredObject known = previous.objects().recordsByKey.get(key);
+                objects.setRecord(
                         key,
                         known != null && Arrays.equals(known.encoding(), encoding)
                                 ? known
                                 : new StoredObject(encoding, decodeObject(key, encoding)));
             }
         }
-    }
-
-    private Catalog createCatalog(long version, Collection<StoredObject> objects) {
-        List<Database> databases = new ArrayList<>();
-        List<Table> tables = new ArrayList<>(objects.size());
-        List<View> views = new ArrayList<>();
-        List<Account> accounts = new ArrayList<>();
-        List<TableLock> tableLocks = new ArrayList<>();
-        Map<String, String> globalVariables = new HashMap<>();
-        long sizeBytes = 0;
-        for (StoredObject stored : objects) {
-            sizeBytes += stored.encoding().length;
-            switch (stored.object()) {
-                case Table table -> tables.add(table);
-                case Database database -> databases.add(database);
-                case View view -> views.add(view);
-                case Account account -> accounts.add(account);
-                case TableLock lock -> tableLocks.add(lock);
-                case GlobalVariable(String name, String text) -> globalVariables.put(name, text);
-                default -> {}
-            }
-        }
-        return new Catalog(
-                version,
-                sizeBytes,
-                databases,
-                tables,
-                views,
-                new Accounts(accounts.isEmpty() ? List.of(initialRoot) : accounts),
-                tableLocks,
-                globalVariables);
     }
 
     private static String decodeName(byte[] key) {
