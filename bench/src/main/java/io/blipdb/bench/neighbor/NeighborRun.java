@@ -17,6 +17,8 @@ import org.HdrHistogram.Histogram;
 
 /** One run of a {@link Neighbor}, whose connections are spread over the endpoints. */
 public final class NeighborRun {
+    private static final int LOGIN_THREAD_COUNT = 8;
+
     private final Target target;
     private final Neighbor neighbor;
     private final Histogram latencyMillis = new ConcurrentHistogram(2);
@@ -39,8 +41,15 @@ public final class NeighborRun {
     public boolean runConnections(int connectionCount, Duration duration, PrintStream output)
             throws SQLException, InterruptedException {
         String initialEpoch = queryEpoch();
+        Connection[] connections = new Connection[connectionCount];
+        ParallelTasks.runAll(LOGIN_THREAD_COUNT, threadIndex -> {
+            for (int index = threadIndex; index < connectionCount; index += LOGIN_THREAD_COUNT) {
+                connections[index] =
+                        target.openConnection(index % target.endpoints().size());
+            }
+        });
         Instant deadline = Instant.now().plus(duration);
-        ParallelTasks.runAll(connectionCount, index -> runConnection(index, deadline));
+        ParallelTasks.runAll(connectionCount, index -> runConnection(connections[index], index, deadline));
         String finalEpoch = queryEpoch();
         output.printf(
                 Locale.ROOT,
@@ -57,9 +66,8 @@ public final class NeighborRun {
     }
 
     /** A connection ends at its first error. */
-    private void runConnection(int connectionIndex, Instant deadline) {
-        try (Connection connection =
-                target.openConnection(connectionIndex % target.endpoints().size())) {
+    private void runConnection(Connection connection, int connectionIndex, Instant deadline) {
+        try (connection) {
             Statement statement = connection.createStatement();
             for (Instant start = Instant.now(); start.isBefore(deadline); start = Instant.now()) {
                 neighbor.runOperation(statement, connectionIndex, deadline);
