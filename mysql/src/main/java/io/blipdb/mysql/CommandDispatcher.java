@@ -195,7 +195,7 @@ final class CommandDispatcher {
     }
 
     private CharacterSet getCharacterSet() {
-        return session.getVariables().getCharacterSet(SystemVariable.CHARACTER_SET_CLIENT);
+        return session.getVariables().getStatementSettings().clientCharacterSet();
     }
 
     private static int readStatementId(PayloadReader reader) {

@@ -9,7 +9,7 @@ import java.net.InetSocketAddress;
 /**
  * The part of a routed session's state that replaces a login, and is therefore signed.
  *
- * @param session a result of {@code Session.exportSettings}
+ * @param session a result of {@code SessionMigration.exportSettings}
  */
 record RoutedSettings(long connectionId, InetSocketAddress address, Authenticator.Handshake handshake, byte[] session) {
     /** The key of the latest settings in a router's state. Positive keys are the ids of prepared statements. */

@@ -8,7 +8,7 @@ import java.util.Arrays;
  *
  * @param resumeOffset where the text of the next request continues, after commits that it made on another node
  * @param resumeSequenceId the id of the first packet of that continuation, or {@link CommandDispatcher#NO_CONTINUATION}
- * @param session a result of {@code Session.exportStatus}
+ * @param session a result of {@code SessionMigration.exportStatus}
  */
 record RoutedStatus(int lastStatementId, int resumeOffset, int resumeSequenceId, byte[] session) {
     private static final int HEADER_BYTES = 2 * Integer.BYTES + Short.BYTES;

@@ -7,6 +7,7 @@ import io.blipdb.router.protocol.Progress;
 import io.blipdb.router.protocol.StateEntry;
 import io.blipdb.sql.session.RecordAdditions;
 import io.blipdb.sql.session.Session;
+import io.blipdb.sql.session.SessionMigration;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class SessionExporter {
     private final Connection connection;
     private final Session session;
+    private final SessionMigration migration;
     private final StatementHandles statements;
     private final SettingsSigner signer;
     private final InetSocketAddress address;
@@ -37,6 +39,7 @@ final class SessionExporter {
         this.signer = signer;
         this.address = address;
         session = connection.getOutput().getSession();
+        migration = session.getMigration();
         statements = connection.getDispatcher().getStatements();
         statements.startTrackingChanges();
     }
@@ -59,7 +62,7 @@ final class SessionExporter {
 
     /** Must be called once after each request. */
     Progress finishRequest(boolean isRefused) {
-        RecordAdditions additions = session.takeRecordAdditions();
+        RecordAdditions additions = migration.takeRecordAdditions();
         StatementHandle executed = statements.findExecutedHandle();
         isMovable = (isMovable || additions == null) && canExport();
         int flags = (isRefused ? Progress.REFUSED : 0)
@@ -76,7 +79,7 @@ final class SessionExporter {
         if (additions == null) {
             return new Progress(flags, changes, status, Fields.NO_BYTES);
         }
-        flags |= session.hasOnlyRead() ? Progress.HAS_ONLY_READ : 0;
+        flags |= migration.hasOnlyRead() ? Progress.HAS_ONLY_READ : 0;
         // COM_SET_OPTION executes no statement, but changes how the later ones are parsed.
         return additions.bytes().length == 0 && !hasNewSettings
                 ? new Progress(flags, changes, status, Fields.NO_BYTES)
@@ -91,7 +94,7 @@ final class SessionExporter {
         }
         List<StateEntry> changes = listStatementChanges();
         if (session.getSettingsVersion() != sentSettingsVersion) {
-            changes.add(new StateEntry(RoutedSettings.LATEST_KEY, signSettings(session.exportSettings())));
+            changes.add(new StateEntry(RoutedSettings.LATEST_KEY, signSettings(migration.exportSettings())));
         }
         if (hasSentBaseSettings) {
             changes.add(new StateEntry(RoutedSettings.BASE_KEY, Fields.NO_BYTES));
@@ -106,7 +109,7 @@ final class SessionExporter {
     }
 
     private boolean canExport() {
-        return connection.isAuthenticated() && session.isMovable() && !statements.hasLongData();
+        return connection.isAuthenticated() && migration.isMovable() && !statements.hasLongData();
     }
 
     private List<StateEntry> listStatementChanges() {
@@ -128,7 +131,7 @@ final class SessionExporter {
         }
         if (session.getSettingsVersion() != sentSettingsVersion) {
             sentSettingsVersion = session.getSettingsVersion();
-            sentSettings = signSettings(session.exportSettings());
+            sentSettings = signSettings(migration.exportSettings());
             changes.add(new StateEntry(RoutedSettings.LATEST_KEY, sentSettings));
         }
         byte[] base =
@@ -147,7 +150,7 @@ final class SessionExporter {
     }
 
     private byte[] encodeStatus(int resumeOffset, int resumeSequenceId) {
-        return new RoutedStatus(statements.getLastId(), resumeOffset, resumeSequenceId, session.exportStatus())
+        return new RoutedStatus(statements.getLastId(), resumeOffset, resumeSequenceId, migration.exportStatus())
                 .encode();
     }
 

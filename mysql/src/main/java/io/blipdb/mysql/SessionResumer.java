@@ -9,6 +9,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.ReplayOutcome;
 import io.blipdb.sql.session.Session;
+import io.blipdb.sql.session.SessionMigration;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -34,6 +35,7 @@ final class SessionResumer {
 
     private final Connection connection;
     private final Session session;
+    private final SessionMigration migration;
     private final StatementHandles statements;
     private final ResumedSession resumed;
     private final Iterator<RecordedRequest> requests;
@@ -46,6 +48,7 @@ final class SessionResumer {
         this.resumed = resumed;
         this.resultHandler = resultHandler;
         session = connection.getOutput().getSession();
+        migration = session.getMigration();
         statements = connection.getDispatcher().getStatements();
         isProbe = resumed.resumption().isProbe();
         requests = resumed.resumption().record().iterator();
@@ -60,9 +63,9 @@ final class SessionResumer {
         importSettings(resumed.signedBaseSettings(), () -> {
             connection.expectCommand();
             if (!requests.hasNext()) {
-                session.importStatus(decodeStatus().session());
+                migration.importStatus(decodeStatus().session());
             } else if (!isProbe) {
-                session.expectRowLocks(decodeStatus().session());
+                migration.expectRowLocks(decodeStatus().session());
             }
             replayNextRequest();
         });
@@ -71,7 +74,7 @@ final class SessionResumer {
     /** Makes a probe whose replay was the same the connection's session. The result handler is then called again. */
     void promoteProbe() {
         isProbe = false;
-        session.promoteCopy(
+        migration.promoteCopy(
                 resumed.settings().session(),
                 () -> connection.runGuarded(() -> resultHandler.accept(Result.RESUMED)),
                 this::handleImportError);
@@ -80,8 +83,8 @@ final class SessionResumer {
     /** Continues after a replayed request has ended. */
     void onRequestFinished() {
         connection.runGuarded(() -> {
-            ReplayOutcome outcome = isReplayingStatements ? session.finishReplay() : ReplayOutcome.MATCHED;
-            session.takeRecordAdditions();
+            ReplayOutcome outcome = isReplayingStatements ? migration.finishReplay() : ReplayOutcome.MATCHED;
+            migration.takeRecordAdditions();
             statements.closeAll();
             switch (outcome) {
                 case MATCHED -> replayNextRequest();
@@ -105,15 +108,15 @@ final class SessionResumer {
         }
         isReplayingStatements = additions.isReadable();
         if (isReplayingStatements) {
-            session.expectReplay(ByteBufUtil.getBytes(additions));
+            migration.expectReplay(ByteBufUtil.getBytes(additions));
         }
         connection.receiveInput(packet);
     }
 
     private void abortTransaction() {
         importSettings(resumed.signedSettings(), () -> {
-            session.importStatus(decodeStatus().session());
-            session.abortTransaction();
+            migration.importStatus(decodeStatus().session());
+            migration.abortTransaction();
             finishResumption(Result.TRANSACTION_LOST);
         });
     }
@@ -135,9 +138,9 @@ final class SessionResumer {
         int moveCount = resumed.resumption().moveCount();
         Runnable guardedStep = () -> connection.runGuarded(nextStep);
         if (isProbe) {
-            session.importCopy(settings, moveCount, guardedStep, this::handleImportError);
+            migration.importCopy(settings, moveCount, guardedStep, this::handleImportError);
         } else {
-            session.importSettings(settings, moveCount, guardedStep, this::handleImportError);
+            migration.importSettings(settings, moveCount, guardedStep, this::handleImportError);
         }
     }
 

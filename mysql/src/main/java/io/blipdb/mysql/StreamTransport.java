@@ -61,7 +61,7 @@ final class StreamTransport implements Transport {
         output = new StreamOutput(endpoint.getSink(), id);
         connection = new Connection(this, endpoint.getLoop(), connectionId);
         session = connection.getOutput().getSession();
-        session.allowMoves();
+        session.getMigration().allowMoves();
         exporter = new SessionExporter(connection, endpoint.getSigner(), address);
     }
 
@@ -341,7 +341,7 @@ final class StreamTransport implements Transport {
 
     private void closeConnection() {
         if (isMoving && (exporter.isMovable() || resumer != null)) {
-            session.closeForMove();
+            session.getMigration().closeForMove();
         }
         connection.onClosed();
     }

@@ -14,7 +14,6 @@ import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.UpdateResult;
 import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.session.plan.ResultDescription;
-import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.SqlType;
 import java.util.Collections;
@@ -80,7 +79,10 @@ public final class ResponseWriter {
         markDiscardOffset();
         ColumnDefinitions columns = ColumnDefinitions.of(description, getResultCharacterSet());
         rowEncoder = new RowEncoder(
-                writer, rowFormat, columns, session.getVariables().getTimeZone());
+                writer,
+                rowFormat,
+                columns,
+                session.getVariables().getStatementSettings().timeZone());
         writer.startPacket();
         writer.writeLengthEncodedInteger(columns.types().length);
         writer.endPacket();
@@ -145,7 +147,8 @@ public final class ResponseWriter {
         writer.startPacket();
         writer.writeByte(LOCAL_FILE_HEADER);
         writer.writeBytes(session.getVariables()
-                .getCharacterSet(SystemVariable.CHARACTER_SET_CLIENT)
+                .getStatementSettings()
+                .clientCharacterSet()
                 .encode(fileName));
         writer.endPacket();
     }
@@ -191,7 +194,7 @@ public final class ResponseWriter {
 
     private int getStatusFlags(boolean hasMoreResults) {
         return (session.getState().getTransaction().isOpen() ? STATUS_IN_TRANSACTION : 0)
-                | (session.getVariables().isEnabled(SystemVariable.AUTOCOMMIT) ? STATUS_AUTOCOMMIT : 0)
+                | (session.getVariables().isAutocommitEnabled() ? STATUS_AUTOCOMMIT : 0)
                 | (hasMoreResults ? STATUS_MORE_RESULTS : 0)
                 | (session.getState().getPlanningSettings().parserOptions().noBackslashEscapes()
                         ? STATUS_NO_BACKSLASH_ESCAPES
@@ -199,6 +202,6 @@ public final class ResponseWriter {
     }
 
     private CharacterSet getResultCharacterSet() {
-        return session.getVariables().getCharacterSet(SystemVariable.CHARACTER_SET_RESULTS);
+        return session.getVariables().getStatementSettings().resultCharacterSet();
     }
 }

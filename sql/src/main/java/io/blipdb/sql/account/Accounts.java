@@ -49,6 +49,10 @@ public final class Accounts {
 
     /** Returns {@code account} with only its active roles, and with their privileges and those of their own roles. */
     public Account activateRoles(Account account, Predicate<RoleGrant> isActive) {
+        if (account.roles().isEmpty()) {
+            // Its sessions then share one instance, which stays in the CPU's cache.
+            return account;
+        }
         Account effective = account.withGrants(
                 account.grants(), account.roles().stream().filter(isActive).toList());
         for (Account role : findReachableRoles(effective).values()) {

@@ -36,7 +36,6 @@ import io.blipdb.sql.session.record.TransactionRecord;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.variable.GlobalVariables;
 import io.blipdb.sql.session.variable.SystemVariable;
-import io.blipdb.sql.session.variable.SystemVariables;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -290,15 +289,12 @@ final class ExecutionContext implements CommandContext {
 
     @Override
     public long getSelectLimit() {
-        return state.getVariables().getInteger(SystemVariable.SQL_SELECT_LIMIT);
+        return state.getVariables().getStatementSettings().selectLimit();
     }
 
     @Override
     public long getMaxJoinSize() {
-        SystemVariables variables = state.getVariables();
-        return variables.isEnabled(SystemVariable.SQL_BIG_SELECTS)
-                ? Long.MAX_VALUE
-                : variables.getInteger(SystemVariable.MAX_JOIN_SIZE);
+        return state.getVariables().getStatementSettings().maxJoinSize();
     }
 
     @Override
@@ -373,7 +369,7 @@ final class ExecutionContext implements CommandContext {
 
     @Override
     public ZoneId getTimeZone() {
-        return state.getVariables().getTimeZone();
+        return state.getVariables().getStatementSettings().timeZone();
     }
 
     @Override
@@ -389,7 +385,7 @@ final class ExecutionContext implements CommandContext {
 
     @Override
     public boolean hasSqlMode(String name) {
-        return state.getVariables().getSqlMode().contains(name);
+        return state.getVariables().getStatementSettings().sqlMode().contains(name);
     }
 
     @Override

@@ -4,7 +4,6 @@ import io.blipdb.sql.account.AccountIdentity;
 import io.blipdb.sql.error.SqlException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +17,7 @@ final class LoginVerifier {
     private final Session session;
     private final SqlEngine engine;
     private final Client client;
-    private final AtomicReference<@Nullable Login> unconfirmedLogin = new AtomicReference<>();
+    private volatile @Nullable Login unconfirmedLogin;
 
     LoginVerifier(Session session, SqlEngine engine, Client client) {
         this.session = session;
@@ -32,13 +31,13 @@ final class LoginVerifier {
                 engine.getLocalCatalog().refresh(client.getEventLoop()).handle((_, failure) -> failure == null);
         client.getEventLoop().schedule(() -> barrier.complete(false), BARRIER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
         return barrier.thenCompose(isCurrent -> {
-            unconfirmedLogin.set(isCurrent ? null : login);
+            setUnconfirmedLogin(isCurrent ? null : login);
             return verifyLocally(login);
         });
     }
 
     boolean isConfirmed() {
-        return unconfirmedLogin.get() == null;
+        return unconfirmedLogin == null;
     }
 
     /**
@@ -47,7 +46,7 @@ final class LoginVerifier {
      */
     CompletableFuture<?> refreshCatalog() {
         CompletableFuture<?> barrier = engine.getLocalCatalog().refresh(client.getEventLoop());
-        Login login = unconfirmedLogin.get();
+        Login login = unconfirmedLogin;
         if (login == null) {
             return barrier;
         }
@@ -59,13 +58,25 @@ final class LoginVerifier {
                         throw login.createCheck(client.getAddress().getAddress(), engine.getDigests())
                                 .createAccessError();
                     }
-                    unconfirmedLogin.compareAndSet(login, null);
+                    confirmLogin(login);
                 })
                 .whenComplete((_, failure) -> {
                     if (failure != null && Failures.unwrap(failure) instanceof SqlException error) {
                         client.runOnEventLoop(() -> session.closeWithError(error));
                     }
                 });
+    }
+
+    private synchronized void setUnconfirmedLogin(@Nullable Login login) {
+        unconfirmedLogin = login;
+    }
+
+    /** Has no effect if another login has followed {@code login}. */
+    @SuppressWarnings("ReferenceEquality")
+    private synchronized void confirmLogin(Login login) {
+        if (unconfirmedLogin == login) {
+            unconfirmedLogin = null;
+        }
     }
 
     private CompletableFuture<Login.Result> verifyLocally(Login login) {

@@ -39,9 +39,12 @@ final class PreparedStatements {
     private final AtomicInteger openCount = new AtomicInteger();
     private final AtomicLong openTextLength = new AtomicLong();
     private final SessionMemory memory = new SessionMemory();
-    private long changeCount;
+    private final Runnable changeListener;
 
-    PreparedStatements(SqlEngine engine, Executor eventLoop, Function<Catalog, Account> accountLookup) {
+    /** {@code changeListener} runs whenever the named statements change. */
+    PreparedStatements(
+            SqlEngine engine, Executor eventLoop, Function<Catalog, Account> accountLookup, Runnable changeListener) {
+        this.changeListener = changeListener;
         this.engine = engine;
         this.eventLoop = eventLoop;
         this.accountLookup = accountLookup;
@@ -78,11 +81,6 @@ final class PreparedStatements {
         return openStatement(definition);
     }
 
-    /** Returns a number that increases with each change of the named statements. */
-    long getChangeCount() {
-        return changeCount;
-    }
-
     long getNamedTextLength() {
         return namedStatements.isEmpty()
                 ? 0
@@ -102,7 +100,7 @@ final class PreparedStatements {
 
     void addNamedStatement(String name, PreparedStatement statement) {
         statement.releaseInitialPlan();
-        changeCount++;
+        changeListener.run();
         PreparedStatement replaced = namedStatements.put(name, statement);
         if (replaced != null) {
             replaced.close();
@@ -121,13 +119,13 @@ final class PreparedStatements {
     void closeNamedStatement(String name) {
         getNamedStatement(name, "DEALLOCATE PREPARE").close();
         namedStatements.remove(name);
-        changeCount++;
+        changeListener.run();
     }
 
     void closeNamedStatements() {
         namedStatements.values().forEach(PreparedStatement::close);
         namedStatements.clear();
-        changeCount++;
+        changeListener.run();
     }
 
     private PreparedStatement openStatement(PreparedStatement.Definition definition) {

@@ -4,7 +4,7 @@ import io.blipdb.sql.session.record.StatementTrace;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The replay of one request that was first executed on another node. See {@link Session#expectReplay}. */
+/** The replay of one request that was first executed on another node. See {@link SessionMigration#expectReplay}. */
 final class RequestReplay {
     private final Session session;
     private final List<StatementTrace> traces;

@@ -12,7 +12,6 @@ import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.Database;
-import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.SessionMetadata;
@@ -21,10 +20,8 @@ import io.blipdb.sql.session.lock.SessionLocks;
 import io.blipdb.sql.session.lock.TableLocks;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.PreparedStatement;
-import io.blipdb.sql.session.record.EncodedAdditions;
 import io.blipdb.sql.session.record.SessionSettings;
 import io.blipdb.sql.session.state.SessionState;
-import io.blipdb.sql.session.state.SessionStatus;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
 import io.blipdb.sql.type.Collation;
@@ -32,11 +29,9 @@ import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,10 +39,9 @@ import org.jspecify.annotations.Nullable;
  * starts no request until the previous one is answered.
  */
 public final class Session implements AutoCloseable {
-    /** A larger copy of the settings is not cached, because an outdated one would retain values without accounting. */
+    /** A larger copy of the settings is not cached, because its memory is not accounted for. */
     private static final int MAX_CACHED_SETTINGS_BYTES = 4096;
 
-    /** How long a session that has moved keeps its row locks, for its next node to take them over. */
     private static final AccountIdentity UNAUTHENTICATED =
             new AccountIdentity(new AccountName("unauthenticated user", ""), Account.NO_ID);
 
@@ -65,6 +59,7 @@ public final class Session implements AutoCloseable {
     private final PreparedStatements preparedStatements;
     private final WorkerWatchdog watchdog;
     private final TransactionRecorder recorder = new TransactionRecorder(this);
+    private final SessionMigration migration;
 
     private volatile SessionState state;
     private volatile AccountIdentity accountIdentity = UNAUTHENTICATED;
@@ -73,12 +68,7 @@ public final class Session implements AutoCloseable {
     private @Nullable Account account;
     private @Nullable List<AccountName> selectedRoles;
     private @Nullable SessionSettings cachedSettings;
-    private @Nullable RequestReplay requestReplay;
-    private volatile int moveCount;
-    private boolean isRouted;
-    private boolean isMoving;
-    private boolean expectsRowLocks;
-    private long changeCount;
+    private long settingsVersion;
     private long accountCatalogVersion;
     private long checkedPrimaryLossCount;
     private long idleSinceNanos = System.nanoTime();
@@ -90,12 +80,15 @@ public final class Session implements AutoCloseable {
         this.id = id;
         this.engine = engine;
         this.client = client;
-        userLocks = new SessionLocks(engine.getNamedLocks(), id, client::abandon);
-        tableLocks = new TableLocks(engine.getTableLocks(), engine.getCatalogTransactions(), id, client::abandon);
+        userLocks = new SessionLocks(engine.getNamedLocks(), id, client::abandon, this::onSettingsChanged);
+        tableLocks = new TableLocks(
+                engine.getTableLocks(), engine.getCatalogTransactions(), id, client::abandon, this::onSettingsChanged);
         logins = new LoginVerifier(this, engine, client);
-        preparedStatements = new PreparedStatements(engine, client.getEventLoop(), this::getAccount);
+        preparedStatements =
+                new PreparedStatements(engine, client.getEventLoop(), this::getAccount, this::onSettingsChanged);
         watchdog = new WorkerWatchdog(engine.getTransactionManager());
-        state = new SessionState(engine.getGlobalVariables(), engine.getTransactionManager(), client.getEventLoop());
+        migration = new SessionMigration(this);
+        state = createState();
     }
 
     /** Verifies {@code login}. If it is accepted, the session starts afresh as that user. */
@@ -116,11 +109,11 @@ public final class Session implements AutoCloseable {
 
     /** Continues a request at {@link PendingCommit#resumeOffset}. */
     public void executeText(String sql, int offset) {
-        startRequest(StatementRequest.ofText(sql, offset));
+        migration.startRequest(StatementRequest.ofText(sql, offset));
     }
 
     public void executePrepared(PreparedStatement statement, @Nullable Object[] parameters) {
-        startRequest(StatementRequest.ofPrepared(statement, parameters));
+        migration.startRequest(StatementRequest.ofPrepared(statement, parameters));
     }
 
     /** Prepares {@code sql} without touching the open transaction, so it never reports a lost certification. */
@@ -148,176 +141,6 @@ public final class Session implements AutoCloseable {
                 CatalogCodec.decodeRecord(definition, PreparedStatement.Definition.class));
     }
 
-    /** Returns whether the settings, the status and a replay can recreate this session on another node. */
-    public boolean isMovable() {
-        return recorder.isReplayable()
-                && state.getTemporaryTables().getSchema().equals(TemporarySchema.EMPTY)
-                && logins.isConfirmed()
-                && !tableLocks.hasLocks()
-                && !tableLocks.hasGlobalReadLock()
-                && estimateSettingsBytes() <= SessionSettings.MAX_SIZE_BYTES;
-    }
-
-    /** Returns a number that increases whenever the result of {@link #exportSettings} changes. */
-    public long getSettingsVersion() {
-        return changeCount + state.getChangeCount() + preparedStatements.getChangeCount() + userLocks.getChangeCount();
-    }
-
-    /** Encodes the current {@link SessionSettings}. They name the account, so they must be signed on their way. */
-    public byte[] exportSettings() {
-        return copySettings().encode();
-    }
-
-    /**
-     * Starts the session afresh with a result of {@link #exportSettings}, instead of a login. Like any open session, it
-     * is not affected by a password change. It fails with error 1045 if the account no longer exists. It takes over the
-     * named locks of this connection id, or fails with error 1317 if one was lost.
-     *
-     * @param newMoveCount increases with each move of the connection, so that a delayed move takes nothing from a later
-     *     one
-     */
-    public void importSettings(
-            byte[] encodedSettings, int newMoveCount, Runnable resultHandler, Consumer<SqlException> errorHandler) {
-        moveCount = newMoveCount;
-        if (tryReplaceEarlierSession(errorHandler)) {
-            loadSettings(encodedSettings, this::takeOverNamedLocks, resultHandler, errorHandler);
-        }
-    }
-
-    /** Like {@link #importSettings}, but the connection's earlier session is unaffected until {@link #promoteCopy}. */
-    public void importCopy(
-            byte[] encodedSettings, int newMoveCount, Runnable resultHandler, Consumer<SqlException> errorHandler) {
-        moveCount = newMoveCount;
-        loadSettings(encodedSettings, CompletableFuture::completedFuture, resultHandler, errorHandler);
-    }
-
-    /** Completes the move of an {@link #importCopy}, and keeps the transaction that has been replayed since. */
-    public void promoteCopy(byte[] latestSettings, Runnable resultHandler, Consumer<SqlException> errorHandler) {
-        if (tryReplaceEarlierSession(errorHandler)) {
-            finishImport(
-                    takeOverNamedLocks(SessionSettings.decode(latestSettings)), _ -> resultHandler.run(), errorHandler);
-        }
-    }
-
-    private boolean tryReplaceEarlierSession(Consumer<SqlException> errorHandler) {
-        userLocks.setMoveCount(moveCount);
-        boolean isLatest = engine.getSessions().tryReplaceEarlierSession(this);
-        if (!isLatest) {
-            errorHandler.accept(SqlException.withMessage(ErrorCode.QUERY_INTERRUPTED, "The session has moved again"));
-        }
-        return isLatest;
-    }
-
-    private void finishImport(
-            CompletableFuture<SessionSettings> takeover,
-            Consumer<SessionSettings> resultHandler,
-            Consumer<SqlException> errorHandler) {
-        deliverOutcome(
-                takeover,
-                settings -> {
-                    if (isClosed) {
-                        userLocks.abandonLocks();
-                    } else {
-                        resultHandler.accept(settings);
-                    }
-                },
-                errorHandler);
-    }
-
-    private void loadSettings(
-            byte[] encodedSettings,
-            Function<SessionSettings, CompletableFuture<SessionSettings>> lockTakeover,
-            Runnable resultHandler,
-            Consumer<SqlException> errorHandler) {
-        ScheduledExecutorService eventLoop = client.getEventLoop();
-        CatalogTask<SessionSettings> verification = new CatalogTask<>(engine, eventLoop, (catalog, _) -> {
-            SessionSettings settings = SessionSettings.decode(encodedSettings);
-            if (catalog.getAccounts().findAccount(settings.account()) == null) {
-                AccountName name = settings.account().name();
-                throw SqlException.withMessage(
-                        ErrorCode.ACCESS_DENIED_ERROR,
-                        "Access denied for user '%s'@'%s': the account no longer exists"
-                                .formatted(name.user(), name.host()));
-            }
-            return settings;
-        });
-        finishImport(
-                engine.getLocalCatalog()
-                        .refresh(eventLoop)
-                        .thenCompose(_ -> verification.start())
-                        .thenCompose(lockTakeover),
-                settings -> {
-                    acceptSettings(settings);
-                    resultHandler.run();
-                },
-                errorHandler);
-    }
-
-    /** Lets the session's transactions pass their row locks to another node. It must precede the login or import. */
-    public void allowMoves() {
-        isRouted = true;
-    }
-
-    /**
-     * Precedes the first {@link #expectReplay}. If the transaction held row locks at {@code latestStatus}, the replay takes
-     * them over, and differs if they are lost.
-     */
-    public void expectRowLocks(byte[] latestStatus) {
-        expectsRowLocks = SessionStatus.decode(latestStatus).holdsRowLocks();
-    }
-
-    /** Encodes the current {@link SessionStatus}. */
-    public byte[] exportStatus() {
-        return state.copyStatus().encode();
-    }
-
-    /** Rolls back the open transaction, and restores a result of {@link #exportStatus}. */
-    public void importStatus(byte[] status) {
-        state.restoreStatus(SessionStatus.decode(status));
-    }
-
-    /**
-     * Returns what the record of the open transaction has gained since the last call, which must have followed the
-     * previous request. Returns null if there is nothing to replay, so that settings and status describe the session.
-     */
-    public @Nullable RecordAdditions takeRecordAdditions() {
-        return recorder.takeAdditions();
-    }
-
-    /**
-     * Makes the next request a replay of the one that returned {@code additions} on another node. It executes only the
-     * recorded statements, commits nothing, and is answered with an empty update result. {@link #finishReplay} follows.
-     */
-    public void expectReplay(byte[] additions) {
-        EncodedAdditions decoded = EncodedAdditions.decode(additions);
-        if (decoded.startStatus() != null) {
-            state.restoreStatus(decoded.startStatus());
-        }
-        if (expectsRowLocks) {
-            expectsRowLocks = false;
-            state.getTransaction().requireLockTakeover();
-        }
-        requestReplay = new RequestReplay(this, decoded.traces());
-    }
-
-    /** Returns the outcome of the request that followed {@link #expectReplay}. */
-    public ReplayOutcome finishReplay() {
-        ReplayOutcome outcome =
-                requireNonNull(requestReplay, "expectReplay was not called").getOutcome();
-        requestReplay = null;
-        return outcome;
-    }
-
-    /** Rolls back, and makes the next statement other than ROLLBACK fail with error 1213. */
-    public void abortTransaction() {
-        state.getTransaction().abort();
-    }
-
-    /** Returns whether the open transaction has executed no write statement and no locking read. */
-    public boolean hasOnlyRead() {
-        return recorder.hasOnlyRead();
-    }
-
     /** Returns the session to its state after login, but keeps the default database. */
     public void reset() {
         userLocks.abandonLocks();
@@ -343,14 +166,6 @@ public final class Session implements AutoCloseable {
         return isClosed;
     }
 
-    /** Closes a session that may continue on another node, and keeps its locks for the takeover. */
-    public void closeForMove() {
-        isMoving = true;
-        userLocks.prepareMove();
-        engine.getSessions().reserveId(id);
-        close();
-    }
-
     /** Must be called once a second. Ends a request that a worker still holds on a non-primary node. */
     public void checkWorkerTimeout() {
         watchdog.checkTimeout();
@@ -358,6 +173,18 @@ public final class Session implements AutoCloseable {
 
     public long getId() {
         return id;
+    }
+
+    public SessionMigration getMigration() {
+        return migration;
+    }
+
+    /**
+     * Returns a number that increases with each change of the {@link SessionSettings}, the temporary tables or the table
+     * locks, so that a request need not visit them to learn that they are unchanged.
+     */
+    public long getSettingsVersion() {
+        return settingsVersion;
     }
 
     public SessionState getState() {
@@ -370,7 +197,7 @@ public final class Session implements AutoCloseable {
 
     public void setMultiStatementsAllowed(boolean allowed) {
         isMultiStatementsAllowed = allowed;
-        changeCount++;
+        onSettingsChanged();
     }
 
     boolean isMultiStatementsAllowed() {
@@ -409,23 +236,21 @@ public final class Session implements AutoCloseable {
         return preparedStatements;
     }
 
-    int getMoveCount() {
-        return moveCount;
-    }
-
     TransactionRecorder getRecorder() {
         return recorder;
     }
 
     long estimateSettingsBytes() {
+        if (cachedSettings != null) {
+            return cachedSettings.sizeBytes();
+        }
         return state.getUserVariables().getSizeBytes()
                 + preparedStatements.getNamedTextLength()
                 + userLocks.estimateSizeBytes();
     }
 
     SessionSettings copySettings() {
-        long version = getSettingsVersion();
-        if (cachedSettings != null && cachedSettings.version() == version) {
+        if (cachedSettings != null) {
             return cachedSettings;
         }
         SessionSettings settings = new SessionSettings(
@@ -438,7 +263,7 @@ public final class Session implements AutoCloseable {
                 state.getUserVariables().copyValues(),
                 preparedStatements.copyNamedStatements(),
                 userLocks.getAcquisitionCounts(),
-                version,
+                settingsVersion,
                 estimateSettingsBytes());
         cachedSettings = settings.sizeBytes() <= MAX_CACHED_SETTINGS_BYTES ? settings : null;
         return settings;
@@ -517,7 +342,7 @@ public final class Session implements AutoCloseable {
     /** Activates {@code roles}, or the default roles if that is null. */
     void setActiveRoles(@Nullable List<AccountName> roles) {
         selectedRoles = roles;
-        changeCount++;
+        onSettingsChanged();
         account = null;
     }
 
@@ -596,14 +421,6 @@ public final class Session implements AutoCloseable {
         return !isClosed;
     }
 
-    private void startRequest(StatementRequest request) {
-        if (requestReplay == null) {
-            startStatement(request);
-        } else {
-            requestReplay.start(request);
-        }
-    }
-
     /** The answer to a preparation describes tables and depends on privileges, so it needs a read barrier like a query. */
     private CompletableFuture<PreparedStatement> confirmPreparation(String sql, PreparedStatement statement) {
         Plan plan = statement.getInitialPlan();
@@ -627,26 +444,11 @@ public final class Session implements AutoCloseable {
                 });
     }
 
-    private CompletableFuture<SessionSettings> takeOverNamedLocks(SessionSettings settings) {
-        if (moveCount == 0 || (settings.namedLocks().isEmpty() && !userLocks.hasLocks())) {
-            return CompletableFuture.completedFuture(settings);
-        }
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    if (!userLocks.takeOverLocks(settings.namedLocks())) {
-                        throw SqlException.withMessage(
-                                ErrorCode.QUERY_INTERRUPTED, "The session has lost one of its named locks");
-                    }
-                    return settings;
-                },
-                engine::executeOnWorker);
-    }
-
     private boolean isRoleActive(RoleGrant grant) {
         return selectedRoles == null ? grant.activeByDefault() : selectedRoles.contains(grant.role());
     }
 
-    private void acceptSettings(SessionSettings settings) {
+    void acceptSettings(SessionSettings settings) {
         setAccountIdentity(settings.account(), 0);
         loginCollation = settings.loginCollation();
         isMultiStatementsAllowed = settings.allowsMultiStatements();
@@ -686,20 +488,28 @@ public final class Session implements AutoCloseable {
 
     private void replaceState(@Nullable Database database) {
         releaseResources();
-        changeCount += state.getChangeCount() + 1;
-        state = new SessionState(engine.getGlobalVariables(), engine.getTransactionManager(), client.getEventLoop());
-        if (isRouted) {
-            state.getTransaction().setMoveCount(moveCount);
-        }
+        onSettingsChanged();
+        state = createState();
+        migration.prepareTransaction(state.getTransaction());
         getVariables().setNames(loginCollation);
         state.setDatabase(database);
     }
 
+    private SessionState createState() {
+        return new SessionState(
+                engine.getGlobalVariables(),
+                engine.getTransactionManager(),
+                client.getEventLoop(),
+                this::onSettingsChanged);
+    }
+
+    private void onSettingsChanged() {
+        settingsVersion++;
+        cachedSettings = null;
+    }
+
     private void releaseResources() {
-        if (isMoving) {
-            state.getTransaction().rollbackForMove();
-        }
-        state.getTransaction().rollback();
+        migration.rollBackTransaction();
         recorder.clear();
         state.getUserVariables().clear();
         state.getDiagnostics().clear();
@@ -710,7 +520,7 @@ public final class Session implements AutoCloseable {
         preparedStatements.closeNamedStatements();
     }
 
-    private <T> void deliverOutcome(
+    <T> void deliverOutcome(
             CompletableFuture<T> future, Consumer<T> resultHandler, Consumer<SqlException> errorHandler) {
         future.whenComplete((result, failure) -> client.getEventLoop().execute(() -> {
             watchdog.stop();

@@ -51,14 +51,16 @@ final class SessionRegistry {
         Session previous;
         synchronized (this) {
             previous = sessions.get(session.getId());
-            if (previous != null && previous.getMoveCount() > session.getMoveCount()) {
+            if (previous != null
+                    && previous.getMigration().getMoveCount()
+                            > session.getMigration().getMoveCount()) {
                 return false;
             }
             sessions.put(session.getId(), session);
         }
         if (previous != null && !previous.equals(session)) {
             previous.getClient().runOnEventLoop(() -> {
-                previous.closeForMove();
+                previous.getMigration().closeForMove();
                 previous.getClient().abandon();
             });
         }

@@ -12,7 +12,6 @@ import org.slf4j.LoggerFactory;
 /** Logs the statements that take longer than {@code long_query_time}, waits and commit included. */
 final class SlowQueryLog {
     private static final Logger LOG = LoggerFactory.getLogger(SlowQueryLog.class);
-    private static final double NANOS_PER_SECOND = 1e9;
     /** A blip makes thousands of statements slow at once. All are counted, but the log must stay readable. */
     private static final RateLimiter LINES_PER_SECOND = RateLimiter.create(1);
 
@@ -22,7 +21,7 @@ final class SlowQueryLog {
 
     static void recordStatement(Session session, StatementRequest request, long elapsedNanos) {
         SystemVariables variables = session.getVariables();
-        if (elapsedNanos <= variables.getSeconds(SystemVariable.LONG_QUERY_TIME) * NANOS_PER_SECOND) {
+        if (elapsedNanos <= variables.getStatementSettings().slowStatementNanos()) {
             return;
         }
         session.getEngine().getCounter(StatusCounter.SLOW_STATEMENTS).increment();

@@ -89,7 +89,7 @@ public final class SqlEngine implements AutoCloseable {
     }
 
     /**
-     * Creates the session of a connection that got {@code id} from any node. {@link Session#importSettings} follows.
+     * Creates the session of a connection that got {@code id} from any node. {@link SessionMigration#importSettings} follows.
      */
     public Session openSession(Client client, long id) {
         Session session = new Session(id, this, client);

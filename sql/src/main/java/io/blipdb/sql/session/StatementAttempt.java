@@ -31,9 +31,7 @@ final class StatementAttempt implements ResultSink {
     private final ExecutionControl control;
     private final ExecutionContext context;
 
-    /** Stays boxed: an earlier statement allocated it, so reading the number would be a cache miss. */
-    private final @Nullable Object initialLastInsertId;
-
+    private final long initialLastInsertId;
     private final boolean initialAutocommit;
 
     /** Null for a statement that is not recorded. */
@@ -51,8 +49,8 @@ final class StatementAttempt implements ResultSink {
         this.request = request;
         this.control = control;
         context = new ExecutionContext(session, control);
-        initialAutocommit = state.getVariables().isEnabled(SystemVariable.AUTOCOMMIT);
-        initialLastInsertId = state.getVariables().getValue(SystemVariable.LAST_INSERT_ID);
+        initialAutocommit = state.getVariables().isAutocommitEnabled();
+        initialLastInsertId = state.getVariables().getLastInsertId();
         digest = session.getRecorder().beginStatement();
         StatementTrace originalTrace = request.findOriginalTrace();
         if (originalTrace != null) {
@@ -296,7 +294,7 @@ final class StatementAttempt implements ResultSink {
         return response.finish(
                 error == null ? state.getDiagnostics().getTotalCount() : 0,
                 state.getTransaction().isOpen(),
-                state.getVariables().isEnabled(SystemVariable.AUTOCOMMIT));
+                state.getVariables().isAutocommitEnabled());
     }
 
     private long getRowCount() {

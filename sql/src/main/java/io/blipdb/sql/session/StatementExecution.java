@@ -220,7 +220,7 @@ final class StatementExecution {
         }
         long timeoutMillis = plan.timeoutHintMillis() > 0
                 ? plan.timeoutHintMillis()
-                : session.getVariables().getInteger(SystemVariable.MAX_EXECUTION_TIME);
+                : session.getVariables().getStatementSettings().maxExecutionMillis();
         if (timeoutMillis > 0 && timeout == null && plan.syntax() instanceof Query) {
             timeout = client.getEventLoop()
                     .schedule(() -> interrupt(ErrorCode.QUERY_TIMEOUT), timeoutMillis, TimeUnit.MILLISECONDS);

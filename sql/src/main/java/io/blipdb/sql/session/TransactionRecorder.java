@@ -122,7 +122,7 @@ final class TransactionRecorder {
                 : !session.getState().getTransaction().hasSnapshot();
     }
 
-    /** See {@link Session#takeRecordAdditions}. */
+    /** See {@link SessionMigration#takeRecordAdditions}. */
     @Nullable
     RecordAdditions takeAdditions() {
         long previousSettingsVersion = exportedSettingsVersion;

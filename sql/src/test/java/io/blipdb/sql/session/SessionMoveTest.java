@@ -10,6 +10,7 @@ import io.blipdb.sql.testing.TestDatabase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,7 +36,7 @@ class SessionMoveTest {
                 CREATE TABLE note (id INT AUTO_INCREMENT PRIMARY KEY, body TEXT);
                 CREATE USER clerk; CREATE ROLE auditor; GRANT ALL ON *.* TO clerk; GRANT auditor TO clerk""");
         connection = database.connect("clerk", "", "test");
-        startSettings = connection.callSession(Session::exportSettings);
+        startSettings = callMigration(connection, SessionMigration::exportSettings);
     }
 
     @Test
@@ -49,9 +50,9 @@ class SessionMoveTest {
         String stateQuery = """
                 SELECT @number, @decimal, @text, COLLATION(@text), HEX(@bytes), @date, CURRENT_USER(), CURRENT_ROLE(),
                     DATABASE(), LAST_INSERT_ID(), FOUND_ROWS(), ROW_COUNT(), @@warning_count""";
-        TestConnection copy = copySession(connection.callSession(Session::exportSettings));
-        byte[] status = connection.callSession(Session::exportStatus);
-        copy.runSession(session -> session.importStatus(status));
+        TestConnection copy = copySession(callMigration(connection, SessionMigration::exportSettings));
+        byte[] status = callMigration(connection, SessionMigration::exportStatus);
+        copy.runSession(session -> session.getMigration().importStatus(status));
 
         assertThat(copy.query("SHOW WARNINGS"))
                 .isEqualTo(connection.query("SHOW WARNINGS"))
@@ -128,7 +129,7 @@ class SessionMoveTest {
         root.execute("INSERT INTO note () VALUES ()");
         execute("BEGIN; SELECT * FROM note WHERE id = 1 FOR UPDATE");
         connection.runSession(session -> {
-            latestStatus = session.exportStatus();
+            latestStatus = session.getMigration().exportStatus();
             session.close();
         });
         root.execute("SELECT * FROM note WHERE id = 1 FOR UPDATE");
@@ -139,9 +140,9 @@ class SessionMoveTest {
     @Test
     void mismatchFailsTheNextStatementAndKeepsTheSettings() {
         execute("BEGIN; SELECT * FROM note");
-        assertThat(connection.callSession(Session::hasOnlyRead)).isTrue();
+        assertThat(callMigration(connection, SessionMigration::hasOnlyRead)).isTrue();
         execute("INSERT INTO note (body) VALUES ('lost'); SET @a = 1");
-        assertThat(connection.callSession(Session::hasOnlyRead)).isFalse();
+        assertThat(callMigration(connection, SessionMigration::hasOnlyRead)).isFalse();
         root.execute("INSERT INTO note (body) VALUES ('kept')");
 
         assertThat(moveSession()).isEqualTo(ReplayOutcome.DIFFERED);
@@ -161,10 +162,10 @@ class SessionMoveTest {
                 "BEGIN; SET GLOBAL long_query_time = 5"
             })
     void sessionWithLocalStateIsNotMovable(String statement) {
-        assertThat(connection.callSession(Session::isMovable)).isTrue();
+        assertThat(callMigration(connection, SessionMigration::isMovable)).isTrue();
         connection.execute(statement);
 
-        assertThat(connection.callSession(Session::isMovable)).isFalse();
+        assertThat(callMigration(connection, SessionMigration::isMovable)).isFalse();
     }
 
     @ParameterizedTest
@@ -190,7 +191,7 @@ class SessionMoveTest {
         List<byte[]> statuses = new ArrayList<>();
         connection.setCommitListener((session, commit) -> {
             commits.add(commit);
-            statuses.add(session.exportStatus());
+            statuses.add(session.getMigration().exportStatus());
         });
         String request =
                 "INSERT INTO note () VALUES ();BEGIN;DELETE FROM note;COMMIT AND CHAIN;SELECT * FROM note;COMMIT";
@@ -201,7 +202,7 @@ class SessionMoveTest {
                         new PendingCommit(
                                 Response.UPDATE, new UpdateResult(1, 1, 1, ""), true, request.indexOf("BEGIN")),
                         new PendingCommit(Response.NONE, UpdateResult.EMPTY, true, request.indexOf("COMMIT")));
-        root.runSession(session -> session.importStatus(statuses.getFirst()));
+        root.runSession(session -> session.getMigration().importStatus(statuses.getFirst()));
         assertThat(root.queryRow("SELECT ROW_COUNT(), LAST_INSERT_ID()")).isEqualTo("1|1");
     }
 
@@ -210,8 +211,10 @@ class SessionMoveTest {
         List<Boolean> observations = new ArrayList<>();
         execute("BEGIN; SELECT * FROM note WHERE body = 'absent'; INSERT INTO note () VALUES ()");
         root.execute("INSERT INTO note () VALUES ()");
-        connection.setCommitListener((session, _) -> observations.add(
-                session.isMovable() && session.hasOnlyRead() && session.takeRecordAdditions() == null));
+        connection.setCommitListener(
+                (session, _) -> observations.add(session.getMigration().isMovable()
+                        && session.getMigration().hasOnlyRead()
+                        && session.getMigration().takeRecordAdditions() == null));
         execute("COMMIT");
 
         assertThat(observations).containsExactly(true, true);
@@ -225,12 +228,12 @@ class SessionMoveTest {
 
     private void collectAdditions(String sql) {
         connection.runSession(session -> {
-            RecordAdditions additions = session.takeRecordAdditions();
+            RecordAdditions additions = session.getMigration().takeRecordAdditions();
             if (additions == null || additions.isFirst()) {
                 requests.clear();
             }
             if (additions == null) {
-                startSettings = session.exportSettings();
+                startSettings = session.getMigration().exportSettings();
             } else {
                 startSettings = additions.startSettings() == null ? startSettings : additions.startSettings();
                 requests.add(new Request(sql, additions.bytes()));
@@ -245,8 +248,8 @@ class SessionMoveTest {
     }
 
     private ReplayOutcome moveSession() {
-        byte[] settings = connection.callSession(Session::exportSettings);
-        latestStatus = connection.callSession(Session::exportStatus);
+        byte[] settings = callMigration(connection, SessionMigration::exportSettings);
+        latestStatus = callMigration(connection, SessionMigration::exportStatus);
         connection.close();
         return resumeSession(settings);
     }
@@ -254,25 +257,29 @@ class SessionMoveTest {
     private ReplayOutcome resumeSession(byte[] settings) {
         byte[] status = latestStatus;
         connection = copySession(startSettings);
-        connection.runSession(session -> session.expectRowLocks(status));
+        connection.runSession(session -> session.getMigration().expectRowLocks(status));
         if (requests.isEmpty()) {
-            connection.runSession(session -> session.importStatus(status));
+            connection.runSession(session -> session.getMigration().importStatus(status));
         }
         for (Request request : requests) {
-            connection.runSession(session -> session.expectReplay(request.additions()));
+            connection.runSession(session -> session.getMigration().expectReplay(request.additions()));
             connection.execute(request.sql());
-            ReplayOutcome outcome = connection.callSession(Session::finishReplay);
-            connection.runSession(Session::takeRecordAdditions);
+            ReplayOutcome outcome = callMigration(connection, SessionMigration::finishReplay);
+            connection.runSession(session -> session.getMigration().takeRecordAdditions());
             if (outcome != ReplayOutcome.MATCHED) {
                 connection.importSettings(settings, moveCount);
                 connection.runSession(session -> {
-                    session.importStatus(status);
-                    session.abortTransaction();
+                    session.getMigration().importStatus(status);
+                    session.getMigration().abortTransaction();
                 });
                 collectAdditions("");
                 return outcome;
             }
         }
         return ReplayOutcome.MATCHED;
+    }
+
+    private static <T> T callMigration(TestConnection connection, Function<SessionMigration, T> function) {
+        return connection.callSession(session -> function.apply(session.getMigration()));
     }
 }

@@ -188,7 +188,7 @@ final class RecordingClient implements Client {
     }
 
     private @Nullable String formatValue(SqlType type, @Nullable Object value) {
-        ZoneId timeZone = session.getVariables().getTimeZone();
+        ZoneId timeZone = session.getVariables().getStatementSettings().timeZone();
         return value == null
                 ? null
                 : new String(TextFormat.formatBytes(type, value, timeZone, CharacterSet.UTF8MB4), UTF_8);

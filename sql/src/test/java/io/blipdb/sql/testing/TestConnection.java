@@ -84,8 +84,8 @@ public final class TestConnection implements AutoCloseable {
 
     public void importSettings(byte[] settings, int moveCount) {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
-        runSession(session -> session.importSettings(
-                settings, moveCount, () -> result.complete(true), result::completeExceptionally));
+        runSession(session -> session.getMigration()
+                .importSettings(settings, moveCount, () -> result.complete(true), result::completeExceptionally));
         awaitResult(result);
     }
 

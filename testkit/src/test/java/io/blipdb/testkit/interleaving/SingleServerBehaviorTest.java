@@ -44,7 +44,7 @@ class SingleServerBehaviorTest {
         execute(administrator, change);
         SimulatedConnection clerk = cluster.openConnection(0, "clerk");
         execute(clerk, "SHOW STATUS");
-        assertThat(clerk.getSession().isMovable()).isFalse();
+        assertThat(clerk.getSession().getMigration().isMovable()).isFalse();
         CompletableFuture<Response> insert = clerk.submitStatement("INSERT INTO d.t VALUES (1)");
         resume.run();
 
@@ -107,15 +107,15 @@ class SingleServerBehaviorTest {
         int moveCount = 0;
         for (int nodeId : List.of(2, 0, 2)) {
             Session previous = connection.getSession();
-            byte[] settings = previous.exportSettings();
-            previous.closeForMove();
+            byte[] settings = previous.getMigration().exportSettings();
+            previous.getMigration().closeForMove();
             assertThat(query(administrator, "SELECT GET_LOCK('job', 0.3)")).containsExactly("0");
             connection = cluster.reopenConnection(nodeId, previous.getId());
             assertThat(importSettings(connection, settings, ++moveCount)).isZero();
             assertThat(query(administrator, "SELECT IS_USED_LOCK('job')")).containsExactly(id);
         }
 
-        byte[] outdatedSettings = connection.getSession().exportSettings();
+        byte[] outdatedSettings = connection.getSession().getMigration().exportSettings();
         for (int nodeId : List.of(1, 2)) {
             SimulatedConnection delayedMove = cluster.reopenConnection(nodeId, Long.parseLong(id));
             assertThat(importSettings(delayedMove, outdatedSettings, moveCount - 1))
@@ -192,7 +192,7 @@ class SingleServerBehaviorTest {
         var errorNumber = new CompletableFuture<Integer>();
         connection
                 .getSession()
-                .importSettings(
+                .getMigration().importSettings(
                         settings,
                         moveCount,
                         () -> errorNumber.complete(0),

@@ -19,8 +19,8 @@ import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.session.lock.TableUse;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.state.SessionTransaction;
-import io.blipdb.sql.session.state.SessionTransaction.Characteristics;
 import io.blipdb.sql.session.variable.SystemVariable;
+import io.blipdb.sql.session.variable.TransactionCharacteristics;
 import java.time.Duration;
 import java.util.List;
 
@@ -98,7 +98,7 @@ final class TableLockCommands {
         SessionTransaction transaction = context.getState().getTransaction();
         boolean isUsable = false;
         try {
-            transaction.begin(new Characteristics(IsolationLevel.REPEATABLE_READ, true));
+            transaction.begin(new TransactionCharacteristics(IsolationLevel.REPEATABLE_READ, true));
             BlockingTransactions.awaitCompletion(transaction.beginStatement(true));
             transaction.confirmSnapshot();
             isUsable = !context.getTableLocks().isExcludedAt(transaction.getTransaction(), reads);

@@ -10,8 +10,8 @@ import io.blipdb.sql.parser.tree.SetItem;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.session.state.SessionTransaction;
-import io.blipdb.sql.session.state.SessionTransaction.Characteristics;
 import io.blipdb.sql.session.variable.SystemVariable;
+import io.blipdb.sql.session.variable.TransactionCharacteristics;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -75,10 +75,12 @@ final class TransactionCommands {
         }
     }
 
-    private static Characteristics overrideCharacteristics(
-            Characteristics base, @Nullable String isolationLevel, @Nullable Boolean readOnly) {
-        return new Characteristics(
-                isolationLevel == null ? base.isolationLevel() : SessionTransaction.parseIsolationLevel(isolationLevel),
+    private static TransactionCharacteristics overrideCharacteristics(
+            TransactionCharacteristics base, @Nullable String isolationLevel, @Nullable Boolean readOnly) {
+        return new TransactionCharacteristics(
+                isolationLevel == null
+                        ? base.isolationLevel()
+                        : TransactionCharacteristics.parseIsolationLevel(isolationLevel),
                 readOnly == null ? base.readOnly() : readOnly);
     }
 }

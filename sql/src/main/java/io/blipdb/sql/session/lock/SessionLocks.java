@@ -30,15 +30,20 @@ public final class SessionLocks {
     private final NamedLockService service;
     private final long connectionId;
     private final Runnable lockLossHandler;
+    private final Runnable changeListener;
     private final Multiset<String> heldNames = HashMultiset.create();
     private final SessionMemory memory = new SessionMemory();
     private volatile long initialPrimaryLossCount;
     private volatile boolean isMoving;
     private volatile int moveCount;
-    private long changeCount;
 
-    /** {@code lockLossHandler} runs on another thread when the node has lost a lock of the session. */
-    public SessionLocks(NamedLockService service, long connectionId, Runnable lockLossHandler) {
+    /**
+     * @param lockLossHandler runs on another thread when the node has lost a lock of the session
+     * @param changeListener runs whenever the result of {@link #getAcquisitionCounts} changes
+     */
+    public SessionLocks(
+            NamedLockService service, long connectionId, Runnable lockLossHandler, Runnable changeListener) {
+        this.changeListener = changeListener;
         this.service = service;
         this.connectionId = connectionId;
         this.lockLossHandler = lockLossHandler;
@@ -173,11 +178,6 @@ public final class SessionLocks {
         return Maps.toMap(heldNames.elementSet(), heldNames::count);
     }
 
-    /** Returns a number that increases whenever the result of {@link #getAcquisitionCounts} changes. */
-    public long getChangeCount() {
-        return changeCount;
-    }
-
     public long estimateSizeBytes() {
         return (long) heldNames.elementSet().size() * MAX_ENTRY_BYTES;
     }
@@ -242,7 +242,7 @@ public final class SessionLocks {
     }
 
     private void recordChange() {
-        changeCount++;
+        changeListener.run();
         memory.addUsage((long) heldNames.elementSet().size() * HEAP_BYTES_PER_LOCK - memory.getUsedBytes());
     }
 

@@ -43,10 +43,14 @@ public final class TableLocks {
     private final SessionLocks globalRow;
 
     public TableLocks(
-            NamedLockService service, CatalogTransactions catalogs, long connectionId, Runnable lockLossHandler) {
+            NamedLockService service,
+            CatalogTransactions catalogs,
+            long connectionId,
+            Runnable lockLossHandler,
+            Runnable changeListener) {
         this.service = service;
         this.catalogs = catalogs;
-        ownerFactory = () -> new SessionLocks(service, connectionId, lockLossHandler);
+        ownerFactory = () -> new SessionLocks(service, connectionId, lockLossHandler, changeListener);
         rows = ownerFactory.get();
         globalRow = ownerFactory.get();
     }

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** The state that statements leave behind. A connection reset replaces it as a whole. One thread at a time uses it. */
 public final class SessionState {
     private final SystemVariables variables;
-    private final UserVariables userVariables = new UserVariables();
-    private final TemporaryTables temporaryTables = new TemporaryTables(this::invalidatePlanningSettings);
+    private final UserVariables userVariables;
+    private final TemporaryTables temporaryTables = new TemporaryTables(this::onNamespaceChanged);
+    private final Runnable changeListener;
     private final SessionTransaction transaction;
     private volatile @Nullable String database;
     private @Nullable PlanningSettings planningSettings;
@@ -23,11 +24,17 @@ public final class SessionState {
     private Diagnostics previousDiagnostics = new Diagnostics();
     private long rowCount = -1;
     private long foundRowCount;
-    private long databaseChangeCount;
     private @Nullable Transaction tableLockSnapshot;
 
-    public SessionState(SystemVariables globalVariables, TransactionManager transactionManager, Executor eventLoop) {
-        variables = globalVariables.createSessionScope();
+    /** {@code changeListener} runs with each change of a setting, a user variable, the database or the temporary tables. */
+    public SessionState(
+            SystemVariables globalVariables,
+            TransactionManager transactionManager,
+            Executor eventLoop,
+            Runnable changeListener) {
+        this.changeListener = changeListener;
+        userVariables = new UserVariables(changeListener);
+        variables = globalVariables.createSessionScope(changeListener);
         transaction = new SessionTransaction(transactionManager, eventLoop, variables, temporaryTables);
     }
 
@@ -53,11 +60,10 @@ public final class SessionState {
     }
 
     public void setDatabase(@Nullable Database newDatabase) {
-        databaseChangeCount++;
         database = newDatabase == null ? null : newDatabase.name();
         variables.setValue(
                 SystemVariable.COLLATION_DATABASE, newDatabase == null ? Collation.DEFAULT : newDatabase.collation());
-        invalidatePlanningSettings();
+        onNamespaceChanged();
     }
 
     public PlanningSettings getPlanningSettings() {
@@ -105,14 +111,9 @@ public final class SessionState {
         foundRowCount = newFoundRowCount;
     }
 
-    /** Returns a number that increases with each change of the default database or of a setting or user variable. */
-    public long getChangeCount() {
-        return databaseChangeCount + variables.getChangeCount() + userVariables.getChangeCount();
-    }
-
     public SessionStatus copyStatus() {
         return new SessionStatus(
-                variables.isEnabled(SystemVariable.AUTOCOMMIT),
+                variables.isAutocommitEnabled(),
                 transaction.isAborted(),
                 transaction.holdsRowLocks(),
                 transaction.findBegunCharacteristics(),
@@ -121,7 +122,7 @@ public final class SessionState {
                 transaction.getLockOwnerId(),
                 rowCount,
                 foundRowCount,
-                variables.getInteger(SystemVariable.LAST_INSERT_ID),
+                variables.getLastInsertId(),
                 diagnostics.copyContents());
     }
 
@@ -142,5 +143,10 @@ public final class SessionState {
 
     public boolean isInTableLockSnapshot() {
         return tableLockSnapshot != null && tableLockSnapshot.equals(transaction.findTransaction());
+    }
+
+    private void onNamespaceChanged() {
+        invalidatePlanningSettings();
+        changeListener.run();
     }
 }

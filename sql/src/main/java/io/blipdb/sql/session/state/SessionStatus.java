@@ -2,7 +2,7 @@ package io.blipdb.sql.session.state;
 
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.sql.catalog.CatalogCodec;
-import io.blipdb.sql.session.state.SessionTransaction.Characteristics;
+import io.blipdb.sql.session.variable.TransactionCharacteristics;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +21,9 @@ public record SessionStatus(
         boolean autocommit,
         boolean aborted,
         boolean holdsRowLocks,
-        @Nullable Characteristics begunCharacteristics,
-        @Nullable Characteristics nextCharacteristics,
-        @Nullable Characteristics endedCharacteristics,
+        @Nullable TransactionCharacteristics begunCharacteristics,
+        @Nullable TransactionCharacteristics nextCharacteristics,
+        @Nullable TransactionCharacteristics endedCharacteristics,
         long lockOwnerId,
         long rowCount,
         long foundRowCount,
@@ -82,14 +82,14 @@ public record SessionStatus(
                         : null);
     }
 
-    private static byte encodeCharacteristics(@Nullable Characteristics characteristics) {
+    private static byte encodeCharacteristics(@Nullable TransactionCharacteristics characteristics) {
         return (byte)
                 (characteristics == null
                         ? -1
                         : 2 * characteristics.isolationLevel().ordinal() + (characteristics.readOnly() ? 1 : 0));
     }
 
-    private static @Nullable Characteristics decodeCharacteristics(byte code) {
-        return code < 0 ? null : new Characteristics(IsolationLevel.values()[code / 2], code % 2 == 1);
+    private static @Nullable TransactionCharacteristics decodeCharacteristics(byte code) {
+        return code < 0 ? null : new TransactionCharacteristics(IsolationLevel.values()[code / 2], code % 2 == 1);
     }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.replication.CommitTag;
-import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
@@ -12,9 +11,8 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.temporary.TemporaryTables;
 import io.blipdb.sql.session.variable.SessionMemory;
-import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
-import java.time.Duration;
+import io.blipdb.sql.session.variable.TransactionCharacteristics;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -35,9 +33,6 @@ public final class SessionTransaction {
     private static final int SAVEPOINT_OVERHEAD_BYTES = 160;
     private static final SequencedMap<String, Savepoint> NO_SAVEPOINTS = Collections.emptySortedMap();
     private static final CompletableFuture<?> COMPLETED = CompletableFuture.completedFuture(true);
-
-    /** The isolation level and access mode of a transaction. */
-    public record Characteristics(IsolationLevel isolationLevel, boolean readOnly) {}
 
     private final TransactionManager transactionManager;
     private final Executor eventLoop;
@@ -66,10 +61,10 @@ public final class SessionTransaction {
 
     private int moveCount = NEVER_MOVES;
     private boolean isTakeoverPending;
-    private @Nullable Characteristics characteristics;
-    private @Nullable Characteristics nextCharacteristics;
+    private @Nullable TransactionCharacteristics characteristics;
+    private @Nullable TransactionCharacteristics nextCharacteristics;
 
-    private @Nullable Characteristics endedCharacteristics;
+    private @Nullable TransactionCharacteristics endedCharacteristics;
 
     SessionTransaction(
             TransactionManager transactionManager,
@@ -80,15 +75,6 @@ public final class SessionTransaction {
         this.transactionManager = transactionManager;
         this.eventLoop = eventLoop;
         this.variables = variables;
-    }
-
-    /** Maps a value of {@code transaction_isolation}. Uncommitted data is never visible, at any level. */
-    public static IsolationLevel parseIsolationLevel(String name) {
-        return switch (name) {
-            case "SERIALIZABLE" -> IsolationLevel.SERIALIZABLE;
-            case "REPEATABLE-READ" -> IsolationLevel.REPEATABLE_READ;
-            default -> IsolationLevel.READ_COMMITTED;
-        };
     }
 
     public boolean isOpen() {
@@ -111,7 +97,7 @@ public final class SessionTransaction {
 
     /** Rolls back between statements. The transaction appears open until the client has been told. */
     public void abort() {
-        Characteristics abortedCharacteristics = getCharacteristics();
+        TransactionCharacteristics abortedCharacteristics = getCharacteristics();
         rollback();
         begin(abortedCharacteristics);
         isAborted = true;
@@ -137,17 +123,17 @@ public final class SessionTransaction {
     }
 
     @Nullable
-    Characteristics findBegunCharacteristics() {
+    TransactionCharacteristics findBegunCharacteristics() {
         return isExplicit ? characteristics : null;
     }
 
     @Nullable
-    Characteristics findNextCharacteristics() {
+    TransactionCharacteristics findNextCharacteristics() {
         return nextCharacteristics;
     }
 
     @Nullable
-    Characteristics findEndedCharacteristics() {
+    TransactionCharacteristics findEndedCharacteristics() {
         return endedCharacteristics;
     }
 
@@ -172,19 +158,15 @@ public final class SessionTransaction {
 
     /** Returns whether the transaction ends with the current statement. */
     public boolean isAutocommitted() {
-        return !isExplicit && variables.isEnabled(SystemVariable.AUTOCOMMIT);
+        return !isExplicit && variables.isAutocommitEnabled();
     }
 
-    public Characteristics getCharacteristics() {
-        Characteristics chosen = isOpen() ? characteristics : nextCharacteristics;
-        return chosen != null
-                ? chosen
-                : new Characteristics(
-                        parseIsolationLevel(variables.getText(SystemVariable.TRANSACTION_ISOLATION)),
-                        variables.isEnabled(SystemVariable.TRANSACTION_READ_ONLY));
+    public TransactionCharacteristics getCharacteristics() {
+        TransactionCharacteristics chosen = isOpen() ? characteristics : nextCharacteristics;
+        return chosen != null ? chosen : variables.getStatementSettings().characteristics();
     }
 
-    public void setNextCharacteristics(Characteristics nextCharacteristics) {
+    public void setNextCharacteristics(TransactionCharacteristics nextCharacteristics) {
         if (isOpen()) {
             throw new SqlException(ErrorCode.CANT_CHANGE_TX_CHARACTERISTICS);
         }
@@ -196,7 +178,7 @@ public final class SessionTransaction {
         begin(requireNonNullElse(endedCharacteristics, getCharacteristics()));
     }
 
-    public void begin(Characteristics newCharacteristics) {
+    public void begin(TransactionCharacteristics newCharacteristics) {
         characteristics = newCharacteristics;
         isExplicit = true;
         if (transaction != null) {
@@ -250,8 +232,7 @@ public final class SessionTransaction {
                 transaction.setUpdateLocksAllowed(!characteristics.readOnly());
             }
         }
-        transaction.setLockWaitTimeout(
-                Duration.ofSeconds(variables.getInteger(SystemVariable.INNODB_LOCK_WAIT_TIMEOUT)));
+        transaction.setLockWaitTimeout(variables.getStatementSettings().lockWaitTimeout());
         return transaction;
     }
 
@@ -441,7 +422,6 @@ public final class SessionTransaction {
     }
 
     private void clearState() {
-        savepointMemory.releaseAll();
         number++;
         lockOwnerId++;
         isTakeoverPending = false;
@@ -452,6 +432,9 @@ public final class SessionTransaction {
         endedCharacteristics = characteristics;
         nextCharacteristics = null;
         characteristics = null;
-        savepoints = NO_SAVEPOINTS;
+        if (!savepoints.isEmpty()) {
+            savepointMemory.releaseAll();
+            savepoints = NO_SAVEPOINTS;
+        }
     }
 }

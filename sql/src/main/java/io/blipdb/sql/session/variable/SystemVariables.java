@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableBiMap;
-import com.google.common.collect.Sets;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
@@ -14,7 +13,6 @@ import io.blipdb.sql.type.codec.TaggedValues;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -39,20 +37,6 @@ public final class SystemVariables {
             SystemVariable.CHARACTER_SET_SERVER, SystemVariable.COLLATION_SERVER);
     private static final VarHandle ELEMENT = MethodHandles.arrayElementVarHandle(Object[].class);
 
-    /** Every statement reads these, so they are adjacent: they then take two cache lines of a session, not ten. */
-    private static final Set<SystemVariable> FREQUENT_VARIABLES = Sets.immutableEnumSet(
-            SystemVariable.AUTOCOMMIT,
-            SystemVariable.CHARACTER_SET_CLIENT,
-            SystemVariable.CHARACTER_SET_RESULTS,
-            SystemVariable.INNODB_LOCK_WAIT_TIMEOUT,
-            SystemVariable.LAST_INSERT_ID,
-            SystemVariable.LONG_QUERY_TIME,
-            SystemVariable.MAX_EXECUTION_TIME,
-            SystemVariable.SQL_SELECT_LIMIT,
-            SystemVariable.TIME_ZONE,
-            SystemVariable.TRANSACTION_ISOLATION,
-            SystemVariable.TRANSACTION_READ_ONLY);
-
     /** Most transactions change these, so they belong to a session's status and not to its settings. */
     private static final Set<SystemVariable> STATUS_VARIABLES =
             EnumSet.of(SystemVariable.AUTOCOMMIT, SystemVariable.LAST_INSERT_ID, SystemVariable.IDENTITY);
@@ -61,25 +45,43 @@ public final class SystemVariables {
             .filter(variable -> variable.hasSessionValue() && !STATUS_VARIABLES.contains(variable))
             .toList();
 
-    private static final int[] INDEXES_BY_ORDINAL = assignIndexes();
-
-    private final @Nullable Object[] values = new Object[INDEXES_BY_ORDINAL.length];
+    private final @Nullable Object[] values = new Object[SystemVariable.values().length];
     private final @Nullable SystemVariables globals;
-    private long changeCount;
+    private final Runnable changeListener;
 
-    private SystemVariables(@Nullable SystemVariables globals) {
+    // Copies of the values that every statement reads, which would take ten cache lines of the array.
+    private StatementSettings statementSettings;
+    private boolean isAutocommitEnabled;
+    private long lastInsertId;
+
+    private SystemVariables(@Nullable SystemVariables globals, Runnable changeListener) {
         this.globals = globals;
+        this.changeListener = changeListener;
         for (SystemVariable variable : SystemVariable.values()) {
             storeValue(variable, getDefaultValue(variable));
         }
+        statementSettings = StatementSettings.of(this);
     }
 
     public static SystemVariables createGlobalScope() {
-        return new SystemVariables(null);
+        return new SystemVariables(null, () -> {});
     }
 
-    public SystemVariables createSessionScope() {
-        return new SystemVariables(this);
+    /** {@code changeListener} runs with each change of {@link #copySettings}. */
+    public SystemVariables createSessionScope(Runnable changeListener) {
+        return new SystemVariables(this, changeListener);
+    }
+
+    public StatementSettings getStatementSettings() {
+        return statementSettings;
+    }
+
+    public boolean isAutocommitEnabled() {
+        return isAutocommitEnabled;
+    }
+
+    public long getLastInsertId() {
+        return lastInsertId;
     }
 
     /** Returns the value that {@code SET variable = DEFAULT} assigns in this scope. */
@@ -113,11 +115,9 @@ public final class SystemVariables {
             case IDENTITY -> storeValue(SystemVariable.LAST_INSERT_ID, value);
             default -> {}
         }
-    }
-
-    /** Returns a number that increases with each change of {@link #copySettings}. */
-    public long getChangeCount() {
-        return changeCount;
+        if (!STATUS_VARIABLES.contains(variable)) {
+            statementSettings = StatementSettings.of(this);
+        }
     }
 
     /** Returns the settings of a session that differ from the built-in defaults, which all nodes share. */
@@ -134,6 +134,7 @@ public final class SystemVariables {
     public void restoreSettings(Map<SystemVariable, @Nullable Object> settings) {
         SETTING_VARIABLES.forEach(
                 variable -> storeValue(variable, settings.getOrDefault(variable, variable.getDefaultValue())));
+        statementSettings = StatementSettings.of(this);
     }
 
     /** Encodes each name and value as SET would receive it. */
@@ -193,10 +194,6 @@ public final class SystemVariables {
         return (SqlMode) requireNonNull(getValue(SystemVariable.SQL_MODE));
     }
 
-    public ZoneId getTimeZone() {
-        return ((TimeZoneSetting) requireNonNull(getValue(SystemVariable.TIME_ZONE))).zone();
-    }
-
     /** Returns the value of {@code @@variable}. */
     public TypedValue getTypedValue(SystemVariable variable) {
         return switch (getValue(variable)) {
@@ -239,22 +236,17 @@ public final class SystemVariables {
     /** Returns the stored form, which {@link #setValue} accepts. */
     public @Nullable Object getValue(SystemVariable variable) {
         @Nullable Object[] scope = globals == null || variable.hasSessionValue() ? values : globals.values;
-        return ELEMENT.getAcquire(scope, INDEXES_BY_ORDINAL[variable.ordinal()]);
+        return ELEMENT.getAcquire(scope, variable.ordinal());
     }
 
     private void storeValue(SystemVariable variable, @Nullable Object value) {
         if (!STATUS_VARIABLES.contains(variable) && !Objects.equals(value, getValue(variable))) {
-            changeCount++;
+            changeListener.run();
+        } else if (variable == SystemVariable.AUTOCOMMIT) {
+            isAutocommitEnabled = (Boolean) requireNonNull(value);
+        } else if (variable == SystemVariable.LAST_INSERT_ID) {
+            lastInsertId = (Long) requireNonNull(value);
         }
-        ELEMENT.setRelease(values, INDEXES_BY_ORDINAL[variable.ordinal()], value);
-    }
-
-    private static int[] assignIndexes() {
-        int[] indexes = new int[SystemVariable.values().length];
-        int nextIndex = 0;
-        for (SystemVariable variable : Sets.union(FREQUENT_VARIABLES, EnumSet.allOf(SystemVariable.class))) {
-            indexes[variable.ordinal()] = nextIndex++;
-        }
-        return indexes;
+        ELEMENT.setRelease(values, variable.ordinal(), value);
     }
 }

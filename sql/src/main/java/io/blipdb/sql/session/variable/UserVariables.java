@@ -33,7 +33,12 @@ public final class UserVariables {
     private final Map<String, TypedValue> values = new HashMap<>();
     private Map<String, TypedValue> valuesBeforeStatement = Collections.emptyMap();
     private final SessionMemory memory = new SessionMemory();
-    private long changeCount;
+    private final Runnable changeListener;
+
+    /** {@code changeListener} runs with each assignment. */
+    public UserVariables(Runnable changeListener) {
+        this.changeListener = changeListener;
+    }
 
     public TypedValue getValue(String name) {
         return values.getOrDefault(name.toLowerCase(Locale.ROOT), TypedValue.NULL);
@@ -71,11 +76,6 @@ public final class UserVariables {
         commitAssignments();
     }
 
-    /** Returns a number that increases with each assignment. */
-    public long getChangeCount() {
-        return changeCount;
-    }
-
     public long getSizeBytes() {
         return memory.getUsedBytes();
     }
@@ -92,7 +92,7 @@ public final class UserVariables {
 
     /** Removes all variables and returns their memory. */
     public void clear() {
-        changeCount++;
+        changeListener.run();
         values.clear();
         commitAssignments();
         memory.releaseAll();
@@ -120,7 +120,7 @@ public final class UserVariables {
     }
 
     private void storeValue(String key, TypedValue value) {
-        changeCount++;
+        changeListener.run();
         TypedValue previousValue = value.value() == null ? values.remove(key) : values.put(key, value);
         memory.addUsage(estimateBytes(value) - estimateBytes(requireNonNullElse(previousValue, TypedValue.NULL)));
     }

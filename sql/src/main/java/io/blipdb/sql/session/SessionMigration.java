@@ -1,0 +1,268 @@
+package io.blipdb.sql.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.catalog.TemporarySchema;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.lock.SessionLocks;
+import io.blipdb.sql.session.record.EncodedAdditions;
+import io.blipdb.sql.session.record.SessionSettings;
+import io.blipdb.sql.session.state.SessionStatus;
+import io.blipdb.sql.session.state.SessionTransaction;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exports a session for its router, and resumes one from what another node has exported. The export has three parts:
+ * the settings, which seldom change, the status, and the record of the open transaction. Only the event loop calls it.
+ */
+public final class SessionMigration {
+    private final Session session;
+    private final SqlEngine engine;
+    private final SessionLocks userLocks;
+    private final TransactionRecorder recorder;
+
+    private @Nullable RequestReplay requestReplay;
+    private volatile int moveCount;
+    private boolean isRouted;
+    private boolean isMoving;
+    private boolean expectsRowLocks;
+
+    /** The settings version for which {@link #hasMovableSettings} was computed. */
+    private long checkedSettingsVersion = -1;
+
+    private boolean hasMovableSettings;
+
+    SessionMigration(Session session) {
+        this.session = session;
+        engine = session.getEngine();
+        userLocks = session.getUserLocks();
+        recorder = session.getRecorder();
+    }
+
+    /** Lets the session's transactions pass their row locks to another node. It must precede the login or import. */
+    public void allowMoves() {
+        isRouted = true;
+    }
+
+    /** Returns whether the settings, the status and a replay can recreate this session on another node. */
+    public boolean isMovable() {
+        if (checkedSettingsVersion != session.getSettingsVersion()) {
+            checkedSettingsVersion = session.getSettingsVersion();
+            hasMovableSettings =
+                    session.getState().getTemporaryTables().getSchema().equals(TemporarySchema.EMPTY)
+                            && !session.getTableLocks().hasLocks()
+                            && !session.getTableLocks().hasGlobalReadLock()
+                            && session.estimateSettingsBytes() <= SessionSettings.MAX_SIZE_BYTES;
+        }
+        return hasMovableSettings
+                && recorder.isReplayable()
+                && session.getLogins().isConfirmed();
+    }
+
+    /** Encodes the current {@link SessionSettings}. They name the account, so they must be signed on their way. */
+    public byte[] exportSettings() {
+        return session.copySettings().encode();
+    }
+
+    /** Encodes the current {@link SessionStatus}. */
+    public byte[] exportStatus() {
+        return session.getState().copyStatus().encode();
+    }
+
+    /**
+     * Returns what the record of the open transaction has gained since the last call, which must have followed the
+     * previous request. Returns null if there is nothing to replay, so that settings and status describe the session.
+     */
+    public @Nullable RecordAdditions takeRecordAdditions() {
+        return recorder.takeAdditions();
+    }
+
+    /** Returns whether the open transaction has executed no write statement and no locking read. */
+    public boolean hasOnlyRead() {
+        return recorder.hasOnlyRead();
+    }
+
+    /** Closes a session that may continue on another node, and keeps its locks for the takeover. */
+    public void closeForMove() {
+        isMoving = true;
+        userLocks.prepareMove();
+        engine.getSessions().reserveId(session.getId());
+        session.close();
+    }
+
+    /**
+     * Starts the session afresh with a result of {@link #exportSettings}, instead of a login. Like any open session, it
+     * is not affected by a password change. It fails with error 1045 if the account no longer exists. It takes over the
+     * named locks of this connection id, or fails with error 1317 if one was lost.
+     *
+     * @param newMoveCount increases with each move of the connection, so that a delayed move takes nothing from a later
+     *     one
+     */
+    public void importSettings(
+            byte[] encodedSettings, int newMoveCount, Runnable resultHandler, Consumer<SqlException> errorHandler) {
+        moveCount = newMoveCount;
+        if (tryReplaceEarlierSession(errorHandler)) {
+            loadSettings(encodedSettings, this::takeOverNamedLocks, resultHandler, errorHandler);
+        }
+    }
+
+    /** Like {@link #importSettings}, but the connection's earlier session is unaffected until {@link #promoteCopy}. */
+    public void importCopy(
+            byte[] encodedSettings, int newMoveCount, Runnable resultHandler, Consumer<SqlException> errorHandler) {
+        moveCount = newMoveCount;
+        loadSettings(encodedSettings, CompletableFuture::completedFuture, resultHandler, errorHandler);
+    }
+
+    /** Completes the move of an {@link #importCopy}, and keeps the transaction that has been replayed since. */
+    public void promoteCopy(byte[] latestSettings, Runnable resultHandler, Consumer<SqlException> errorHandler) {
+        if (tryReplaceEarlierSession(errorHandler)) {
+            finishImport(
+                    takeOverNamedLocks(SessionSettings.decode(latestSettings)), _ -> resultHandler.run(), errorHandler);
+        }
+    }
+
+    /** Rolls back the open transaction, and restores a result of {@link #exportStatus}. */
+    public void importStatus(byte[] status) {
+        session.getState().restoreStatus(SessionStatus.decode(status));
+    }
+
+    /**
+     * Precedes the first {@link #expectReplay}. If the transaction held row locks at {@code latestStatus}, the replay takes
+     * them over, and differs if they are lost.
+     */
+    public void expectRowLocks(byte[] latestStatus) {
+        expectsRowLocks = SessionStatus.decode(latestStatus).holdsRowLocks();
+    }
+
+    /**
+     * Makes the next request a replay of the one that returned {@code additions} on another node. It executes only the
+     * recorded statements, commits nothing, and is answered with an empty update result. {@link #finishReplay} follows.
+     */
+    public void expectReplay(byte[] additions) {
+        EncodedAdditions decoded = EncodedAdditions.decode(additions);
+        if (decoded.startStatus() != null) {
+            session.getState().restoreStatus(decoded.startStatus());
+        }
+        if (expectsRowLocks) {
+            expectsRowLocks = false;
+            session.getState().getTransaction().requireLockTakeover();
+        }
+        requestReplay = new RequestReplay(session, decoded.traces());
+    }
+
+    /** Returns the outcome of the request that followed {@link #expectReplay}. */
+    public ReplayOutcome finishReplay() {
+        ReplayOutcome outcome =
+                requireNonNull(requestReplay, "expectReplay was not called").getOutcome();
+        requestReplay = null;
+        return outcome;
+    }
+
+    /** Rolls back, and makes the next statement other than ROLLBACK fail with error 1213. */
+    public void abortTransaction() {
+        session.getState().getTransaction().abort();
+    }
+
+    int getMoveCount() {
+        return moveCount;
+    }
+
+    void startRequest(StatementRequest request) {
+        if (requestReplay == null) {
+            session.startStatement(request);
+        } else {
+            requestReplay.start(request);
+        }
+    }
+
+    /** Names the row locks of a routed session's transactions, so that its next node can take them over. */
+    void prepareTransaction(SessionTransaction transaction) {
+        if (isRouted) {
+            transaction.setMoveCount(moveCount);
+        }
+    }
+
+    /** Rolls back. After {@link #closeForMove}, the row locks remain for the session's next node. */
+    void rollBackTransaction() {
+        SessionTransaction transaction = session.getState().getTransaction();
+        if (isMoving) {
+            transaction.rollbackForMove();
+        }
+        transaction.rollback();
+    }
+
+    private boolean tryReplaceEarlierSession(Consumer<SqlException> errorHandler) {
+        userLocks.setMoveCount(moveCount);
+        boolean isLatest = engine.getSessions().tryReplaceEarlierSession(session);
+        if (!isLatest) {
+            errorHandler.accept(SqlException.withMessage(ErrorCode.QUERY_INTERRUPTED, "The session has moved again"));
+        }
+        return isLatest;
+    }
+
+    private void finishImport(
+            CompletableFuture<SessionSettings> takeover,
+            Consumer<SessionSettings> resultHandler,
+            Consumer<SqlException> errorHandler) {
+        session.deliverOutcome(
+                takeover,
+                settings -> {
+                    if (session.isClosed()) {
+                        userLocks.abandonLocks();
+                    } else {
+                        resultHandler.accept(settings);
+                    }
+                },
+                errorHandler);
+    }
+
+    private void loadSettings(
+            byte[] encodedSettings,
+            Function<SessionSettings, CompletableFuture<SessionSettings>> lockTakeover,
+            Runnable resultHandler,
+            Consumer<SqlException> errorHandler) {
+        ScheduledExecutorService eventLoop = session.getClient().getEventLoop();
+        CatalogTask<SessionSettings> verification = new CatalogTask<>(engine, eventLoop, (catalog, _) -> {
+            SessionSettings settings = SessionSettings.decode(encodedSettings);
+            if (catalog.getAccounts().findAccount(settings.account()) == null) {
+                AccountName name = settings.account().name();
+                throw SqlException.withMessage(
+                        ErrorCode.ACCESS_DENIED_ERROR,
+                        "Access denied for user '%s'@'%s': the account no longer exists"
+                                .formatted(name.user(), name.host()));
+            }
+            return settings;
+        });
+        finishImport(
+                engine.getLocalCatalog()
+                        .refresh(eventLoop)
+                        .thenCompose(_ -> verification.start())
+                        .thenCompose(lockTakeover),
+                settings -> {
+                    session.acceptSettings(settings);
+                    resultHandler.run();
+                },
+                errorHandler);
+    }
+
+    private CompletableFuture<SessionSettings> takeOverNamedLocks(SessionSettings settings) {
+        if (moveCount == 0 || (settings.namedLocks().isEmpty() && !userLocks.hasLocks())) {
+            return CompletableFuture.completedFuture(settings);
+        }
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    if (!userLocks.takeOverLocks(settings.namedLocks())) {
+                        throw SqlException.withMessage(
+                                ErrorCode.QUERY_INTERRUPTED, "The session has lost one of its named locks");
+                    }
+                    return settings;
+                },
+                engine::executeOnWorker);
+    }
+}
