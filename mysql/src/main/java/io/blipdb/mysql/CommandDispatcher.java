@@ -7,7 +7,7 @@ import io.blipdb.mysql.statement.StatementHandle;
 import io.blipdb.mysql.statement.StatementHandles;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
-import io.blipdb.sql.parser.SqlText;
+import io.blipdb.sql.parser.RequestText;
 import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.variable.SystemVariable;
@@ -76,9 +76,9 @@ final class CommandDispatcher {
         PayloadReader reader = new PayloadReader(payload);
         try {
             switch (reader.readByte()) {
-                case COM_QUERY -> executeText(decodeArgument(payload), offset);
+                case COM_QUERY -> executeText(readText(payload), offset);
                 case COM_STMT_EXECUTE -> executePrepared(reader);
-                case COM_STMT_PREPARE -> prepareStatement(decodeArgument(payload));
+                case COM_STMT_PREPARE -> prepareStatement(readText(payload).getString());
                 case COM_STMT_SEND_LONG_DATA -> appendLongData(reader);
                 case COM_STMT_CLOSE -> {
                     statements.closeHandle(readStatementId(reader));
@@ -94,7 +94,8 @@ final class CommandDispatcher {
                     throw new SqlException(ErrorCode.STMT_HAS_NO_OPEN_CURSOR, readStatementId(reader));
                 case COM_PING -> output.finishWithOk();
                 case COM_QUIT -> output.disconnect();
-                case COM_INIT_DB -> executeText("USE " + quoteIdentifier(decodeArgument(payload)));
+                case COM_INIT_DB ->
+                    executeText("USE " + quoteIdentifier(readText(payload).getString()));
                 case COM_PROCESS_KILL -> executeText("KILL " + reader.readInteger(4));
                 case COM_FIELD_LIST -> listFields(getCharacterSet().decode(reader.readTerminatedBytes()));
                 case COM_STATISTICS -> sendStatistics();
@@ -134,12 +135,12 @@ final class CommandDispatcher {
     }
 
     private void executeText(String sql) {
-        executeText(sql, 0);
+        executeText(RequestText.of(sql), 0);
     }
 
-    private void executeText(String sql, int offset) {
+    private void executeText(RequestText text, int offset) {
         responses.setRowFormat(RowFormat.TEXT);
-        session.executeText(sql, offset);
+        session.executeText(text, offset);
     }
 
     private void executePrepared(PayloadReader reader) {
@@ -186,12 +187,13 @@ final class CommandDispatcher {
         output.finishRequest();
     }
 
-    private String decodeArgument(byte[] payload) {
+    private RequestText readText(byte[] payload) {
         // Some C clients, such as mysqlslap, send the terminator of their string too.
         int end = payload[payload.length - 1] == 0 ? payload.length - 1 : payload.length;
-        return getCharacterSet() == CharacterSet.LATIN1
-                ? CharacterSet.LATIN1.decode(Arrays.copyOfRange(payload, 1, end))
-                : SqlText.decode(payload, 1, end - 1);
+        if (getCharacterSet() == CharacterSet.LATIN1) {
+            return RequestText.of(CharacterSet.LATIN1.decode(Arrays.copyOfRange(payload, 1, end)));
+        }
+        return RequestText.ofBytes(end == payload.length ? payload : Arrays.copyOf(payload, end), 1);
     }
 
     private CharacterSet getCharacterSet() {

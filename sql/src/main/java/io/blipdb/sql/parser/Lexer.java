@@ -83,13 +83,6 @@ final class Lexer {
         return type;
     }
 
-    /** Moves to the token that is known to start at {@code offset}, and is not part of a qualified name. */
-    TokenType scanTokenAt(int offset) {
-        start = offset;
-        position = offset;
-        return scanFrom(sql.charAt(offset));
-    }
-
     private TokenType scanFrom(char first) {
         if (isDigit(first) || (first == '.' && isDigit(getCharacter(position + 1)))) {
             return scanNumber();
@@ -294,7 +287,7 @@ final class Lexer {
         return character >= '0' && character <= '9';
     }
 
-    private static boolean isWordCharacter(char character) {
+    static boolean isWordCharacter(char character) {
         return Ascii.isLowerCase((char) (character | ' '))
                 || character == '_'
                 || isDigit(character)

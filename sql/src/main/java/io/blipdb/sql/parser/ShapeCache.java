@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the shapes of frequent statements without tokenizing them. A hash of the text outside its apparent literals
+ * Finds the shapes of frequent statements without decoding or tokenizing them. A hash of the text outside its apparent literals
  * selects a {@link ShapeTemplate}, which is then matched exactly, so a wrong guess costs only time. Thread-safe.
  */
 public final class ShapeCache {
@@ -14,6 +14,8 @@ public final class ShapeCache {
 
     /** With the number of templates, this bounds the cache's memory. */
     private static final int MAX_KEY_LENGTH = 1024;
+
+    private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     /** One miss in this many stores its template, so that rare shapes seldom pay for one or evict a frequent one. */
     private static final int DEFAULT_MISSES_PER_ADMISSION = 16;
@@ -31,23 +33,26 @@ public final class ShapeCache {
     }
 
     /** Returns the same as {@link StatementShape#scan}. */
-    public StatementShape getShape(String sql, int offset, ParserOptions options) {
-        if (offset > 0) {
-            return StatementShape.scan(sql, offset, options);
+    public StatementShape getShape(RequestText text, int offset, ParserOptions options) {
+        byte[] bytes = text.findBytes();
+        if (bytes == null || offset > 0) {
+            return StatementShape.scan(text.getString(), offset, options);
         }
-        int hash = hashOutsideLiterals(sql);
-        int firstIndex = ((hash ^ (hash >>> 16)) & (BUCKET_COUNT - 1)) * BUCKET_SIZE;
+        int hash = hashOutsideLiterals(bytes, text.getStartIndex());
+        int firstIndex = (hash & (BUCKET_COUNT - 1)) * BUCKET_SIZE;
         for (int index = firstIndex; index < firstIndex + BUCKET_SIZE; index++) {
             ShapeTemplate template = templates.get(index);
-            if (template != null
-                    && template.hash() == hash
-                    && template.options().equals(options)) {
-                StatementShape shape = template.matchText(sql);
-                if (shape != null) {
-                    return shape;
+            if (template != null && template.isCandidate(hash, options)) {
+                @Nullable Object[] values = template.matchText(bytes, text.getStartIndex());
+                if (values != null) {
+                    return StatementShape.ofMatch(text, options, template, values);
                 }
             }
         }
+        return scanAndAdmit(text.getString(), options, hash, firstIndex);
+    }
+
+    private StatementShape scanAndAdmit(String sql, ParserOptions options, int hash, int firstIndex) {
         StatementShape shape = StatementShape.scan(sql, 0, options);
         ThreadLocalRandom random = ThreadLocalRandom.current();
         ShapeTemplate template =
@@ -59,28 +64,25 @@ public final class ShapeCache {
     }
 
     /** Omits single-quoted text, and digits that do not continue a name. */
-    private static int hashOutsideLiterals(String sql) {
-        int hash = 0;
-        boolean isInName = false;
-        for (int index = 0, count = 0; index < sql.length() && count < MAX_KEY_LENGTH; index++, count++) {
-            char character = sql.charAt(index);
-            if (character == '\'') {
-                index = findClosingQuote(sql, index);
-            } else if (!Lexer.isDigit(character)) {
-                hash = 31 * hash + character;
-                isInName = character >= 'A';
-            } else if (isInName) {
-                hash = 31 * hash + character;
+    private static int hashOutsideLiterals(byte[] text, int startIndex) {
+        long hash = 0;
+        int index = startIndex;
+        for (int hashedBytes = 0; index >= 0 && index < text.length && hashedBytes < MAX_KEY_LENGTH; ) {
+            long word = ByteSearch.readWord(text, index);
+            long mask = ByteSearch.matchRange(word, '0', 10) | ByteSearch.matchRange(word, '\'', 1);
+            long bitsBeforeMatch = (Long.lowestOneBit(mask) >>> (Byte.SIZE - 1)) - 1;
+            hash = Long.rotateLeft((hash + (word & bitsBeforeMatch)) * HASH_MULTIPLIER, Integer.SIZE);
+            index += ByteSearch.countUnmatchedBytes(mask);
+            hashedBytes += Math.max(1, ByteSearch.countUnmatchedBytes(mask));
+            if (mask != 0 && text[index] == '\'') {
+                index = ByteSearch.findStringEnd(text, index, true);
+            } else if (mask != 0) {
+                boolean isInName = index > startIndex && text[index - 1] >= 'A';
+                for (; index < text.length && Lexer.isDigit((char) text[index]); index++) {
+                    hash = isInName ? 31 * hash + text[index] : hash;
+                }
             }
         }
-        return hash;
-    }
-
-    private static int findClosingQuote(String sql, int openingIndex) {
-        int index = openingIndex;
-        do {
-            index = sql.indexOf('\'', index + 1);
-        } while (index > 0 && sql.charAt(index - 1) == '\\');
-        return index < 0 ? sql.length() : index;
+        return (int) hash;
     }
 }

@@ -1,23 +1,44 @@
 package io.blipdb.sql.parser;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.LiteralKind;
-import java.util.ArrayList;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The text around the lifted literals of a scanned statement. Another statement with that text, and with literals of
- * the same types, has the same shape, so only its literals need the lexer.
- *
- * @param suffix the text after the last literal
+ * The bytes around the lifted literals of a scanned statement. Another statement with those bytes, and with literals of
+ * the same types, has the same shape. It has a slot for what its user derives from the shape. Thread-safe.
  */
-record ShapeTemplate(int hash, ParserOptions options, String key, List<Slot> slots, String suffix) {
+public final class ShapeTemplate {
+    private static final int INTEGER_TYPE_CODE = LiteralKind.INTEGER.ordinal();
+    private static final int STRING_TYPE_CODE = LiteralKind.STRING.ordinal();
+
     /**
-     * One lifted literal and the text that precedes it.
+     * One lifted literal.
      *
-     * @param initial the first character, or {@code 0} for any digit: it can decide where the preceding token ends
+     * @param fixedTextIndex where it belongs in the fixed text
+     * @param initial its first character, or {@code 0} for any digit: it can decide where the preceding token ends
      */
-    private record Slot(String prefix, char initial, int typeCode, boolean isBinary) {}
+    private record Slot(int fixedTextIndex, byte initial, int typeCode, boolean isBinary) {}
+
+    private final int hash;
+    private final ParserOptions options;
+    private final String key;
+    private final byte[] fixedText;
+    private final Slot[] slots;
+    private volatile @Nullable Object attachment;
+
+    private ShapeTemplate(int hash, ParserOptions options, String key, byte[] fixedText, Slot[] slots) {
+        this.hash = hash;
+        this.options = options;
+        this.key = key;
+        this.fixedText = fixedText;
+        this.slots = slots;
+    }
 
     /** Returns null unless {@code shape} is cacheable, is all of {@code sql}, and lexes alike with other literals. */
     static @Nullable ShapeTemplate of(int hash, StatementShape shape, String sql, ParserOptions options) {
@@ -29,69 +50,142 @@ record ShapeTemplate(int hash, ParserOptions options, String key, List<Slot> slo
                 || shape.getSoleColumnLabel() != null) {
             return null;
         }
-        List<Slot> slots = new ArrayList<>();
+        List<LiftedLiteral> literals = shape.getLiftedLiterals();
+        ByteArrayOutputStream fixedText = new ByteArrayOutputStream();
+        Slot[] slots = new Slot[literals.size()];
         int offset = 0;
-        for (LiftedLiteral lifted : shape.getLiftedLiterals()) {
-            slots.add(new Slot(
-                    sql.substring(offset, lifted.start()),
-                    getInitial(sql, lifted.start()),
+        for (int index = 0; index < slots.length; index++) {
+            LiftedLiteral lifted = literals.get(index);
+            fixedText.writeBytes(SqlText.encode(sql.substring(offset, lifted.start())));
+            slots[index] = new Slot(
+                    fixedText.size(),
+                    getInitial((byte) sql.charAt(lifted.start())),
                     lifted.getTypeCode(),
-                    lifted.isAfterBinaryIntroducer()));
+                    lifted.isAfterBinaryIntroducer());
             offset = lifted.end();
         }
-        return new ShapeTemplate(hash, options, key, List.copyOf(slots), sql.substring(offset));
+        fixedText.writeBytes(SqlText.encode(sql.substring(offset)));
+        return new ShapeTemplate(hash, options, key, fixedText.toByteArray(), slots);
+    }
+
+    public @Nullable Object getAttachment() {
+        return attachment;
+    }
+
+    /** Stores an immutable {@code newAttachment}, which all sessions then see. */
+    public void setAttachment(Object newAttachment) {
+        attachment = newAttachment;
+    }
+
+    String getKey() {
+        return key;
     }
 
     /** Returns the length of the key or of the retained text, which includes comments, whichever is greater. */
     int getTextLength() {
-        return Math.max(
-                key.length(),
-                suffix.length()
-                        + slots.stream().mapToInt(slot -> slot.prefix.length()).sum());
+        return Math.max(key.length(), fixedText.length);
     }
 
-    /** Returns the shape of {@code sql}, or null if it is not this one. */
+    boolean isCandidate(int textHash, ParserOptions textOptions) {
+        return hash == textHash && options.equals(textOptions);
+    }
+
+    /** Returns the literals of the statement from {@code startIndex} on, or null if it does not have this shape. */
     @Nullable
-    StatementShape matchText(String sql) {
-        @Nullable Object[] values = new Object[slots.size()];
-        Lexer lexer = new Lexer(sql, 0, options);
-        int offset = 0;
-        for (int index = 0; index < slots.size(); index++) {
-            Slot slot = slots.get(index);
-            int start = offset + slot.prefix.length();
-            if (start >= sql.length()
-                    || !sql.startsWith(slot.prefix, offset)
-                    || getInitial(sql, start) != slot.initial) {
+    Object @Nullable [] matchText(byte[] text, int startIndex) {
+        @Nullable Object[] values = new Object[slots.length];
+        int textIndex = startIndex;
+        int fixedIndex = 0;
+        for (int slotIndex = 0; slotIndex < slots.length; slotIndex++) {
+            Slot slot = slots[slotIndex];
+            int literalIndex = textIndex + slot.fixedTextIndex - fixedIndex;
+            if (literalIndex >= text.length
+                    || getInitial(text[literalIndex]) != slot.initial
+                    || !Arrays.equals(text, textIndex, literalIndex, fixedText, fixedIndex, slot.fixedTextIndex)) {
                 return null;
             }
-            TokenType type = lexer.scanTokenAt(start);
-            offset = lexer.getEnd();
-            values[index] = readValue(slot, type, sql, start, offset);
-            if (values[index] == null) {
+            textIndex = readLiteral(text, literalIndex, values, slotIndex);
+            if (values[slotIndex] == null) {
                 return null;
             }
+            fixedIndex = slot.fixedTextIndex;
         }
-        return offset + suffix.length() == sql.length() && sql.endsWith(suffix)
-                ? StatementShape.ofWholeText(sql, options, key, values)
-                : null;
+        return Arrays.equals(text, textIndex, text.length, fixedText, fixedIndex, fixedText.length) ? values : null;
     }
 
-    /** Returns null unless the token is a literal of the slot's type. The usual ones need no syntax node. */
-    private @Nullable Object readValue(Slot slot, TokenType type, String sql, int start, int end) {
-        if (type == TokenType.INTEGER
-                && slot.typeCode == LiteralKind.INTEGER.ordinal()
-                && end - start <= TokenValues.MAX_SAFE_LONG_DIGITS) {
-            return Long.parseLong(sql, start, end, 10);
+    /**
+     * Stores the literal at {@code start} in {@code values} if it has its slot's type, and returns its end. Small
+     * integers and strings without escapes need no lexer.
+     */
+    private int readLiteral(byte[] text, int start, @Nullable Object[] values, int slotIndex) {
+        Slot slot = slots[slotIndex];
+        if (slot.typeCode == INTEGER_TYPE_CODE) {
+            long number = 0;
+            int end = start;
+            for (; end < text.length && Lexer.isDigit((char) text[end]); end++) {
+                number = 10 * number + (text[end] - '0');
+            }
+            if (end - start <= TokenValues.MAX_SAFE_LONG_DIGITS && !continuesNumber(text, end)) {
+                values[slotIndex] = number;
+                return end;
+            }
+        } else if (slot.typeCode == STRING_TYPE_CODE) {
+            int quoteIndex = ByteSearch.findQuoteOrBackslash(text, start + 1, slot.initial);
+            if (hasByte(text, quoteIndex, slot.initial) && !hasByte(text, quoteIndex + 1, slot.initial)) {
+                String string = new String(text, start + 1, quoteIndex - start - 1, UTF_8);
+                if (string.indexOf(SqlText.REPLACEMENT_CHARACTER) < 0) {
+                    values[slotIndex] = string;
+                    return quoteIndex + 1;
+                }
+            }
         }
-        if (type == TokenType.STRING && slot.typeCode == LiteralKind.STRING.ordinal()) {
-            String text = TokenValues.unquote(sql, start, end, !options.noBackslashEscapes());
-            return SqlText.hasRawBytes(text) ? null : text;
+        int end = findTokenEnd(text, start);
+        if (end > start) {
+            values[slotIndex] = scanLiteral(slot, SqlText.decode(text, start, end - start));
         }
-        LiftedLiteral lifted = LiftedLiteral.read(type, sql, start, end, options, slot.isBinary);
-        return lifted == null || lifted.getTypeCode() != slot.typeCode ? null : lifted.getValue();
+        return end;
     }
 
-    private static char getInitial(String sql, int start) {
-        return Lexer.isDigit(sql.charAt(start)) ? '0' : sql.charAt(start);
+    /** Returns -1 for an unterminated string. An exponent with a sign is cut short, and then does not match. */
+    private int findTokenEnd(byte[] text, int start) {
+        if (Lexer.isQuote((char) text[start])) {
+            return ByteSearch.findStringEnd(text, start, !options.noBackslashEscapes());
+        }
+        if (text[start] > '9' && hasByte(text, start + 1, (byte) '\'')) {
+            return ByteSearch.findStringEnd(text, start + 1, false);
+        }
+        int end = start;
+        while (continuesNumber(text, end)) {
+            end++;
+        }
+        return end;
+    }
+
+    /** Returns null unless all of {@code token} is a literal of the slot's type. */
+    private @Nullable Object scanLiteral(Slot slot, String token) {
+        try {
+            Lexer lexer = new Lexer(token, 0, options);
+            TokenType type = lexer.scanToken();
+            LiftedLiteral lifted = lexer.getEnd() == token.length()
+                    ? LiftedLiteral.read(type, token, 0, token.length(), options, slot.isBinary)
+                    : null;
+            return lifted == null || lifted.getTypeCode() != slot.typeCode ? null : lifted.getValue();
+        } catch (SqlException malformedToken) {
+            // The scan of the whole text reports it, with its position.
+            return null;
+        }
+    }
+
+    private static boolean continuesNumber(byte[] text, int index) {
+        return index < text.length
+                && (text[index] == '.' || Lexer.isWordCharacter((char) Byte.toUnsignedInt(text[index])));
+    }
+
+    private static boolean hasByte(byte[] text, int index, byte expected) {
+        return index < text.length && text[index] == expected;
+    }
+
+    private static byte getInitial(byte first) {
+        return Lexer.isDigit((char) first) ? (byte) '0' : first;
     }
 }

@@ -13,7 +13,7 @@ import java.nio.charset.CharsetDecoder;
  */
 public final class SqlText {
     private static final int RAW_BYTE_BASE = 0xDC00;
-    private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+    static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
     private SqlText() {}
 

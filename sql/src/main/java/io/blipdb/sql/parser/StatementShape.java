@@ -22,12 +22,14 @@ public final class StatementShape {
 
     private static final String[] LIFTED_STATEMENTS = {"SELECT", "UPDATE", "INSERT", "DELETE", "REPLACE", "WITH"};
 
-    private final String sql;
+    private final RequestText text;
     private final int offset;
     private final ParserOptions options;
     private final List<LiftedLiteral> literals;
 
-    /** Present instead of {@code literals} if a template has matched the text. */
+    /** Present, with {@code matchedValues} instead of {@code literals}, if it has matched the text. */
+    private @Nullable ShapeTemplate template;
+
     private @Nullable Object @Nullable [] matchedValues;
 
     private @Nullable String key;
@@ -36,27 +38,29 @@ public final class StatementShape {
     private int skippedTokenCount;
     private boolean hasNextStatement;
 
-    private StatementShape(String sql, int offset, ParserOptions options, List<LiftedLiteral> literals) {
-        this.sql = sql;
+    private StatementShape(RequestText text, int offset, ParserOptions options, List<LiftedLiteral> literals) {
+        this.text = text;
         this.offset = offset;
         this.options = options;
         this.literals = literals;
     }
 
-    /** Creates the already known shape of a statement that is all of {@code sql}. */
-    static StatementShape ofWholeText(String sql, ParserOptions options, String key, @Nullable Object[] values) {
-        StatementShape shape = new StatementShape(sql, 0, options, List.of());
+    /** Creates the shape of a statement that is all of {@code text}, and that {@code template} has matched. */
+    static StatementShape ofMatch(
+            RequestText text, ParserOptions options, ShapeTemplate template, @Nullable Object[] values) {
+        StatementShape shape = new StatementShape(text, 0, options, List.of());
+        shape.template = template;
         shape.matchedValues = values;
-        shape.key = key;
-        shape.endOffset = sql.length();
+        shape.key = template.getKey();
+        shape.endOffset = text.getMaxLength();
         return shape;
     }
 
     /** Scans the statement of {@code sql} that starts at {@code offset}. */
     public static StatementShape scan(String sql, int offset, ParserOptions options) {
-        StatementShape shape = new StatementShape(sql, offset, options, new ArrayList<>());
+        StatementShape shape = new StatementShape(RequestText.ofDecoded(sql), offset, options, new ArrayList<>());
         Lexer lexer = new Lexer(sql, offset, options);
-        shape.key = shape.scanKey(lexer);
+        shape.key = shape.scanKey(sql, lexer);
         if (shape.key == null) {
             shape.literals.clear();
             shape.skipToTerminator(lexer);
@@ -88,6 +92,11 @@ public final class StatementShape {
         return key;
     }
 
+    /** Returns null if the text had to be scanned. */
+    public @Nullable ShapeTemplate findTemplate() {
+        return template;
+    }
+
     /** Returns the value of each {@link Parameter} of the syntax tree. */
     public @Nullable Object[] getParameterValues() {
         return matchedValues != null
@@ -106,7 +115,7 @@ public final class StatementShape {
     }
 
     List<LiftedLiteral> getLiftedLiterals() {
-        return matchedValues == null ? literals : scan(sql, offset, options).literals;
+        return matchedValues == null ? literals : scan(text.getString(), offset, options).literals;
     }
 
     /** Returns the number of tokens beyond the point at which the statement proved too large or irregular to cache. */
@@ -118,7 +127,7 @@ public final class StatementShape {
         return hasNextStatement;
     }
 
-    /** Returns the offset at which to scan the next statement. */
+    /** Returns the offset at which to scan the next statement. After the last one, it can exceed the text's length. */
     public int getEndOffset() {
         return endOffset;
     }
@@ -128,11 +137,11 @@ public final class StatementShape {
         int[] liftedOffsets =
                 getLiftedLiterals().stream().mapToInt(LiftedLiteral::start).toArray();
         return StatementParser.parseStatement(
-                new TokenCursor(new TokenReader(sql, offset, options, liftedOffsets, false)));
+                new TokenCursor(new TokenReader(text.getString(), offset, options, liftedOffsets, false)));
     }
 
     /** Consumes the statement and its terminator, or returns null before the terminator if it cannot be cached. */
-    private @Nullable String scanKey(Lexer lexer) {
+    private @Nullable String scanKey(String sql, Lexer lexer) {
         StringBuilder builder = new StringBuilder(Math.min(sql.length() - offset + 16, INITIAL_KEY_CAPACITY));
         builder.append(Character.forDigit(
                 (options.ansiQuotes() ? 1 : 0)
@@ -178,7 +187,7 @@ public final class StatementShape {
 
     /** Returns whether the key may omit these comments, in which tracing libraries put an id for each request. */
     private boolean isOmissible(int fromOffset, int toOffset) {
-        return fromOffset == toOffset || sql.indexOf("/*!", offset, toOffset) < 0;
+        return fromOffset == toOffset || text.getString().indexOf("/*!", offset, toOffset) < 0;
     }
 
     private void skipToTerminator(Lexer lexer) {
@@ -192,7 +201,7 @@ public final class StatementShape {
     private void scanTrailingTerminators(Lexer lexer) {
         endOffset = lexer.getEnd();
         try {
-            while (!hasNextStatement && lexer.getEnd() < sql.length()) {
+            while (!hasNextStatement && lexer.getEnd() < text.getMaxLength()) {
                 hasNextStatement = !lexer.isTerminator(lexer.scanToken());
             }
         } catch (SqlException malformedToken) {

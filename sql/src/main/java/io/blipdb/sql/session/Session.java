@@ -15,6 +15,7 @@ import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.SessionMetadata;
+import io.blipdb.sql.parser.RequestText;
 import io.blipdb.sql.session.digest.StatementDigest;
 import io.blipdb.sql.session.lock.SessionLocks;
 import io.blipdb.sql.session.lock.TableLocks;
@@ -104,12 +105,12 @@ public final class Session implements AutoCloseable {
 
     /** Executes the statements of {@code sql}, and reports each result to the client. */
     public void executeText(String sql) {
-        executeText(sql, 0);
+        executeText(RequestText.of(sql), 0);
     }
 
     /** Continues a request at {@link PendingCommit#resumeOffset}. */
-    public void executeText(String sql, int offset) {
-        migration.startRequest(StatementRequest.ofText(sql, offset));
+    public void executeText(RequestText text, int offset) {
+        migration.startRequest(StatementRequest.ofText(text, offset));
     }
 
     public void executePrepared(PreparedStatement statement, @Nullable Object[] parameters) {

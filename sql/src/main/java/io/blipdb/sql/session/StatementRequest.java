@@ -8,6 +8,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.expression.PlanningMemory;
 import io.blipdb.sql.parser.LiteralRedaction;
+import io.blipdb.sql.parser.RequestText;
 import io.blipdb.sql.parser.StatementShape;
 import io.blipdb.sql.parser.tree.AccountStatement;
 import io.blipdb.sql.parser.tree.ReplicaStatement;
@@ -15,12 +16,12 @@ import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.session.digest.DigestTable;
 import io.blipdb.sql.session.digest.StatementDigest;
 import io.blipdb.sql.session.plan.Plan;
-import io.blipdb.sql.session.plan.PlanCache;
 import io.blipdb.sql.session.plan.PlanRequest;
 import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.session.plan.ResultDescription;
 import io.blipdb.sql.session.plan.StatementSource;
 import io.blipdb.sql.session.plan.SyntaxSize;
+import io.blipdb.sql.session.plan.TemplatePlan;
 import io.blipdb.sql.session.plan.TextStatement;
 import io.blipdb.sql.session.record.RecordedStatement;
 import io.blipdb.sql.session.record.StatementTrace;
@@ -40,7 +41,7 @@ final class StatementRequest {
     /** Many sessions share such a plan, and charging it would cost each execution a shared counter. */
     private static final long MAX_UNCHARGED_PLAN_BYTES = 64 << 10;
 
-    private final String sql;
+    private final RequestText text;
     private final int offset;
     private final @Nullable StatementSource preparedSource;
     private long startNanos = System.nanoTime();
@@ -51,6 +52,7 @@ final class StatementRequest {
     private boolean hasNextStatement;
     private @Nullable StatementSource source;
     private @Nullable Plan plan;
+    private @Nullable Object @Nullable [] parameters;
 
     /** The text of the statement that EXECUTE names, whose plan this request has. */
     private @Nullable String namedSql;
@@ -59,25 +61,25 @@ final class StatementRequest {
     private @Nullable MemoryAccount syntaxMemory;
     private long reservedPlanBytes;
 
-    private StatementRequest(String sql, int offset, @Nullable StatementSource source) {
-        this.sql = sql;
+    private StatementRequest(RequestText text, int offset, @Nullable StatementSource source) {
+        this.text = text;
         this.offset = offset;
-        this.endOffset = sql.length();
+        this.endOffset = text.getMaxLength();
         this.source = source;
         this.preparedSource = source;
     }
 
-    static StatementRequest ofText(String sql, int offset) {
-        return new StatementRequest(sql, offset, null);
+    static StatementRequest ofText(RequestText text, int offset) {
+        return new StatementRequest(text, offset, null);
     }
 
     static StatementRequest ofPrepared(PreparedStatement statement, @Nullable Object[] parameters) {
-        return new StatementRequest(statement.getSql(), 0, statement.bindParameters(parameters));
+        return new StatementRequest(statement.getText(), 0, statement.bindParameters(parameters));
     }
 
     static StatementRequest ofReplay(RecordedStatement statement, TransactionReplay replay) {
         StatementRequest request =
-                new StatementRequest(statement.sql(), statement.trace().offset(), statement.preparedSource());
+                new StatementRequest(statement.text(), statement.trace().offset(), statement.preparedSource());
         request.replay = replay;
         request.originalTrace = statement.trace();
         return request;
@@ -85,19 +87,19 @@ final class StatementRequest {
 
     /** Returns this statement for another execution, after {@code newReplayCount} replays of its transaction. */
     StatementRequest createRepetition(int newReplayCount) {
-        StatementRequest request = new StatementRequest(sql, offset, preparedSource);
+        StatementRequest request = new StatementRequest(text, offset, preparedSource);
         request.startNanos = startNanos;
         request.replayCount = newReplayCount;
         return request;
     }
 
     RecordedStatement toRecordedStatement(StatementTrace trace) {
-        return new RecordedStatement(sql, preparedSource, trace);
+        return new RecordedStatement(text, preparedSource, trace);
     }
 
     /** Estimates what a record retains. The statements of one request share its text. */
     long estimateSizeBytes(boolean isFirstOfRecord) {
-        long sizeBytes = offset == 0 || isFirstOfRecord ? sql.length() : 0;
+        long sizeBytes = offset == 0 || isFirstOfRecord ? text.getMaxLength() : 0;
         if (preparedSource != null) {
             for (Object parameter : preparedSource.getParameters()) {
                 sizeBytes += Values.estimateSizeBytes(parameter);
@@ -133,11 +135,9 @@ final class StatementRequest {
     /** Makes {@link #getPlan} return a plan for {@code catalog}. */
     Plan resolvePlan(Session session, Catalog catalog, boolean canBlock) {
         if (plan == null || plan.catalogVersion() != catalog.getVersion()) {
-            PlanRequest request =
-                    new PlanRequest(catalog, session.getState(), session.getAccount(catalog), canBlock, startNanos);
-            PlanCache cache = session.getEngine().getPlanCache();
-
-            Plan newPlan = source == null ? planText(session, cache, request) : source.getPlan(cache, request);
+            Plan newPlan = source == null
+                    ? planText(session, catalog, canBlock)
+                    : planSource(source, session, catalog, canBlock);
             reservePlanMemory(newPlan.sizeBytes() > MAX_UNCHARGED_PLAN_BYTES ? newPlan.sizeBytes() : 0);
             plan = newPlan;
         }
@@ -150,7 +150,7 @@ final class StatementRequest {
 
     @Nullable
     Object[] getParameters() {
-        return requireNonNull(source).getParameters();
+        return requireNonNull(parameters);
     }
 
     ResultDescription getResultDescription() {
@@ -178,14 +178,14 @@ final class StatementRequest {
     }
 
     StatementRequest createNextRequest() {
-        return ofText(sql, endOffset);
+        return ofText(text, endOffset);
     }
 
     /** Returns the text for a log, which keeps no literals. A statement that was not understood may have unquoted ones. */
     String getRedactedText() {
         return plan == null
                 ? "<redacted>"
-                : LiteralRedaction.redactStatement(sql, offset, plan.parserOptions(), MAX_DISPLAY_LENGTH);
+                : LiteralRedaction.redactStatement(text.getString(), offset, plan.parserOptions(), MAX_DISPLAY_LENGTH);
     }
 
     StatementDigest getDigest(DigestTable table, @Nullable String database) {
@@ -195,7 +195,8 @@ final class StatementRequest {
         StatementDigest digest = plan.workHistory().findDigest();
         if (digest == null) {
             digest = namedSql == null
-                    ? table.getDigest(database, sql, offset, endOffset, plan.parserOptions(), startNanos)
+                    ? table.getDigest(
+                            database, text.getString(), offset, getTextEnd(), plan.parserOptions(), startNanos)
                     : table.getDigest(database, namedSql, 0, namedSql.length(), plan.parserOptions(), startNanos);
             plan.workHistory().setDigest(digest);
         }
@@ -211,18 +212,42 @@ final class StatementRequest {
                 || currentPlan.syntax() instanceof SessionStatement.Prepare) {
             return "<redacted>";
         }
-        return sql.substring(offset, Math.min(endOffset, offset + MAX_DISPLAY_LENGTH));
+        return text.getString().substring(offset, Math.min(getTextEnd(), offset + MAX_DISPLAY_LENGTH));
     }
 
-    private Plan planText(Session session, PlanCache cache, PlanRequest request) {
-        PlanningSettings settings = request.state().getPlanningSettings();
-        StatementShape shape = cache.getShapes().getShape(sql, offset, settings.parserOptions());
+    private int getTextEnd() {
+        return Math.min(endOffset, text.getString().length());
+    }
+
+    private Plan planText(Session session, Catalog catalog, boolean canBlock) {
+        PlanningSettings settings = session.getState().getPlanningSettings();
+        StatementShape shape =
+                session.getEngine().getPlanCache().getShapes().getShape(text, offset, settings.parserOptions());
         endOffset = shape.getEndOffset();
+        Plan attachedPlan = TemplatePlan.findPlan(shape, settings, catalog, startNanos);
+        if (attachedPlan == null) {
+            return planShape(shape, session, createPlanRequest(session, catalog, canBlock));
+        }
+        parameters = shape.getParameterValues();
+        return attachedPlan;
+    }
+
+    private Plan planSource(StatementSource boundSource, Session session, Catalog catalog, boolean canBlock) {
+        parameters = boundSource.getParameters();
+        return boundSource.getPlan(session.getEngine().getPlanCache(), createPlanRequest(session, catalog, canBlock));
+    }
+
+    private PlanRequest createPlanRequest(Session session, Catalog catalog, boolean canBlock) {
+        return new PlanRequest(catalog, session.getState(), session.getAccount(catalog), canBlock, startNanos);
+    }
+
+    private Plan planShape(StatementShape shape, Session session, PlanRequest request) {
         soleColumnLabel = shape.getSoleColumnLabel();
         hasNextStatement = shape.hasNextStatement();
         if (hasNextStatement && !session.isMultiStatementsAllowed()) {
             // The semicolon can be inside a stored program, whose own error is the useful one.
             var _ = shape.parse();
+            String sql = text.getString();
             String excerpt = sql.substring(endOffset, Math.min(sql.length(), endOffset + ERROR_EXCERPT_LENGTH));
             throw new SqlException(
                     ErrorCode.PARSE_ERROR,
@@ -234,21 +259,22 @@ final class StatementRequest {
             releaseMemory();
             syntaxMemory = SyntaxSize.reserveTree(shape.getSkippedTokenCount());
         }
-        TextStatement text = new TextStatement(shape, settings);
-        Plan cachedPlan = text.findCachedPlan(cache, request);
+        TextStatement statement = new TextStatement(shape, request.state().getPlanningSettings());
+        Plan cachedPlan = statement.findCachedPlan(session.getEngine().getPlanCache(), request);
         if (cachedPlan != null) {
-            source = text;
+            source = statement;
+            parameters = statement.getParameters();
             return cachedPlan;
         }
-        source = text.getSyntax() instanceof SessionStatement.Execute execute
+        source = statement.getSyntax() instanceof SessionStatement.Execute execute
                 ? bindNamedStatement(execute, session)
-                : text;
-        return source.getPlan(cache, request);
+                : statement;
+        return planSource(source, session, request.catalog(), request.canBlock());
     }
 
     /** The cache may drop the plan, or never have held it, while the statement waits or runs. */
     private void reservePlanMemory(long sizeBytes) {
-        if (!MemoryAccount.STATEMENT_POOL.tryResize(reservedPlanBytes, sizeBytes)) {
+        if (sizeBytes != reservedPlanBytes && !MemoryAccount.STATEMENT_POOL.tryResize(reservedPlanBytes, sizeBytes)) {
             throw PlanningMemory.createExhaustedError();
         }
         reservedPlanBytes = sizeBytes;
@@ -259,14 +285,14 @@ final class StatementRequest {
         if (execute.variableNames().size() != statement.getParameterCount()) {
             throw new SqlException(ErrorCode.WRONG_ARGUMENTS, "EXECUTE");
         }
-        @Nullable Object[] parameters = new Object[statement.getParameterCount()];
-        for (int i = 0; i < parameters.length; i++) {
+        @Nullable Object[] values = new Object[statement.getParameterCount()];
+        for (int i = 0; i < values.length; i++) {
             TypedValue variable = session.getState()
                     .getUserVariables()
                     .getValue(execute.variableNames().get(i));
-            parameters[i] = variable.getSignedValue();
+            values[i] = variable.getSignedValue();
         }
         namedSql = statement.getSql();
-        return statement.bindParameters(parameters);
+        return statement.bindParameters(values);
     }
 }

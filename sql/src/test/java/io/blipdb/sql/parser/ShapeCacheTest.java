@@ -23,6 +23,18 @@ class ShapeCacheTest {
             "x'0'",
             "b'1'",
             "1e3",
+            "1e+3",
+            "1.5e",
+            "1.",
+            "X'0A'",
+            "x'0a''",
+            "007",
+            "9223372036854775807",
+            "1\u00e9",
+            "'longer than one word of eight bytes'",
+            "'\uFFFD'",
+            "'\uD83D\uDE00\\n'",
+            "\"a'\"\"b\"",
             "1e999",
             "1st",
             ".5",
@@ -52,8 +64,10 @@ class ShapeCacheTest {
     @Test
     void repeatedShapeReusesItsKeyWithNewLiterals() {
         ShapeCache cache = new ShapeCache(1);
-        StatementShape first = cache.getShape("UPDATE t1 SET a = 'x' WHERE id = 5", 0, ParserOptions.DEFAULT);
-        StatementShape second = cache.getShape("UPDATE t1 SET a = 'it''s' WHERE id = 678", 0, ParserOptions.DEFAULT);
+        StatementShape first =
+                cache.getShape(RequestText.of("UPDATE t1 SET a = 'x' WHERE id = 5"), 0, ParserOptions.DEFAULT);
+        StatementShape second =
+                cache.getShape(RequestText.of("UPDATE t1 SET a = 'it''s' WHERE id = 678"), 0, ParserOptions.DEFAULT);
 
         assertThat(second.getKey()).isSameAs(first.getKey());
         assertThat(second.getLiterals()).extracting(literal -> literal.value()).containsExactly("it's", 678L);
@@ -65,7 +79,7 @@ class ShapeCacheTest {
         ShapeCache cache = new ShapeCache(1);
 
         assertThat(OPTIONS.stream()
-                        .map(options -> cache.getShape("DELETE FROM t WHERE a = \"b\"", 0, options)
+                        .map(options -> cache.getShape(RequestText.of("DELETE FROM t WHERE a = \"b\""), 0, options)
                                 .getLiterals()
                                 .size()))
                 .containsExactly(1, 0);
@@ -80,6 +94,7 @@ class ShapeCacheTest {
                 "DELETE FROM t WHERE a = _binary% -- %",
                 "SELECT a FROM t WHERE b = /*!%*/",
                 "INSERT INTO t VALUES (%%)",
+                "INSERT INTO `\u00e9\uDCFF` VALUES (%, %)",
                 "DELETE FROM t WHERE a = --%; USE %"
             })
     void matchingTemplateGivesTheShapeOfAFullScan(String pattern) {
@@ -93,7 +108,7 @@ class ShapeCacheTest {
                 continue;
             }
             ShapeTemplate template = ShapeTemplate.of(0, StatementShape.scan(model, 0, options), model, options);
-            String matched = describeShape(() -> template == null ? null : template.matchText(sql));
+            String matched = describeShape(() -> template == null ? null : matchText(template, sql, options));
             if (!matched.isEmpty()) {
                 matchCount++;
                 assertThat(matched)
@@ -102,6 +117,28 @@ class ShapeCacheTest {
             }
         }
         assertThat(matchCount == 0).isEqualTo(pattern.contains("/*!"));
+    }
+
+    @Test
+    void templatesOfSimilarStatementsCoexist() {
+        ShapeCache cache = new ShapeCache(1);
+        int matchCount = 0;
+        for (String literals : List.of("1 AND b = 'x'", "1234567890 AND b = 'it''s \\' 42'")) {
+            for (int tableNumber = 1; tableNumber <= 32; tableNumber++) {
+                RequestText text = RequestText.of("SELECT c FROM table" + tableNumber + " WHERE a = " + literals);
+                matchCount += cache.getShape(text, 0, ParserOptions.DEFAULT).findTemplate() == null ? 0 : 1;
+            }
+        }
+        // Two templates of one bucket can replace each other.
+        assertThat(matchCount).isBetween(20, 32);
+    }
+
+    private static StatementShape matchText(ShapeTemplate template, String sql, ParserOptions options) {
+        byte[] payload = SqlText.encode("\3" + sql);
+        Object[] values = template.matchText(payload, 1);
+        return values == null
+                ? null
+                : StatementShape.ofMatch(RequestText.ofBytes(payload, 1), options, template, values);
     }
 
     private static String fillOperands(String pattern, Random random) {
@@ -116,7 +153,6 @@ class ShapeCacheTest {
                     ? ""
                     : Arrays.deepToString(new Object[] {
                         shape.getKey(),
-                        shape.getEndOffset(),
                         shape.hasNextStatement(),
                         shape.getParameterValues(),
                         shape.getLiftedLiterals().stream()

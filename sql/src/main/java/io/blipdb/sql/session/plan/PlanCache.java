@@ -136,9 +136,17 @@ public final class PlanCache {
             return plan;
         }
         // An expired plan is still correct, so it serves until its replacement is ready.
-        boolean isRefreshDeferred =
-                !planner.canRefreshPlans() || (!request.canBlock() && planningLocks.containsKey(key));
-        return isRefreshDeferred ? plan : null;
+        if (!planner.canRefreshPlans()) {
+            return plan;
+        }
+        if (request.canBlock() || !plan.usesTransaction()) {
+            return null;
+        }
+        // The planner runs too seldom to be compiled, and would delay all connections of an event loop.
+        if (plan.workHistory().tryClaimRefresh(request.nowNanos())) {
+            throw new WouldBlockException();
+        }
+        return plan;
     }
 
     Plan getPreparedPlan(Key key, PlanRequest request) {

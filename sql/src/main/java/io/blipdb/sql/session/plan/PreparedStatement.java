@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.TemporarySchema;
+import io.blipdb.sql.parser.RequestText;
 import io.blipdb.sql.parser.StatementShape;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.session.variable.SqlMode;
@@ -27,6 +28,7 @@ public final class PreparedStatement implements AutoCloseable {
     private static final WeakReference<Plan> NO_PLAN = new WeakReference<>(null);
 
     private final String sql;
+    private final RequestText text;
     private final Runnable closeListener;
     private List<SqlType> parameterTypes;
     private PlanningSettings settings;
@@ -36,11 +38,12 @@ public final class PreparedStatement implements AutoCloseable {
 
     private @Nullable Plan initialPlan;
 
-    /** Parses and plans {@code text}, so that its errors are reported now. */
-    public PreparedStatement(String text, PlanCache cache, PlanRequest request, Runnable closeListener) {
+    /** Parses and plans {@code commentedSql}, so that its errors are reported now. */
+    public PreparedStatement(String commentedSql, PlanCache cache, PlanRequest request, Runnable closeListener) {
         this.closeListener = closeListener;
         settings = request.state().getPlanningSettings();
-        sql = StatementShape.stripOuterComments(text, settings.parserOptions());
+        sql = StatementShape.stripOuterComments(commentedSql, settings.parserOptions());
+        text = RequestText.ofDecoded(sql);
         parameterTypes = Collections.nCopies(cache.countParameters(sql, settings.parserOptions()), SqlType.NULL);
         initialPlan = cache.getPreparedPlan(new PlanCache.Key(sql, settings, parameterTypes), request);
         AccessControl.checkPrivileges(request.account(), initialPlan.requiredPrivileges());
@@ -50,6 +53,7 @@ public final class PreparedStatement implements AutoCloseable {
     public PreparedStatement(Definition definition, Runnable closeListener) {
         this.closeListener = closeListener;
         sql = definition.sql();
+        text = RequestText.ofDecoded(sql);
         parameterTypes = Collections.nCopies(definition.parameterCount(), SqlType.NULL);
         settings = PlanningSettings.of(
                 definition.database(),
@@ -74,6 +78,10 @@ public final class PreparedStatement implements AutoCloseable {
 
     public String getSql() {
         return sql;
+    }
+
+    public RequestText getText() {
+        return text;
     }
 
     public int getParameterCount() {

@@ -1,6 +1,7 @@
 package io.blipdb.sql.session.plan;
 
 import io.blipdb.sql.binder.Literals;
+import io.blipdb.sql.parser.ShapeTemplate;
 import io.blipdb.sql.parser.StatementShape;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.session.state.PlanningSettings;
@@ -39,7 +40,12 @@ public final class TextStatement implements StatementSource {
 
     public @Nullable Plan findCachedPlan(PlanCache cache, PlanRequest request) {
         String shapeKey = shape.getKey();
-        return shapeKey == null ? null : cache.findPlan(new PlanCache.Key(shapeKey, settings, List.of()), request);
+        Plan plan = shapeKey == null ? null : cache.findPlan(new PlanCache.Key(shapeKey, settings, List.of()), request);
+        ShapeTemplate template = shape.findTemplate();
+        if (plan != null && template != null) {
+            TemplatePlan.attachPlan(template, plan, settings, request);
+        }
+        return plan;
     }
 
     @Override

@@ -1,7 +1,9 @@
 package io.blipdb.sql.session.plan;
 
 import io.blipdb.sql.session.digest.StatementDigest;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,10 @@ public final class WorkHistory {
     /** More than one, so that an occasional long execution does not make short ones wait for a worker. */
     private static final int PREDICTING_EXECUTION_COUNT = 3;
 
+    /** After this time, another statement refreshes the plan, in case the first has ended without doing so. */
+    private static final long REFRESH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final AtomicLong nextRefreshNanos = new AtomicLong(System.nanoTime());
     private final AtomicInteger consecutiveLongCount = new AtomicInteger();
     private volatile @Nullable StatementDigest digest;
 
@@ -45,5 +51,11 @@ public final class WorkHistory {
         if (newCount != count) {
             consecutiveLongCount.set(newCount);
         }
+    }
+
+    /** Returns whether the caller is the one that replaces the expired plan. */
+    boolean tryClaimRefresh(long nowNanos) {
+        long dueNanos = nextRefreshNanos.get();
+        return nowNanos - dueNanos >= 0 && nextRefreshNanos.compareAndSet(dueNanos, nowNanos + REFRESH_TIMEOUT_NANOS);
     }
 }

@@ -1,0 +1,69 @@
+package io.blipdb.sql.parser;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.CharMatcher;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The text of a request. It is decoded only on demand, because a {@link ShapeTemplate} matches the received bytes.
+ * Thread-safe.
+ */
+public final class RequestText {
+    /** A longer text is not matched, and is decoded at once. */
+    private static final int MAX_ENCODED_BYTES = 32 * 1024;
+
+    private final int startIndex;
+    private final int maxLength;
+
+    /** The bytes, until the string replaces them, so that a transaction's record retains only one of the two. */
+    private Object content;
+
+    private RequestText(Object content, int startIndex, int maxLength) {
+        this.content = content;
+        this.startIndex = startIndex;
+        this.maxLength = maxLength;
+    }
+
+    /** Takes over {@code bytes}, which from {@code startIndex} on are an argument of {@link SqlText#decode}. */
+    public static RequestText ofBytes(byte[] bytes, int startIndex) {
+        int sizeBytes = bytes.length - startIndex;
+        return sizeBytes > MAX_ENCODED_BYTES
+                ? ofDecoded(SqlText.decode(bytes, startIndex, sizeBytes))
+                : new RequestText(bytes, startIndex, sizeBytes);
+    }
+
+    public static RequestText of(String sql) {
+        return sql.length() <= MAX_ENCODED_BYTES && CharMatcher.ascii().matchesAllOf(sql)
+                ? ofBytes(sql.getBytes(ISO_8859_1), 0)
+                : ofDecoded(sql);
+    }
+
+    /** Wraps a text that no template needs to match. */
+    public static RequestText ofDecoded(String sql) {
+        return new RequestText(sql, 0, sql.length());
+    }
+
+    public String getString() {
+        Object current = content;
+        if (current instanceof byte[] bytes) {
+            current = SqlText.decode(bytes, startIndex, bytes.length - startIndex);
+            content = current;
+        }
+        return (String) current;
+    }
+
+    /** Returns an upper bound of the length of {@link #getString}. */
+    public int getMaxLength() {
+        return maxLength;
+    }
+
+    /** Returns the array whose end is the text, or null once that is decoded. */
+    byte @Nullable [] findBytes() {
+        return content instanceof byte[] bytes ? bytes : null;
+    }
+
+    int getStartIndex() {
+        return startIndex;
+    }
+}
