@@ -1,5 +1,7 @@
 package io.blipdb.mysql;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.mysql.packet.InputBudget;
 import io.blipdb.mysql.packet.PacketAssembler;
 import io.blipdb.mysql.statement.StatementHandles;
@@ -9,6 +11,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
@@ -101,7 +104,9 @@ final class Connection implements LoginQueue.PendingLogin {
     void expectPayload(Consumer<byte[]> handler) {
         payloadHandler = handler;
         timeouts.recordActivity();
-        processInput();
+        if (input.isReadable()) {
+            processInput();
+        }
     }
 
     /** Ends the current request. */
@@ -210,6 +215,20 @@ final class Connection implements LoginQueue.PendingLogin {
         processInput();
     }
 
+    /** Like a guarded {@link #receiveInput}, but the caller keeps {@code body}. One whole request needs no buffer. */
+    void receiveFrame(ByteBuf body) {
+        try {
+            if (!isProcessingInput && !input.isReadable() && canReadPayload()) {
+                readPayload(body);
+            }
+            if (body.isReadable()) {
+                receiveInput(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(body)));
+            }
+        } catch (RuntimeException | Error failure) {
+            closeAfterInternalError(failure);
+        }
+    }
+
     void recordInputActivity() {
         if (isWaitingForInput()) {
             timeouts.recordActivity();
@@ -249,12 +268,9 @@ final class Connection implements LoginQueue.PendingLogin {
         }
         isProcessingInput = true;
         try {
-            while (payloadHandler != null && input.isReadable() && !isClosing && transport.isWritable()) {
-                readPayload(payloadHandler);
+            while (input.isReadable() && canReadPayload()) {
+                readPayload(input);
             }
-        } catch (SqlException error) {
-            output.getPackets().setSequenceId(getResponseSequenceId());
-            closeWithError(error);
         } finally {
             isProcessingInput = false;
         }
@@ -264,17 +280,27 @@ final class Connection implements LoginQueue.PendingLogin {
         transport.setReading(input.readableBytes() < MAX_PIPELINED_BYTES);
     }
 
-    private void readPayload(Consumer<byte[]> handler) {
-        byte[] payload = assembler.readPayload(
-                input,
-                isAuthenticated()
-                        ? (int) session.getVariables().getInteger(SystemVariable.MAX_ALLOWED_PACKET)
-                        : MAX_LOGIN_PAYLOAD_BYTES);
-        if (payload != null) {
-            payloadHandler = null;
-            isIdle = false;
+    private boolean canReadPayload() {
+        return payloadHandler != null && !isClosing && transport.isWritable();
+    }
+
+    private void readPayload(ByteBuf source) {
+        try {
+            byte[] payload = assembler.readPayload(
+                    source,
+                    isAuthenticated()
+                            ? (int) session.getVariables().getInteger(SystemVariable.MAX_ALLOWED_PACKET)
+                            : MAX_LOGIN_PAYLOAD_BYTES);
+            if (payload != null) {
+                Consumer<byte[]> handler = requireNonNull(payloadHandler);
+                payloadHandler = null;
+                isIdle = false;
+                output.getPackets().setSequenceId(getResponseSequenceId());
+                handler.accept(payload);
+            }
+        } catch (SqlException error) {
             output.getPackets().setSequenceId(getResponseSequenceId());
-            handler.accept(payload);
+            closeWithError(error);
         }
     }
 
@@ -294,13 +320,17 @@ final class Connection implements LoginQueue.PendingLogin {
         if (hasPriority || requestQueue.tryStartRequest()) {
             dispatcher.dispatchCommand(payload);
         } else {
-            requestQueue.addRequest(() -> runGuarded(() -> dispatchQueuedCommand(payload)));
+            requestQueue.addRequest(() -> dispatchQueuedCommand(payload));
         }
     }
 
     private void dispatchQueuedCommand(byte[] payload) {
-        if (!isClosing) {
-            dispatcher.dispatchCommand(payload);
+        try {
+            if (!isClosing) {
+                dispatcher.dispatchCommand(payload);
+            }
+        } catch (RuntimeException | Error failure) {
+            closeAfterInternalError(failure);
         }
     }
 

@@ -1,5 +1,7 @@
 package io.blipdb.mysql;
 
+import io.blipdb.sql.session.SessionMigration;
+import io.blipdb.sql.type.codec.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -22,12 +24,13 @@ record RoutedStatus(int lastStatementId, int resumeOffset, int resumeSequenceId,
                 Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length));
     }
 
-    byte[] encode() {
-        return ByteBuffer.allocate(HEADER_BYTES + session.length)
-                .putInt(lastStatementId)
-                .putInt(resumeOffset)
-                .putShort((short) resumeSequenceId)
-                .put(session)
-                .array();
+    /** Encodes the current status of {@code session}. */
+    static byte[] encode(int lastStatementId, int resumeOffset, int resumeSequenceId, SessionMigration session) {
+        ByteWriter output = ByteWriter.getScratch(HEADER_BYTES);
+        output.writeLong(lastStatementId, Integer.BYTES);
+        output.writeLong(resumeOffset, Integer.BYTES);
+        output.writeLong(resumeSequenceId, Short.BYTES);
+        session.exportStatus(output);
+        return output.takeBytes();
     }
 }

@@ -8,8 +8,8 @@ import io.blipdb.router.protocol.StateEntry;
 import io.blipdb.sql.session.RecordAdditions;
 import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.SessionMigration;
+import io.blipdb.sql.type.codec.ByteWriter;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -71,9 +71,8 @@ final class SessionExporter {
             return new Progress(flags, List.of(), Fields.NO_BYTES, Fields.NO_BYTES);
         }
         boolean hasNewSettings = session.getSettingsVersion() != sentSettingsVersion;
-        List<StateEntry> changes = listStatementChanges();
+        List<StateEntry> changes = updateSettings(additions, listStatementChanges());
         statements.clearChanges();
-        updateSettings(additions, changes);
         flags |= Progress.MOVABLE;
         byte[] status = encodeStatus(0, CommandDispatcher.NO_CONTINUATION);
         if (additions == null) {
@@ -94,10 +93,10 @@ final class SessionExporter {
         }
         List<StateEntry> changes = listStatementChanges();
         if (session.getSettingsVersion() != sentSettingsVersion) {
-            changes.add(new StateEntry(RoutedSettings.LATEST_KEY, signSettings(migration.exportSettings())));
+            changes = addChange(changes, RoutedSettings.LATEST_KEY, signSettings(migration.exportSettings()));
         }
         if (hasSentBaseSettings) {
-            changes.add(new StateEntry(RoutedSettings.BASE_KEY, Fields.NO_BYTES));
+            changes = addChange(changes, RoutedSettings.BASE_KEY, Fields.NO_BYTES);
         }
         return new Progress(
                 Progress.MOVABLE | Progress.CLEARS_RECORD | (continuesRequest ? Progress.CONTINUES : 0),
@@ -113,6 +112,9 @@ final class SessionExporter {
     }
 
     private List<StateEntry> listStatementChanges() {
+        if (!statements.hasChanges()) {
+            return List.of();
+        }
         List<StateEntry> changes = new ArrayList<>();
         for (int id : statements.listChangedIds()) {
             StatementHandle handle = statements.findHandle(id);
@@ -122,7 +124,8 @@ final class SessionExporter {
         return changes;
     }
 
-    private void updateSettings(@Nullable RecordAdditions additions, List<StateEntry> changes) {
+    private List<StateEntry> updateSettings(@Nullable RecordAdditions additions, List<StateEntry> statementChanges) {
+        List<StateEntry> changes = statementChanges;
         boolean startsRecord = additions != null && additions.isFirst();
         if (additions == null) {
             baseSettings = null;
@@ -132,15 +135,23 @@ final class SessionExporter {
         if (session.getSettingsVersion() != sentSettingsVersion) {
             sentSettingsVersion = session.getSettingsVersion();
             sentSettings = signSettings(migration.exportSettings());
-            changes.add(new StateEntry(RoutedSettings.LATEST_KEY, sentSettings));
+            changes = addChange(changes, RoutedSettings.LATEST_KEY, sentSettings);
         }
         byte[] base =
                 baseSettings == null || Arrays.equals(baseSettings, sentSettings) ? Fields.NO_BYTES : baseSettings;
         boolean needsBase = base.length > 0;
         if (needsBase != hasSentBaseSettings || (needsBase && startsRecord)) {
             hasSentBaseSettings = needsBase;
-            changes.add(new StateEntry(RoutedSettings.BASE_KEY, base));
+            changes = addChange(changes, RoutedSettings.BASE_KEY, base);
         }
+        return changes;
+    }
+
+    /** Most responses have no changes, and share the immutable empty list. */
+    private static List<StateEntry> addChange(List<StateEntry> changes, long key, byte[] value) {
+        List<StateEntry> extended = changes.isEmpty() ? new ArrayList<>() : changes;
+        extended.add(new StateEntry(key, value));
+        return extended;
     }
 
     private byte[] signSettings(byte[] sessionSettings) {
@@ -150,17 +161,16 @@ final class SessionExporter {
     }
 
     private byte[] encodeStatus(int resumeOffset, int resumeSequenceId) {
-        return new RoutedStatus(statements.getLastId(), resumeOffset, resumeSequenceId, migration.exportStatus())
-                .encode();
+        return RoutedStatus.encode(statements.getLastId(), resumeOffset, resumeSequenceId, migration);
     }
 
     /** Includes the executed statement, which the transaction may yet close or give other parameter types. */
     private static byte[] encodeAdditions(@Nullable StatementHandle executed, RecordAdditions additions) {
         byte[] statement = executed == null ? Fields.NO_BYTES : executed.exportState();
-        return ByteBuffer.allocate(Integer.BYTES + statement.length + additions.bytes().length)
-                .putInt(statement.length)
-                .put(statement)
-                .put(additions.bytes())
-                .array();
+        ByteWriter output = ByteWriter.getScratch(statement.length + additions.bytes().length);
+        output.writeLong(statement.length, Integer.BYTES);
+        output.writeBytes(statement, 0, statement.length);
+        output.writeBytes(additions.bytes(), 0, additions.bytes().length);
+        return output.takeBytes();
     }
 }

@@ -264,7 +264,7 @@ final class StreamTransport implements Transport {
     private void receiveInput(ByteBuf body) {
         if (resumer == null) {
             connection.recordInputActivity();
-            connection.runGuarded(() -> connection.receiveInput(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(body))));
+            connection.receiveFrame(body);
             checkArgument(
                     connection.getBufferedBytes() <= FrameCodec.MAX_BODY_BYTES, "a router sent unrequested input");
         } else {
@@ -308,7 +308,6 @@ final class StreamTransport implements Transport {
         return outcome == null || outcome.length > MAX_OUTCOME_BYTES ? null : outcome;
     }
 
-    /** The locks of writes count too, although the client was not promised them. */
     private void sendPartialOutput(ByteBuf bytes, Runnable onSent) {
         hasSentOutput = true;
         output.addBytes(bytes, onSent);

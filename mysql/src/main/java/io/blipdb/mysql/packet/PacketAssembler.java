@@ -59,6 +59,10 @@ public final class PacketAssembler {
         if (headerBytes == PacketWriter.HEADER_BYTES) {
             return true;
         }
+        if (headerBytes == 0 && input.readableBytes() >= PacketWriter.HEADER_BYTES) {
+            header = input.readIntLE();
+            headerBytes = PacketWriter.HEADER_BYTES;
+        }
         while (headerBytes < PacketWriter.HEADER_BYTES) {
             if (!input.isReadable()) {
                 return false;

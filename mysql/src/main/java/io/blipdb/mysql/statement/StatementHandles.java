@@ -1,7 +1,5 @@
 package io.blipdb.mysql.statement;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.mysql.packet.InputBudget;
 import io.blipdb.mysql.packet.PayloadReader;
@@ -25,8 +23,10 @@ public final class StatementHandles {
     private int executedId;
     private boolean mayHaveLongData;
 
-    /** The handles whose exported state differs from a router's copy. Null on a direct connection. */
+    /** The handles whose exported state differs from a router's copy, or null if there are none. */
     private @Nullable Set<Integer> changedIds;
+
+    private boolean tracksChanges;
 
     /** Returns the id of the new handle. */
     public int addStatement(PreparedStatement statement) {
@@ -81,18 +81,23 @@ public final class StatementHandles {
     }
 
     public void startTrackingChanges() {
-        changedIds = new LinkedHashSet<>();
+        tracksChanges = true;
+    }
+
+    public boolean hasChanges() {
+        markParameterTypeChange();
+        return changedIds != null && !changedIds.isEmpty();
     }
 
     /** Returns the handles that were added, closed or given other parameter types since {@link #clearChanges}. */
     public Set<Integer> listChangedIds() {
         markParameterTypeChange();
-        return requireNonNull(changedIds);
+        return changedIds == null ? Set.of() : changedIds;
     }
 
     public void clearChanges() {
-        if (!requireNonNull(changedIds).isEmpty()) {
-            changedIds = new LinkedHashSet<>();
+        if (changedIds != null) {
+            changedIds = null;
         }
     }
 
@@ -113,8 +118,8 @@ public final class StatementHandles {
         StatementHandle handle = handles.remove(id);
         if (handle != null) {
             // A handle that was never exported must not stay listed, or an immovable session would grow without bound.
-            if (changedIds != null && (!changedIds.remove(id) || handle.wasExported())) {
-                changedIds.add(id);
+            if (changedIds == null || !changedIds.remove(id) || handle.wasExported()) {
+                markChange(id);
             }
             handle.clearLongData();
             handle.getStatement().close();
@@ -129,16 +134,23 @@ public final class StatementHandles {
     private StatementHandle putHandle(int id, PreparedStatement statement) {
         StatementHandle handle = new StatementHandle(statement, new InputBudget());
         handles.put(id, handle);
-        if (changedIds != null) {
-            changedIds.add(id);
-        }
+        markChange(id);
         return handle;
     }
 
     private void markParameterTypeChange() {
-        StatementHandle executed = changedIds == null ? null : findExecutedHandle();
+        StatementHandle executed = tracksChanges ? findExecutedHandle() : null;
         if (executed != null && !executed.isExportCurrent()) {
-            requireNonNull(changedIds).add(executedId);
+            markChange(executedId);
+        }
+    }
+
+    private void markChange(int id) {
+        if (tracksChanges) {
+            if (changedIds == null) {
+                changedIds = new LinkedHashSet<>();
+            }
+            changedIds.add(id);
         }
     }
 }

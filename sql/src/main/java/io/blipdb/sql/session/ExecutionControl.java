@@ -25,7 +25,11 @@ final class ExecutionControl {
     private static final int COMPARISONS_PER_ROW = 256;
 
     private final WorkerPool workers;
-    private final CompletableFuture<ErrorCode> interruption = new CompletableFuture<>();
+    private volatile @Nullable ErrorCode interruptionReason;
+
+    /** Completes with an interruption. Only a statement that blocks creates it. */
+    private @Nullable CompletableFuture<Boolean> interruption;
+
     private boolean canBlock;
     private long grantedWeight;
     private long remainingWeight;
@@ -133,16 +137,27 @@ final class ExecutionControl {
     }
 
     void interrupt(ErrorCode reason) {
-        interruption.complete(reason);
+        if (interruptionReason == null) {
+            interruptionReason = reason;
+            getInterruption().complete(true);
+        }
+    }
+
+    private synchronized CompletableFuture<Boolean> getInterruption() {
+        if (interruption == null) {
+            interruption = new CompletableFuture<>();
+        }
+        return interruption;
     }
 
     boolean isInterrupted() {
-        return interruption.isDone();
+        return interruptionReason != null;
     }
 
     void checkInterruption() {
-        if (isInterrupted()) {
-            throw new SqlException(interruption.join());
+        ErrorCode reason = interruptionReason;
+        if (reason != null) {
+            throw new SqlException(reason);
         }
     }
 
@@ -153,7 +168,7 @@ final class ExecutionControl {
     }
 
     private void awaitUnlessInterrupted(CompletableFuture<?> future) {
-        BlockingTransactions.awaitCompletion(CompletableFuture.anyOf(future, interruption));
+        BlockingTransactions.awaitCompletion(CompletableFuture.anyOf(future, getInterruption()));
         checkInterruption();
     }
 
@@ -165,7 +180,7 @@ final class ExecutionControl {
         prepareToBlock();
         CompletableFuture<Boolean> timer = new CompletableFuture<Boolean>()
                 .completeOnTimeout(true, TimeUnit.NANOSECONDS.convert(duration), TimeUnit.NANOSECONDS);
-        CompletableFuture.anyOf(timer, interruption).join();
+        CompletableFuture.anyOf(timer, getInterruption()).join();
         timer.cancel(false);
         return !isInterrupted();
     }

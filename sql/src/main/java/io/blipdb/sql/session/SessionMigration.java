@@ -11,6 +11,7 @@ import io.blipdb.sql.session.record.EncodedAdditions;
 import io.blipdb.sql.session.record.SessionSettings;
 import io.blipdb.sql.session.state.SessionStatus;
 import io.blipdb.sql.session.state.SessionTransaction;
+import io.blipdb.sql.type.codec.ByteWriter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
@@ -70,9 +71,9 @@ public final class SessionMigration {
         return session.copySettings().encode();
     }
 
-    /** Encodes the current {@link SessionStatus}. */
-    public byte[] exportStatus() {
-        return session.getState().copyStatus().encode();
+    /** Appends the current {@link SessionStatus} to {@code output}. */
+    public void exportStatus(ByteWriter output) {
+        session.getState().copyStatus().writeTo(output);
     }
 
     /**

@@ -1,5 +1,7 @@
 package io.blipdb.sql.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
@@ -17,7 +19,6 @@ import io.blipdb.sql.session.record.ResponseDigest;
 import io.blipdb.sql.session.record.StatementTrace;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.variable.SystemVariable;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +35,12 @@ final class StatementAttempt implements ResultSink {
     private final long initialLastInsertId;
     private final boolean initialAutocommit;
 
-    /** Null for a statement that is not recorded. */
-    private final @Nullable ResponseDigest digest;
+    private final boolean isRecorded;
+
+    /** Present only while a recorded statement produces rows. */
+    private @Nullable ResponseDigest rowDigest;
+
+    private ResponseDigest.@Nullable Value resultSetDigest;
 
     private int columnCount;
     private long sentRowCount;
@@ -51,7 +56,7 @@ final class StatementAttempt implements ResultSink {
         context = new ExecutionContext(session, control);
         initialAutocommit = state.getVariables().isAutocommitEnabled();
         initialLastInsertId = state.getVariables().getLastInsertId();
-        digest = session.getRecorder().beginStatement();
+        isRecorded = session.getRecorder().beginStatement();
         StatementTrace originalTrace = request.findOriginalTrace();
         if (originalTrace != null) {
             context.replayInputs(originalTrace);
@@ -174,15 +179,15 @@ final class StatementAttempt implements ResultSink {
             // The client has received some of the rows.
             recorder.discardRecord();
         }
-        if (digest == null || recorder.findRecord() == null) {
+        if (!isRecorded || recorder.findRecord() == null) {
             return null;
         }
         StatementInputs inputs = context.findInputs();
-        ByteBuffer hash = ByteBuffer.wrap(finishDigest(digest, error));
+        ResponseDigest.Value digest = computeDigest(error);
         StatementTrace trace = new StatementTrace(
                 request.getOffset(),
-                hash.getLong(),
-                hash.getLong(),
+                digest.high(),
+                digest.low(),
                 context.findStatementTime(),
                 inputs == null ? List.of() : inputs.getRecordedInputs(),
                 error != null && Failures.isTransient(error) ? error : null);
@@ -215,8 +220,8 @@ final class StatementAttempt implements ResultSink {
 
     @Override
     public void addRow(@Nullable Object[] values) {
-        if (digest != null && session.getRecorder().findRecord() != null) {
-            digest.addRow(values, columnCount);
+        if (rowDigest != null && session.getRecorder().findRecord() != null) {
+            rowDigest.addRow(values, columnCount);
         }
         if (context.isReplay()) {
             return;
@@ -245,13 +250,13 @@ final class StatementAttempt implements ResultSink {
             throw originalTrace.transientError();
         }
         try {
-            if (digest != null) {
-                digest.reset();
-            }
             if (plan.hasResultSet()) {
                 startResultSet(request.getResultDescription());
             }
             context.executePlan(plan, request.getParameters(), transaction, this);
+            if (rowDigest != null) {
+                resultSetDigest = rowDigest.finish();
+            }
         } catch (Throwable failure) {
             if (failure instanceof SqlException error && keepsAssignments(error)) {
                 discardResult();
@@ -259,6 +264,8 @@ final class StatementAttempt implements ResultSink {
                 discardEffects();
             }
             throw failure;
+        } finally {
+            rowDigest = null;
         }
     }
 
@@ -271,30 +278,39 @@ final class StatementAttempt implements ResultSink {
     }
 
     private void startResultSet(ResultDescription description) {
-        if (digest != null) {
+        if (isRecorded) {
             columnCount = description.getColumns().size();
-            digest.addColumns(description);
+            rowDigest = ResponseDigest.start();
+            rowDigest.addColumns(description);
         }
         if (!context.isReplay()) {
             client.startResultSet(description);
         }
     }
 
-    private byte[] finishDigest(ResponseDigest response, @Nullable SqlException error) {
+    private ResponseDigest.Value computeDigest(@Nullable SqlException error) {
+        return digestResult(error)
+                .addStatus(
+                        error == null ? state.getDiagnostics().getTotalCount() : 0,
+                        state.getTransaction().isOpen(),
+                        state.getVariables().isAutocommitEnabled());
+    }
+
+    private ResponseDigest.Value digestResult(@Nullable SqlException error) {
+        if (error == null && request.getPlan().hasResultSet()) {
+            return requireNonNull(resultSetDigest);
+        }
+        ResponseDigest digest = ResponseDigest.start();
         if (error != null) {
-            response.reset();
-            response.addError(error);
-        } else if (!request.getPlan().hasResultSet()) {
-            response.addUpdateResult(
+            digest.addError(error);
+        } else {
+            digest.addUpdateResult(
                     updateResult.affectedRowCount(),
                     updateResult.foundRowCount(),
                     updateResult.insertId(),
                     updateResult.information());
         }
-        return response.finish(
-                error == null ? state.getDiagnostics().getTotalCount() : 0,
-                state.getTransaction().isOpen(),
-                state.getVariables().isAutocommitEnabled());
+        return digest.finish();
     }
 
     private long getRowCount() {

@@ -1,12 +1,7 @@
 package io.blipdb.sql.session;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Lists;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.record.EncodedAdditions;
-import io.blipdb.sql.session.record.RecordedStatement;
-import io.blipdb.sql.session.record.ResponseDigest;
 import io.blipdb.sql.session.record.SessionSettings;
 import io.blipdb.sql.session.record.StatementTrace;
 import io.blipdb.sql.session.record.TransactionRecord;
@@ -22,7 +17,6 @@ final class TransactionRecorder {
     private static final RecordAdditions NO_ADDITIONS = new RecordAdditions(false, null, new byte[0]);
 
     private final Session session;
-    private @Nullable ResponseDigest digest;
 
     /** Whether a statement of the transaction has begun. Without a {@link #record}, it is then not replayable. */
     private boolean isActive;
@@ -37,9 +31,8 @@ final class TransactionRecorder {
         this.session = session;
     }
 
-    /** Precedes each statement. Returns the digest for its response, or null if it is not recorded. */
-    @Nullable
-    ResponseDigest beginStatement() {
+    /** Precedes each statement. Returns whether it is recorded. */
+    boolean beginStatement() {
         clearIfEnded();
         SessionTransaction transaction = session.getState().getTransaction();
         if (!isActive && !transaction.isAutocommitted()) {
@@ -51,13 +44,7 @@ final class TransactionRecorder {
                         session.copySettings(), session.getState().copyStatus());
             }
         }
-        if (record == null) {
-            return null;
-        }
-        if (digest == null) {
-            digest = new ResponseDigest();
-        }
-        return digest;
+        return record != null;
     }
 
     /** Follows each statement, and drops the record of a transaction that has ended. */
@@ -104,9 +91,7 @@ final class TransactionRecorder {
         if (record != null
                 && !record.tryAddStatement(
                         request.toRecordedStatement(trace),
-                        inputBytes
-                                + request.estimateSizeBytes(
-                                        record.getStatements().isEmpty()))) {
+                        inputBytes + request.estimateSizeBytes(record.getStatementCount() == 0))) {
             discardRecord();
         }
     }
@@ -130,12 +115,9 @@ final class TransactionRecorder {
         if (record == null || !isCurrent()) {
             return isReplayable() ? null : NO_ADDITIONS;
         }
-        List<RecordedStatement> statements = record.getStatements();
         boolean isFirst = exportedStatementCount == 0;
-        List<StatementTrace> traces = Lists.transform(
-                statements.subList(exportedStatementCount, statements.size()),
-                statement -> requireNonNull(statement).trace());
-        exportedStatementCount = statements.size();
+        List<StatementTrace> traces = record.listTraces(exportedStatementCount);
+        exportedStatementCount = record.getStatementCount();
         SessionSettings settings = record.getStartSettings();
         return new RecordAdditions(
                 isFirst,

@@ -7,6 +7,7 @@ import io.blipdb.sql.session.PendingCommit.Response;
 import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
+import io.blipdb.sql.type.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +52,7 @@ class SessionMoveTest {
                 SELECT @number, @decimal, @text, COLLATION(@text), HEX(@bytes), @date, CURRENT_USER(), CURRENT_ROLE(),
                     DATABASE(), LAST_INSERT_ID(), FOUND_ROWS(), ROW_COUNT(), @@warning_count""";
         TestConnection copy = copySession(callMigration(connection, SessionMigration::exportSettings));
-        byte[] status = callMigration(connection, SessionMigration::exportStatus);
+        byte[] status = callMigration(connection, SessionMoveTest::exportStatus);
         copy.runSession(session -> session.getMigration().importStatus(status));
 
         assertThat(copy.query("SHOW WARNINGS"))
@@ -129,7 +130,7 @@ class SessionMoveTest {
         root.execute("INSERT INTO note () VALUES ()");
         execute("BEGIN; SELECT * FROM note WHERE id = 1 FOR UPDATE");
         connection.runSession(session -> {
-            latestStatus = session.getMigration().exportStatus();
+            latestStatus = exportStatus(session.getMigration());
             session.close();
         });
         root.execute("SELECT * FROM note WHERE id = 1 FOR UPDATE");
@@ -191,7 +192,7 @@ class SessionMoveTest {
         List<byte[]> statuses = new ArrayList<>();
         connection.setCommitListener((session, commit) -> {
             commits.add(commit);
-            statuses.add(session.getMigration().exportStatus());
+            statuses.add(exportStatus(session.getMigration()));
         });
         String request =
                 "INSERT INTO note () VALUES ();BEGIN;DELETE FROM note;COMMIT AND CHAIN;SELECT * FROM note;COMMIT";
@@ -249,7 +250,7 @@ class SessionMoveTest {
 
     private ReplayOutcome moveSession() {
         byte[] settings = callMigration(connection, SessionMigration::exportSettings);
-        latestStatus = callMigration(connection, SessionMigration::exportStatus);
+        latestStatus = callMigration(connection, SessionMoveTest::exportStatus);
         connection.close();
         return resumeSession(settings);
     }
@@ -281,5 +282,11 @@ class SessionMoveTest {
 
     private static <T> T callMigration(TestConnection connection, Function<SessionMigration, T> function) {
         return connection.callSession(session -> function.apply(session.getMigration()));
+    }
+
+    private static byte[] exportStatus(SessionMigration migration) {
+        ByteWriter output = new ByteWriter(0);
+        migration.exportStatus(output);
+        return output.toByteArray();
     }
 }

@@ -26,12 +26,14 @@ public record EncodedAdditions(@Nullable SessionStatus startStatus, List<Stateme
 
     /** Returns an empty array if there are no traces. */
     public byte[] encode() {
-        ByteWriter output = new ByteWriter(TYPICAL_SIZE_BYTES);
+        ByteWriter output = ByteWriter.getScratch(TYPICAL_SIZE_BYTES);
         if (!traces.isEmpty()) {
             TaggedValues.writeValue(output, startStatus == null ? null : startStatus.encode());
-            traces.forEach(trace -> writeTrace(output, trace));
+            for (int index = 0; index < traces.size(); index++) {
+                writeTrace(output, traces.get(index));
+            }
         }
-        return output.toByteArray();
+        return output.takeBytes();
     }
 
     public static EncodedAdditions decode(byte[] bytes) {
@@ -50,7 +52,8 @@ public record EncodedAdditions(@Nullable SessionStatus startStatus, List<Stateme
         output.writeLong(trace.digestLow(), Long.BYTES);
         TaggedValues.writeValue(output, trace.time());
         output.writeLong(trace.inputs().size(), Integer.BYTES);
-        for (Input input : trace.inputs()) {
+        for (int index = 0; index < trace.inputs().size(); index++) {
+            Input input = trace.inputs().get(index);
             output.writeByte(input.source().kind().ordinal());
             output.writeLong(input.source().counterId(), Long.BYTES);
             output.writeLong(input.source().size(), Long.BYTES);

@@ -5,29 +5,45 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.plan.ResultDescription;
 import io.blipdb.sql.type.codec.ByteWriter;
 import io.blipdb.sql.type.codec.TaggedValues;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the SHA-256 of everything that a response tells the client. The hash is cryptographic because other users
+ * Computes the SHA-256 of the rows, counts or error that a response tells the client. The hash is cryptographic because other users
  * choose the data, and a collision would commit a transaction that read a stale value.
  */
 public final class ResponseDigest {
-    private static final int BUFFER_BYTES = 256;
+    private static final VarHandle BIG_ENDIAN_LONG =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final int BUFFER_BYTES = 1024;
+
+    /** One instance for each session would be out of the CPU's cache at each use. */
+    private static final ThreadLocal<ResponseDigest> INSTANCES = ThreadLocal.withInitial(ResponseDigest::new);
+
+    /** The first 128 bits of a digest. */
+    public record Value(long high, long low) {
+        /** Adds what the last packet of the response says about the session. */
+        public Value addStatus(long warningCount, boolean isInTransaction, boolean isAutocommitted) {
+            return new Value(high, low ^ ((warningCount << 2) | (isInTransaction ? 1 : 0) | (isAutocommitted ? 2 : 0)));
+        }
+    }
 
     private enum Part {
         COLUMNS,
         ROW,
         UPDATE_RESULT,
-        ERROR,
-        END
+        ERROR
     }
 
     private final MessageDigest hash;
-    private ByteWriter buffer = new ByteWriter(BUFFER_BYTES);
+    private boolean isInUse;
+    private final ByteWriter buffer = new ByteWriter(BUFFER_BYTES);
 
-    public ResponseDigest() {
+    private ResponseDigest() {
         try {
             hash = MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException missing) {
@@ -35,10 +51,15 @@ public final class ResponseDigest {
         }
     }
 
-    /** Discards the unfinished response. */
-    public void reset() {
-        hash.reset();
-        buffer.clear();
+    /** Returns an empty instance, which belongs to the caller until {@link #finish}. */
+    public static ResponseDigest start() {
+        ResponseDigest digest = INSTANCES.get();
+        if (digest.isInUse) {
+            digest = new ResponseDigest();
+            INSTANCES.set(digest);
+        }
+        digest.isInUse = true;
+        return digest;
     }
 
     public void addColumns(ResultDescription description) {
@@ -67,13 +88,11 @@ public final class ResponseDigest {
         addValue(Strings.nullToEmpty(error.getMessage()));
     }
 
-    /** Ends the response with what its last packet says about the session, and returns the digest. */
-    public byte[] finish(long warningCount, boolean isInTransaction, boolean isAutocommitted) {
-        buffer.writeByte(Part.END.ordinal());
-        buffer.writeLong(warningCount, Long.BYTES);
-        buffer.writeByte((isInTransaction ? 1 : 0) | (isAutocommitted ? 2 : 0));
+    public Value finish() {
         flushBuffer();
-        return hash.digest();
+        byte[] bytes = hash.digest();
+        isInUse = false;
+        return new Value((long) BIG_ENDIAN_LONG.get(bytes, 0), (long) BIG_ENDIAN_LONG.get(bytes, Long.BYTES));
     }
 
     private void addValue(@Nullable Object value) {
@@ -85,10 +104,6 @@ public final class ResponseDigest {
 
     private void flushBuffer() {
         buffer.writeTo(hash);
-        if (buffer.getSize() > 4 * BUFFER_BYTES) {
-            // An idle session must not retain the space of a large value.
-            buffer = new ByteWriter(BUFFER_BYTES);
-        }
         buffer.clear();
     }
 }

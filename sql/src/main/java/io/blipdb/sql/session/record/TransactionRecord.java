@@ -36,6 +36,19 @@ public final class TransactionRecord {
         return Collections.unmodifiableList(statements);
     }
 
+    public int getStatementCount() {
+        return statements.size();
+    }
+
+    /** Returns the traces of the statements from {@code fromIndex} on. */
+    public List<StatementTrace> listTraces(int fromIndex) {
+        return fromIndex == statements.size() - 1
+                ? List.of(statements.getLast().trace())
+                : statements.subList(fromIndex, statements.size()).stream()
+                        .map(RecordedStatement::trace)
+                        .toList();
+    }
+
     /**
      * Returns false, and adds nothing, if the record or the memory of all sessions would exceed its limit.
      *

@@ -3,6 +3,7 @@ package io.blipdb.sql.session.state;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.session.variable.TransactionCharacteristics;
+import io.blipdb.sql.type.codec.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,6 @@ public record SessionStatus(
     private static final int ABORTED_FLAG = 2;
     private static final int ROW_LOCKS_FLAG = 4;
     private static final int DIAGNOSTIC_OVERHEAD_BYTES = 80;
-    private static final byte[] NO_DIAGNOSTICS = {};
 
     public long estimateSizeBytes() {
         return diagnostics == null
@@ -46,20 +46,27 @@ public record SessionStatus(
     }
 
     public byte[] encode() {
-        byte[] encodedDiagnostics = diagnostics == null ? NO_DIAGNOSTICS : CatalogCodec.encodeRecord(diagnostics);
-        return ByteBuffer.allocate(FIXED_SIZE_BYTES + encodedDiagnostics.length)
-                .put((byte) ((autocommit ? AUTOCOMMIT_FLAG : 0)
-                        | (aborted ? ABORTED_FLAG : 0)
-                        | (holdsRowLocks ? ROW_LOCKS_FLAG : 0)))
-                .put(encodeCharacteristics(begunCharacteristics))
-                .put(encodeCharacteristics(nextCharacteristics))
-                .put(encodeCharacteristics(endedCharacteristics))
-                .putLong(lockOwnerId)
-                .putLong(rowCount)
-                .putLong(foundRowCount)
-                .putLong(lastInsertId)
-                .put(encodedDiagnostics)
-                .array();
+        ByteWriter output = new ByteWriter(FIXED_SIZE_BYTES);
+        writeTo(output);
+        return output.toByteArray();
+    }
+
+    /** Appends the result of {@link #encode}. */
+    public void writeTo(ByteWriter output) {
+        output.writeByte((autocommit ? AUTOCOMMIT_FLAG : 0)
+                | (aborted ? ABORTED_FLAG : 0)
+                | (holdsRowLocks ? ROW_LOCKS_FLAG : 0));
+        output.writeByte(encodeCharacteristics(begunCharacteristics));
+        output.writeByte(encodeCharacteristics(nextCharacteristics));
+        output.writeByte(encodeCharacteristics(endedCharacteristics));
+        output.writeLong(lockOwnerId, Long.BYTES);
+        output.writeLong(rowCount, Long.BYTES);
+        output.writeLong(foundRowCount, Long.BYTES);
+        output.writeLong(lastInsertId, Long.BYTES);
+        if (diagnostics != null) {
+            byte[] encodedDiagnostics = CatalogCodec.encodeRecord(diagnostics);
+            output.writeBytes(encodedDiagnostics, 0, encodedDiagnostics.length);
+        }
     }
 
     public static SessionStatus decode(byte[] bytes) {

@@ -11,11 +11,29 @@ public final class ByteWriter {
     private static final VarHandle BIG_ENDIAN_LONG =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+    private static final int INITIAL_SCRATCH_BYTES = 1024;
+    private static final int MAX_SCRATCH_BYTES = 16 * 1024;
+    private static final ThreadLocal<ByteWriter> SCRATCH =
+            ThreadLocal.withInitial(() -> new ByteWriter(INITIAL_SCRATCH_BYTES));
+
     private byte[] bytes;
     private int size;
 
     public ByteWriter(int capacityBytes) {
         bytes = new byte[capacityBytes];
+    }
+
+    /**
+     * Returns an empty writer for about {@code expectedBytes}, which is valid until the thread's next call. It is usually
+     * the same one, so that only the result of {@link #takeBytes} is allocated.
+     */
+    public static ByteWriter getScratch(int expectedBytes) {
+        if (expectedBytes > MAX_SCRATCH_BYTES) {
+            return new ByteWriter(expectedBytes);
+        }
+        ByteWriter scratch = SCRATCH.get();
+        scratch.clear();
+        return scratch;
     }
 
     public int getSize() {
@@ -34,7 +52,7 @@ public final class ByteWriter {
         size += byteCount;
     }
 
-    void writeBytes(byte[] source, int from, int to) {
+    public void writeBytes(byte[] source, int from, int to) {
         reserveBytes(to - from);
         System.arraycopy(source, from, bytes, size, to - from);
         size += to - from;
@@ -46,8 +64,19 @@ public final class ByteWriter {
         }
     }
 
+    /** Discards the contents, and the space of a large value. */
     public void clear() {
         size = 0;
+        if (bytes.length > MAX_SCRATCH_BYTES) {
+            bytes = new byte[INITIAL_SCRATCH_BYTES];
+        }
+    }
+
+    /** Returns the contents, and clears the writer. */
+    public byte[] takeBytes() {
+        byte[] contents = toByteArray();
+        clear();
+        return contents;
     }
 
     public void writeTo(MessageDigest digest) {

@@ -38,7 +38,7 @@ public final class RowCodec {
     }
 
     public byte[] encodeRow(@Nullable Object[] row, int rowOffset) {
-        ByteWriter output = new ByteWriter(estimateSizeBytes(row, rowOffset));
+        ByteWriter output = ByteWriter.getScratch(estimateSizeBytes(row, rowOffset));
         int nextSlot = 0;
         for (int i = 0; i < fields.length; i++) {
             RowField field = fields[i];
@@ -54,7 +54,7 @@ public final class RowCodec {
                 writePayload(output, encodePayload(field.type(), value));
             }
         }
-        return output.toByteArray();
+        return output.takeBytes();
     }
 
     public void decodeRow(byte[] encoded, @Nullable Object[] row, int rowOffset) {
