@@ -1,7 +1,9 @@
 package io.blipdb.sql.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.parser.StatementShape;
 import io.blipdb.sql.session.plan.PlanCache;
@@ -58,7 +60,21 @@ class PlanReuseTest {
             cache = engine.getPlanCache();
             laterRequest = new PlanRequest(catalog, session.getState(), session.getAccount(catalog), false, laterNanos);
             statement = new TextStatement(StatementShape.scan(QUERY, 0, settings.parserOptions()), settings);
-            assertThat(statement.findCachedPlan(cache, laterRequest)).isNull();
+            PlanRequest loopRequest = new PlanRequest(
+                    catalog,
+                    session.getState(),
+                    session.getAccount(catalog),
+                    false,
+                    laterNanos - TimeUnit.MINUTES.toNanos(1));
+            assertThatThrownBy(() -> statement.findCachedPlan(cache, loopRequest))
+                    .as("one statement leaves its event loop to plan")
+                    .isInstanceOf(WouldBlockException.class);
+            assertThat(statement.findCachedPlan(cache, loopRequest))
+                    .as("the others keep the expired plan")
+                    .isNotNull();
+            PlanRequest workerRequest =
+                    new PlanRequest(catalog, session.getState(), session.getAccount(catalog), true, laterNanos);
+            assertThat(statement.findCachedPlan(cache, workerRequest)).isNull();
         }
 
         // A stopped node is non-primary.

@@ -192,7 +192,8 @@ class SingleServerBehaviorTest {
         var errorNumber = new CompletableFuture<Integer>();
         connection
                 .getSession()
-                .getMigration().importSettings(
+                .getMigration()
+                .importSettings(
                         settings,
                         moveCount,
                         () -> errorNumber.complete(0),
