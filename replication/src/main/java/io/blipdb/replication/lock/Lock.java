@@ -28,7 +28,10 @@ final class Lock {
     /** Set where waiting behind the other waiters would be a deadlock, as for the upgrade of a shared lock. */
     boolean passesWaiters;
 
-    // Where it is in the queues. A lock on a single key has no end.
+    /** Where it is in the {@link HashedLocks}. */
+    int bucketIndex;
+
+    // Where it is in the {@link OrderedLocks}. A lock on a single key has no end.
     @Nullable
     LockBounds bounds;
 
@@ -43,7 +46,10 @@ final class Lock {
         this.arrivalNumber = arrivalNumber;
     }
 
-    void setBounds(LockBounds keyspaceBounds, LockBounds.Bound startBound, LockBounds.@Nullable Bound endBound) {
+    void setBounds(
+            @Nullable LockBounds keyspaceBounds,
+            LockBounds.@Nullable Bound startBound,
+            LockBounds.@Nullable Bound endBound) {
         bounds = keyspaceBounds;
         start = startBound;
         end = endBound;

@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * the cost of certification (journal/locks-in-the-log.md).
  */
 final class LockBounds {
-    static final Lock[] NO_LOCKS = {};
-
     private static final int LEAF_CAPACITY = 32;
 
     /** A key with the queue of the locks that cover it, and of those that cover what lies before the next bound. */
@@ -113,13 +111,17 @@ final class LockBounds {
     LockBounds(int keyspaceId) {
         this.keyspaceId = keyspaceId;
         var first = new Leaf(new byte[0]);
-        head = new Bound(first.lowerKey, NO_LOCKS, first);
+        head = new Bound(first.lowerKey, QueueArrays.NO_LOCKS, first);
         first.insertEntry(first.bounds, 0, head, 0, 0);
         root.insertEntry(root.leaves, 0, first, 0, 0);
     }
 
     int getKeyspaceId() {
         return keyspaceId;
+    }
+
+    Bound getHead() {
+        return head;
     }
 
     boolean isEmpty() {

@@ -5,7 +5,6 @@ import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,12 +39,6 @@ final class LockHolder {
 
     Iterable<Lock> getLocks() {
         return awaitedLock == null ? grantedLocks : Iterables.concat(grantedLocks, List.of(awaitedLock));
-    }
-
-    /** Spares a search for the rows that a transaction has locked and then written, as most do. */
-    boolean isCoveredByFirstLock(Access access) {
-        Access lock = grantedLocks.isEmpty() ? null : grantedLocks.getFirst().access;
-        return lock != null && Arrays.compareUnsigned(lock.key(), access.key()) <= 0 && LockSets.covers(lock, access);
     }
 
     void writeTo(BinaryWriter writer) {

@@ -49,7 +49,8 @@ public final class LockManager {
     private final HolderMonitor monitor;
     private final LockRequests requests;
     private final ImplicitLocks implicitLocks = new ImplicitLocks();
-    private final SharedLockTable table = new SharedLockTable(new LockTable(this::collectEvent));
+    private final SharedLockTable table =
+            new SharedLockTable(new LockTable(LockTable.DEFAULT_BUCKET_COUNT, this::collectEvent));
 
     // What the table's writer has yet to tell this node's transactions.
     private final List<LockCommand> appliedCommands = new ArrayList<>();
@@ -281,7 +282,7 @@ public final class LockManager {
         }
         List<LockHolder> localHolders =
                 wasReplicated ? List.of() : table.readTable(old -> List.copyOf(old.getHolders()));
-        table.replaceTable(LockTable.decode(encodedTable, this::collectEvent));
+        table.replaceTable(LockTable.decode(encodedTable, LockTable.DEFAULT_BUCKET_COUNT, this::collectEvent));
         isReplicated = clusterVersion >= VersionRange.VERSION_3;
         localHolders.forEach(requests::publishLocks);
         requests.handleNewTable(wasReplicated);

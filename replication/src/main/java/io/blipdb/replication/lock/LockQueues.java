@@ -1,166 +1,140 @@
 package io.blipdb.replication.lock;
 
-import static java.util.Objects.requireNonNull;
+import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.certification.Access;
-import io.blipdb.replication.lock.LockBounds.Bound;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the locks that overlap a key or range. The bounds of the locks divide each keyspace into keys and gaps, and each
- * of those has the queue of the locks that cover it: an immutable array in {@link Lock#QUEUE_ORDER}.
+ * Finds the locks that overlap a key or range. The locks of a keyspace are in {@link HashedLocks}, and move to the slower
+ * {@link OrderedLocks} while ranges are in use there. That choice is local to a node, and affects no result.
  */
 final class LockQueues {
-    private static final int SLOT_COUNT = 256;
+    /** Keyspaces with equal ids modulo this form a group, and move together. */
+    private static final int GROUP_COUNT = 1024;
 
-    private final Map<Integer, LockBounds> boundsByKeyspace = new HashMap<>();
+    /** After a use of a range, its group stays ordered for this many new locks, which amortizes the moves. */
+    private static final int ORDERED_LOCK_COUNT = 10_000;
 
-    /** The number of keyspaces with locks, by id modulo SLOT_COUNT. It ends the search for most accesses. */
-    private final int[] keyspaceCounts = new int[SLOT_COUNT];
+    private final HashedLocks hashedLocks;
+    private final OrderedLocks orderedLocks = new OrderedLocks();
+
+    // By group.
+    private final boolean[] isOrdered = new boolean[GROUP_COUNT];
+    private final int[] lockCounts = new int[GROUP_COUNT];
+    private final int[] rangeCounts = new int[GROUP_COUNT];
+    private final int[] orderedCountdowns = new int[GROUP_COUNT];
 
     private int lockCount;
+
+    LockQueues(int bucketCount) {
+        hashedLocks = new HashedLocks(bucketCount);
+    }
 
     int getLockCount() {
         return lockCount;
     }
 
-    /** Returns the queues that {@code access} overlaps, in key order. */
-    List<Lock[]> listQueues(Access access) {
-        List<Lock[]> queues = new ArrayList<>();
-        hasQueue(access, queue -> !queues.add(queue));
-        return queues;
+    boolean mayHaveLockInKeyspace(Access access) {
+        return lockCounts[getGroup(access)] > 0;
     }
 
-    /** Returns whether a lock that overlaps {@code access} matches {@code predicate}. */
-    boolean hasLock(Access access, Predicate<Lock> predicate) {
-        return hasQueue(access, queue -> hasLock(queue, predicate));
-    }
-
-    /** Returns whether each key of {@code access} has a lock that matches {@code predicate}. */
-    boolean isCovered(Access access, Predicate<Lock> predicate) {
-        return !hasQueue(access, queue -> !hasLock(queue, predicate));
-    }
-
-    /** Returns false only if no lock overlaps {@code access}. */
+    /** Returns false only if no lock overlaps {@code access}. For most keys it reads no memory that changes often. */
     boolean mayHaveLock(Access access) {
-        return keyspaceCounts[Math.floorMod(Keys.getKeyspaceId(access.key()), SLOT_COUNT)] > 0;
+        return (access.end() != null || isOrdered[getGroup(access)])
+                ? mayHaveLockInKeyspace(access)
+                : hashedLocks.mayHaveLock(access.key());
+    }
+
+    /** Returns whether {@link #prepareSearch} has to precede a search for {@code access}. */
+    boolean needsPreparation(Access access) {
+        return access.end() != null && !isOrdered[getGroup(access)] && mayHaveLockInKeyspace(access);
+    }
+
+    void prepareSearch(Access access) {
+        if (access.end() == null) {
+            return;
+        }
+        int group = getGroup(access);
+        orderedCountdowns[group] = ORDERED_LOCK_COUNT + lockCount;
+        if (!isOrdered[group]) {
+            isOrdered[group] = true;
+            if (lockCounts[group] > 0) {
+                Set<Lock> ignoredWaiters = new HashSet<>();
+                for (Lock lock : hashedLocks.listKeyLocks(matchGroup(group))) {
+                    orderedLocks.addLock(lock);
+                    hashedLocks.removeLock(lock, ignoredWaiters);
+                }
+            }
+        }
+    }
+
+    /** Returns whether a lock that overlaps {@code access} matches {@code predicate}, which may see a lock repeatedly. */
+    boolean hasLock(Access access, Predicate<Lock> predicate) {
+        if (isOrdered[getGroup(access)]) {
+            return mayHaveLockInKeyspace(access) && orderedLocks.hasLock(access, predicate);
+        }
+        checkState(!needsPreparation(access), "The search for a range was not prepared");
+        return access.end() == null && hashedLocks.hasLock(access.key(), predicate);
+    }
+
+    /** Visits the locks that overlap {@code access}: for a single key once each, in {@link Lock#QUEUE_ORDER}. */
+    void forEachLock(Access access, Consumer<Lock> visitor) {
+        var _ = hasLock(access, lock -> {
+            visitor.accept(lock);
+            return false;
+        });
     }
 
     void addLock(Lock lock) {
+        prepareSearch(lock.access);
+        int group = getGroup(lock.access);
+        if (lock.access.end() != null) {
+            rangeCounts[group]++;
+        } else if (isOrdered[group] && rangeCounts[group] == 0 && --orderedCountdowns[group] <= 0) {
+            moveToHashedLocks(group);
+        }
         lockCount++;
-        int keyspaceId = Keys.getKeyspaceId(lock.access.key());
-        LockBounds bounds = boundsByKeyspace.get(keyspaceId);
-        if (bounds == null) {
-            bounds = new LockBounds(keyspaceId);
-            boundsByKeyspace.put(keyspaceId, bounds);
-            keyspaceCounts[Math.floorMod(keyspaceId, SLOT_COUNT)]++;
-        }
-        byte[] endKey = lock.access.end();
-        Bound start = bounds.retainBound(lock.access.key());
-        Bound end = endKey == null ? null : bounds.retainBound(endKey);
-        lock.setBounds(bounds, start, end);
-        Lock[] alone = {lock};
-        if (end == null) {
-            start.keyQueue = addToQueue(start.keyQueue, alone);
-            return;
-        }
-        for (Bound bound = start; !bound.equals(end); bound = requireNonNull(bound.next)) {
-            bound.keyQueue = addToQueue(bound.keyQueue, alone);
-            bound.gapQueue = addToQueue(bound.gapQueue, alone);
+        lockCounts[group]++;
+        if (isOrdered[group]) {
+            orderedLocks.addLock(lock);
+        } else {
+            hashedLocks.addLock(lock);
         }
     }
 
     /** Removes {@code lock}, and adds the awaited locks that may now be granted to {@code waiters}. */
     void removeLock(Lock lock, Set<Lock> waiters) {
+        int group = getGroup(lock.access);
         lockCount--;
-        LockBounds bounds = requireNonNull(lock.bounds);
-        Bound start = requireNonNull(lock.start);
-        Bound end = lock.end;
-        if (end == null) {
-            start.keyQueue = removeFromQueue(start.keyQueue, lock, waiters);
+        lockCounts[group]--;
+        if (isOrdered[group]) {
+            rangeCounts[group] -= lock.access.end() == null ? 0 : 1;
+            orderedLocks.removeLock(lock, waiters);
         } else {
-            for (Bound bound = start; !bound.equals(end); bound = requireNonNull(bound.next)) {
-                bound.keyQueue = removeFromQueue(bound.keyQueue, lock, waiters);
-                bound.gapQueue = removeFromQueue(bound.gapQueue, lock, waiters);
-            }
-            bounds.releaseBound(end);
-        }
-        bounds.releaseBound(start);
-        if (bounds.isEmpty()) {
-            boundsByKeyspace.remove(bounds.getKeyspaceId());
-            keyspaceCounts[Math.floorMod(bounds.getKeyspaceId(), SLOT_COUNT)]--;
+            hashedLocks.removeLock(lock, waiters);
         }
     }
 
-    /** Tests at least one queue. */
-    private boolean hasQueue(Access access, Predicate<Lock[]> predicate) {
-        LockBounds bounds = findBounds(access);
-        if (bounds == null) {
-            return predicate.test(LockBounds.NO_LOCKS);
+    private void moveToHashedLocks(int group) {
+        Set<Lock> ignoredWaiters = new HashSet<>();
+        for (Lock lock : orderedLocks.listKeyLocks(matchGroup(group))) {
+            hashedLocks.addLock(lock);
+            orderedLocks.removeLock(lock, ignoredWaiters);
         }
-        byte[] end = access.end();
-        if (end == null) {
-            return predicate.test(bounds.findQueue(access.key()));
-        }
-        Bound floor = bounds.findFloor(access.key());
-        if ((Arrays.equals(floor.key, access.key()) && predicate.test(floor.keyQueue))
-                || predicate.test(floor.gapQueue)) {
-            return true;
-        }
-        for (Bound bound = floor.next;
-                bound != null && Arrays.compareUnsigned(bound.key, end) < 0;
-                bound = bound.next) {
-            if (predicate.test(bound.keyQueue) || predicate.test(bound.gapQueue)) {
-                return true;
-            }
-        }
-        return false;
+        isOrdered[group] = false;
     }
 
-    private @Nullable LockBounds findBounds(Access access) {
-        return mayHaveLock(access) ? boundsByKeyspace.get(Keys.getKeyspaceId(access.key())) : null;
+    private static IntPredicate matchGroup(int group) {
+        return keyspaceId -> Math.floorMod(keyspaceId, GROUP_COUNT) == group;
     }
 
-    private static boolean hasLock(Lock[] queue, Predicate<Lock> predicate) {
-        for (Lock lock : queue) {
-            if (predicate.test(lock)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private static Lock[] addToQueue(Lock[] queue, Lock[] alone) {
-        if (queue.length == 0) {
-            return alone;
-        }
-        int index = ~Arrays.binarySearch(queue, alone[0], Lock.QUEUE_ORDER);
-        Lock[] result = Arrays.copyOf(queue, queue.length + 1);
-        System.arraycopy(queue, index, result, index + 1, queue.length - index);
-        result[index] = alone[0];
-        return result;
-    }
-
-    private static Lock[] removeFromQueue(Lock[] queue, Lock removed, Set<Lock> waiters) {
-        if (queue.length == 1) {
-            return LockBounds.NO_LOCKS;
-        }
-        int index = Arrays.binarySearch(queue, removed, Lock.QUEUE_ORDER);
-        Lock[] result = Arrays.copyOf(queue, queue.length - 1);
-        System.arraycopy(queue, index + 1, result, index, result.length - index);
-        for (Lock lock : result) {
-            if (!lock.isGranted && !lock.waitsFor(result[0])) {
-                waiters.add(lock);
-            }
-        }
-        return result;
+    private static int getGroup(Access access) {
+        return Math.floorMod(Keys.getKeyspaceId(access.key()), GROUP_COUNT);
     }
 }

@@ -4,18 +4,14 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockWait;
 import io.blipdb.replication.certification.Access;
-import io.blipdb.replication.certification.Writeset;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -35,18 +31,21 @@ final class LockTable {
     /** A transaction can always have this many. */
     private static final int GUARANTEED_LOCK_COUNT = 100;
 
+    /** With a few thousand locks, 3% of the searches for an unlocked key reach a bucket. */
+    static final int DEFAULT_BUCKET_COUNT = 1 << 17;
+
     /** Receives the events of every node's transactions. It must not change the table. */
     interface Listener {
         void onEvent(int memberId, LockEvent event);
     }
 
     private final Listener listener;
-    private final Map<Long, LockHolder> holders = new LinkedHashMap<>();
+    private final HolderMap holders = new HolderMap();
 
     /** The latest attempt of each transaction that can move between nodes. */
-    private final Map<Long, LockHolder> holdersByOwnerId = new HashMap<>();
+    private final HolderMap holdersByOwnerId = new HolderMap();
 
-    private final LockQueues queues = new LockQueues();
+    private final LockQueues queues;
 
     /** The awaited locks behind those that the current change has removed. */
     private final NavigableSet<Lock> grantCandidates = new TreeSet<>(Lock.QUEUE_ORDER);
@@ -54,7 +53,8 @@ final class LockTable {
     private long arrivalCount;
     private long seqno;
 
-    LockTable(Listener listener) {
+    LockTable(int bucketCount, Listener listener) {
+        this.queues = new LockQueues(bucketCount);
         this.listener = listener;
     }
 
@@ -63,26 +63,32 @@ final class LockTable {
     }
 
     Collection<LockHolder> getHolders() {
-        return holders.values();
+        return holders.getHolders();
     }
 
     @Nullable
     LockHolder findHolder(long transactionId) {
-        return holders.get(transactionId);
+        return holders.findHolder(transactionId);
     }
 
+    /** Returns whether one lock of the transaction covers {@code access}. */
     boolean isHeld(long transactionId, Access access) {
-        RowLockMode mode = RowLockMode.of(access);
-        return queues.isCovered(
-                access,
-                lock -> lock.holder.transactionId == transactionId && lock.isGranted && lock.mode.includes(mode));
+        Access firstKey =
+                access.end() == null ? access : Access.ofKey(access.kind(), access.key(), access.columnMask());
+        return queues.hasLock(
+                firstKey,
+                lock -> lock.holder.transactionId == transactionId
+                        && lock.isGranted
+                        && LockSets.covers(lock.access, access));
+    }
+
+    /** Returns the index of the locks, to test and prepare a search. */
+    LockQueues getQueues() {
+        return queues;
     }
 
     /** Returns whether another transaction holds a conflicting lock, or with {@code countsWaiters} awaits one. */
     boolean hasConflict(long transactionId, Access access, boolean countsWaiters) {
-        if (!queues.mayHaveLock(access)) {
-            return false;
-        }
         RowLockMode mode = RowLockMode.of(access);
         return queues.hasLock(
                 access,
@@ -104,23 +110,10 @@ final class LockTable {
         return null;
     }
 
-    /** Returns an access for which {@code writeset} must be rejected, because its commit would fail a lock's holder. */
-    @Nullable
-    Access findLockedAccess(Writeset writeset) {
-        LockHolder committer = holders.get(writeset.transactionId());
-        if (committer != null && committer.isRevoked) {
-            return writeset.accesses().getFirst();
-        }
-        return writeset.findAccess(access -> access.kind().needsLock()
-                && queues.mayHaveLock(access)
-                && (committer == null || !committer.isCoveredByFirstLock(access))
-                && hasConflict(writeset.transactionId(), access, false));
-    }
-
     /** {@code changedSince} tells whether a commit after a seqno conflicts with an access. */
     void applyCommand(LockCommand command, int memberId, long commandSeqno, BiPredicate<Access, Long> changedSince) {
         seqno = commandSeqno;
-        LockHolder holder = holders.get(command.transactionId());
+        LockHolder holder = holders.findHolder(command.transactionId());
         switch (command) {
             case LockCommand.Acquire request ->
                 acquireLocks(holder != null ? holder : addHolder(request, memberId, request.identity()), request);
@@ -156,7 +149,7 @@ final class LockTable {
     }
 
     void releaseCommitted(long transactionId, long commitSeqno) {
-        LockHolder holder = holders.get(transactionId);
+        LockHolder holder = holders.findHolder(transactionId);
         if (holder != null) {
             seqno = commitSeqno;
             removeHolder(holder);
@@ -167,7 +160,7 @@ final class LockTable {
     /** Removes the transactions of the members that are not in the view of {@code memberIds}. */
     void retainMembers(List<Integer> memberIds, long viewSeqno) {
         seqno = viewSeqno;
-        for (LockHolder holder : List.copyOf(holders.values())) {
+        for (LockHolder holder : List.copyOf(holders.getHolders())) {
             if (!memberIds.contains(holder.memberId)) {
                 removeHolder(holder);
                 listener.onEvent(holder.memberId, new LockEvent.LocksLost(holder.transactionId, null));
@@ -178,16 +171,16 @@ final class LockTable {
 
     byte[] encode() {
         var writer = new BinaryWriter(64);
-        writer.writeVarint(arrivalCount).writeList(holders.values(), holder -> {
+        writer.writeVarint(arrivalCount).writeList(holders.getHolders(), holder -> {
             holder.writeTo(writer);
-            writer.writeBoolean(holder.equals(holdersByOwnerId.get(holder.identity.ownerId())));
+            writer.writeBoolean(holder.equals(holdersByOwnerId.findHolder(holder.identity.ownerId())));
         });
         return writer.toByteArray();
     }
 
     /** An empty {@code encodedTable} stands for an empty table. */
-    static LockTable decode(byte[] encodedTable, Listener listener) {
-        var table = new LockTable(listener);
+    static LockTable decode(byte[] encodedTable, int bucketCount, Listener listener) {
+        var table = new LockTable(bucketCount, listener);
         if (encodedTable.length == 0) {
             return table;
         }
@@ -196,9 +189,9 @@ final class LockTable {
         for (int remainingCount = reader.readVarintAsInt(); remainingCount > 0; remainingCount--) {
             LockHolder holder = LockHolder.readFrom(reader);
             if (reader.readBoolean()) {
-                table.holdersByOwnerId.put(holder.identity.ownerId(), holder);
+                table.holdersByOwnerId.putHolder(holder.identity.ownerId(), holder);
             }
-            table.holders.put(holder.transactionId, holder);
+            table.holders.putHolder(holder.transactionId, holder);
             holder.getLocks().forEach(table.queues::addLock);
         }
         return table;
@@ -206,14 +199,14 @@ final class LockTable {
 
     private LockHolder addHolder(LockCommand request, int memberId, OwnerIdentity identity) {
         var holder = new LockHolder(request.transactionId(), memberId, identity);
-        LockHolder latest = identity.ownerId() == 0 ? null : holdersByOwnerId.putIfAbsent(identity.ownerId(), holder);
+        LockHolder latest = identity.ownerId() == 0 ? null : holdersByOwnerId.findHolder(identity.ownerId());
         if (latest != null && tryTakeOverLocks(request.transactionId(), memberId, identity)) {
             return latest;
         }
-        if (latest != null && !identity.precedes(latest.identity)) {
-            holdersByOwnerId.put(identity.ownerId(), holder);
+        if (identity.ownerId() != 0 && (latest == null || !identity.precedes(latest.identity))) {
+            holdersByOwnerId.putHolder(identity.ownerId(), holder);
         }
-        holders.put(holder.transactionId, holder);
+        holders.putHolder(holder.transactionId, holder);
         return holder;
     }
 
@@ -287,11 +280,14 @@ final class LockTable {
     }
 
     private boolean tryAcquireLock(LockHolder holder, Access access) {
-        if (!holder.grantedLocks.isEmpty() && isHeld(holder.transactionId, access)) {
-            return true;
-        }
-        if (hasConflict(holder.transactionId, access, true)) {
-            return false;
+        queues.prepareSearch(access);
+        if (queues.mayHaveLock(access)) {
+            if (!holder.grantedLocks.isEmpty() && isHeld(holder.transactionId, access)) {
+                return true;
+            }
+            if (hasConflict(holder.transactionId, access, true)) {
+                return false;
+            }
         }
         var lock = new Lock(holder, access, Lock.FIRST_RANK, ++arrivalCount);
         queues.addLock(lock);
@@ -315,20 +311,24 @@ final class LockTable {
 
     /**
      * With arrival order alone, the backlog of a node that returns from a blip would stop the other nodes. Only a waiter
-     * for a single key passes others, and only those for the same key.
+     * for a single key passes others, and only those for the same key that hold no lock: passing a holder
+     * could close a cycle that {@link #isDeadlocked} does not look for.
      */
     private long chooseRank(int memberId, Access access) {
         long rank = Lock.FIRST_RANK + 1;
-        for (Lock[] queue : queues.listQueues(access)) {
-            boolean isFirstWaiter = true;
-            for (Lock lock : queue) {
-                if (lock.holder.memberId == memberId) {
-                    rank = Math.max(rank, lock.rank + 1);
-                } else if (isFirstWaiter || lock.isGranted || access.end() != null || lock.access.end() != null) {
-                    rank = Math.max(rank, lock.rank);
-                }
-                isFirstWaiter &= lock.isGranted;
+        List<Lock> overlapping = new ArrayList<>();
+        queues.forEachLock(access, overlapping::add);
+        boolean isFirstWaiter = true;
+        for (Lock lock : overlapping) {
+            if (lock.holder.memberId == memberId) {
+                rank = Math.max(rank, lock.rank + 1);
+            } else if (isFirstWaiter
+                    || !lock.holder.grantedLocks.isEmpty()
+                    || access.end() != null
+                    || lock.access.end() != null) {
+                rank = Math.max(rank, lock.rank);
             }
+            isFirstWaiter &= lock.isGranted;
         }
         return rank;
     }
@@ -347,6 +347,7 @@ final class LockTable {
 
     private boolean tryAcquireUnchanged(
             LockHolder holder, Access access, long sinceSeqno, BiPredicate<Access, Long> changedSince) {
+        queues.prepareSearch(access);
         return hasCapacity(holder, 1)
                 && !hasConflict(holder.transactionId, access, false)
                 && !changedSince.test(access, sinceSeqno)
@@ -355,22 +356,22 @@ final class LockTable {
 
     @CanIgnoreReturnValue
     private boolean tryTakeOverLocks(long transactionId, int memberId, OwnerIdentity identity) {
-        LockHolder holder = holdersByOwnerId.get(identity.ownerId());
+        LockHolder holder = holdersByOwnerId.findHolder(identity.ownerId());
         if (holder == null
                 || holder.isRevoked
                 || !holder.identity.precedes(identity)
-                || holders.containsKey(transactionId)) {
+                || holders.findHolder(transactionId) != null) {
             return false;
         }
         var predecessor = new LockHolder(holder.transactionId, holder.memberId, holder.identity);
         predecessor.isRevoked = true;
-        holders.put(predecessor.transactionId, predecessor);
+        holders.putHolder(predecessor.transactionId, predecessor);
         cancelWait(holder);
         holder.transactionId = transactionId;
         holder.memberId = memberId;
         holder.identity = identity;
         holder.grantSeqno = seqno;
-        holders.put(transactionId, holder);
+        holders.putHolder(transactionId, holder);
         listener.onEvent(predecessor.memberId, new LockEvent.LocksLost(predecessor.transactionId, null));
         return true;
     }
@@ -387,8 +388,11 @@ final class LockTable {
     }
 
     private void removeHolder(LockHolder holder) {
-        holders.remove(holder.transactionId);
-        holdersByOwnerId.remove(holder.identity.ownerId(), holder);
+        holders.removeHolder(holder.transactionId);
+        long ownerId = holder.identity.ownerId();
+        if (ownerId != 0 && holder.equals(holdersByOwnerId.findHolder(ownerId))) {
+            holdersByOwnerId.removeHolder(ownerId);
+        }
         removeLocks(holder);
     }
 
@@ -441,13 +445,11 @@ final class LockTable {
         Deque<LockHolder> pending = new ArrayDeque<>(List.of(start));
         while (!pending.isEmpty() && !visited.contains(start)) {
             for (Lock lock : pending.remove().getLocks()) {
-                for (Lock[] queue : queues.listQueues(lock.access)) {
-                    for (Lock waiter : queue) {
-                        if (!waiter.isGranted && waiter.waitsFor(lock) && visited.add(waiter.holder)) {
-                            pending.add(waiter.holder);
-                        }
+                queues.forEachLock(lock.access, waiter -> {
+                    if (!waiter.isGranted && waiter.waitsFor(lock) && visited.add(waiter.holder)) {
+                        pending.add(waiter.holder);
                     }
-                }
+                });
             }
         }
         return visited.contains(start);

@@ -18,7 +18,7 @@ final class SharedLockTable {
     private static final int MAX_OPTIMISTIC_READ_COUNT = 256;
 
     private final StampedLock guard = new StampedLock();
-    private LockTable table;
+    private volatile LockTable table;
 
     SharedLockTable(LockTable table) {
         this.table = table;
@@ -28,9 +28,14 @@ final class SharedLockTable {
         return readOptimistically(current -> current.isHeld(transactionId, access));
     }
 
-    /** Returns whether another transaction holds or awaits a conflicting lock. */
+    /**
+     * Returns whether another transaction holds or awaits a conflicting lock. It may miss one that the writer is adding or
+     * moving, which certification then finds. A range that only the writer could search counts as locked.
+     */
     boolean hasConflict(long transactionId, Access access) {
-        return readOptimistically(current -> current.hasConflict(transactionId, access, true));
+        return table.getQueues().mayHaveLock(access)
+                && readOptimistically(current -> current.getQueues().needsPreparation(access)
+                        || current.hasConflict(transactionId, access, true));
     }
 
     boolean hasHolder(long transactionId, Predicate<LockHolder> predicate) {
@@ -54,10 +59,29 @@ final class SharedLockTable {
         }
     }
 
-    /** Only the writer may call it. */
+    /** Returns an access for which {@code writeset} must be rejected. Only the writer may call it. */
     @Nullable
     Access findLockedAccess(Writeset writeset) {
-        return table.isEmpty() ? null : table.findLockedAccess(writeset);
+        if (table.isEmpty()) {
+            return null;
+        }
+        LockHolder committer = table.findHolder(writeset.transactionId());
+        if (committer != null && committer.isRevoked) {
+            return writeset.accesses().getFirst();
+        }
+        return writeset.findAccess(access -> isLocked(writeset.transactionId(), access));
+    }
+
+    /** Returns whether a commit of {@code access} would fail the holder of a lock. */
+    private boolean isLocked(long transactionId, Access access) {
+        LockQueues queues = table.getQueues();
+        if (!access.kind().needsLock() || !queues.mayHaveLockInKeyspace(access)) {
+            return false;
+        }
+        if (queues.needsPreparation(access)) {
+            changeTable(_ -> queues.prepareSearch(access));
+        }
+        return table.hasConflict(transactionId, access, false);
     }
 
     void applyCommand(LockCommand command, int memberId, long seqno, BiPredicate<Access, Long> changedSince) {

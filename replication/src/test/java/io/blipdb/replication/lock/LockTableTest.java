@@ -8,7 +8,9 @@ import com.google.common.primitives.Ints;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.codec.BinaryWriter;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -19,22 +21,26 @@ import org.junit.jupiter.api.Test;
 
 class LockTableTest {
     private static final LockTable.Listener NO_LISTENER = (_, _) -> {};
+
+    /** So few that keys share buckets. */
+    private static final int BUCKET_COUNT = 4;
+
     private static final List<AccessKind> KINDS = List.of(AccessKind.SHARED, AccessKind.DELTA, AccessKind.EXCLUSIVE);
 
     @Test
     void randomCommandsNeverGrantConflictingLocksOrLeaveACycleAndSurviveARestart() {
         var random = new Random(1);
         for (int round = 0; round < 3000; round++) {
-            var table = new LockTable(NO_LISTENER);
-            var restarted = new LockTable(NO_LISTENER);
+            var table = new LockTable(BUCKET_COUNT, NO_LISTENER);
+            var restarted = new LockTable(BUCKET_COUNT, NO_LISTENER);
             for (int seqno = 1; seqno <= 30; seqno++) {
-                LockCommand command = createRandomCommand(random, seqno);
-                restarted = LockTable.decode(restarted.encode(), NO_LISTENER);
+                LockCommand command = createRandomCommand(random, seqno, round % 2 == 0 ? 3 : 30);
+                restarted = LockTable.decode(restarted.encode(), BUCKET_COUNT, NO_LISTENER);
                 applyCommand(table, command);
                 applyCommand(restarted, command);
                 assertThat(hasConflictingGrants(table)).as("round %s", round).isFalse();
             }
-            assertThat(restarted.encode()).isEqualTo(table.encode());
+            assertThat(encodeHolders(restarted)).containsExactlyElementsOf(encodeHolders(table));
 
             releaseRunningHolders(table);
             assertThat(table.getHolders()).as("stuck in round %s", round).isEmpty();
@@ -44,18 +50,22 @@ class LockTableTest {
     @Test
     void searchAmongManyLocksAgreesWithAComparisonOfEach() {
         var random = new Random(1);
-        var table = new LockTable(NO_LISTENER);
-        for (int step = 0; step < 20_000; step++) {
+        var table = new LockTable(BUCKET_COUNT, NO_LISTENER);
+        for (int step = 0; step < 40_000; step++) {
+            // The middle phase has no ranges, so that the locks move to the hash table and back.
+            boolean hasRanges = step < 7500 || step > 37_000;
             // Half of the keys are equal in their first 16 bytes.
             byte[] prefix = Arrays.copyOf(createKey(0), random.nextBoolean() ? 4 : 24);
             int from = random.nextInt(3000);
-            byte[] end =
-                    random.nextInt(3) > 0 ? null : Bytes.concat(prefix, Ints.toByteArray(from + 1 + random.nextInt(9)));
+            byte[] end = !hasRanges || random.nextInt(3) > 0
+                    ? null
+                    : Bytes.concat(prefix, Ints.toByteArray(from + 1 + random.nextInt(9)));
             var access =
                     new Access(AccessKind.EXCLUSIVE, Bytes.concat(prefix, Ints.toByteArray(from)), end, ColumnMask.ALL);
             boolean expected = table.getHolders().stream()
                     .flatMap(holder -> holder.grantedLocks.stream())
                     .anyMatch(lock -> access.conflictsAfter(lock.access));
+            table.getQueues().prepareSearch(access);
             assertThat(table.hasConflict(-1, access, false)).isEqualTo(expected);
 
             long id = random.nextInt(300);
@@ -70,7 +80,7 @@ class LockTableTest {
 
     @Test
     void concurrentReaderAlwaysSeesALockThatStaysHeld() {
-        var table = new SharedLockTable(new LockTable(NO_LISTENER));
+        var table = new SharedLockTable(new LockTable(BUCKET_COUNT, NO_LISTENER));
         IntFunction<Access> createLock = id -> Access.ofKey(AccessKind.EXCLUSIVE, createKey(id), ColumnMask.ALL);
         table.applyCommand(
                 new LockCommand.Acquire(-1, 1, OwnerIdentity.NONE, false, List.of(createLock.apply(500))),
@@ -104,8 +114,26 @@ class LockTableTest {
     }
 
     @Test
+    void keyspaceReturnsToTheHashTableOnceRangesAreNoLongerUsed() {
+        var table = new LockTable(BUCKET_COUNT, NO_LISTENER);
+        var range = new Access(AccessKind.EXCLUSIVE, createKey(0), createKey(9), ColumnMask.ALL);
+        Access held = Access.ofKey(AccessKind.EXCLUSIVE, createKey(5), ColumnMask.ALL);
+        applyCommand(table, new LockCommand.Acquire(1, 1, OwnerIdentity.NONE, false, List.of(held)));
+        table.getQueues().prepareSearch(range);
+        assertThat(table.hasConflict(2, range, false)).isTrue();
+
+        for (int id = 10; id < 20_000; id++) {
+            List<Access> locks = List.of(Access.ofKey(AccessKind.EXCLUSIVE, createKey(id), ColumnMask.ALL));
+            applyCommand(table, new LockCommand.Acquire(id, 1, OwnerIdentity.NONE, true, locks));
+        }
+
+        assertThat(table.getQueues().needsPreparation(range)).isTrue();
+        assertThat(table.isHeld(1, held)).isTrue();
+    }
+
+    @Test
     void fullTableGivesALargeTransactionTheWholeKeyspace() {
-        var table = new LockTable(NO_LISTENER);
+        var table = new LockTable(LockTable.DEFAULT_BUCKET_COUNT, NO_LISTENER);
         for (int firstId = 0; firstId < 120_000; firstId += 10_000) {
             List<Access> locks = IntStream.range(firstId, firstId + 10_000)
                     .mapToObj(id -> Access.ofKey(AccessKind.EXCLUSIVE, createKey(id), ColumnMask.ALL))
@@ -117,11 +145,11 @@ class LockTableTest {
         assertThat(table.findHolder(1).grantedLocks).hasSize(100_001);
     }
 
-    private static LockCommand createRandomCommand(Random random, long requestId) {
+    private static LockCommand createRandomCommand(Random random, long requestId, int locksPerRange) {
         long id = random.nextInt(8);
         List<Access> locks = Stream.generate(() -> {
                     int from = random.nextInt(6);
-                    byte[] end = random.nextInt(3) == 0 ? createKey(from + 1 + random.nextInt(3)) : null;
+                    byte[] end = random.nextInt(locksPerRange) == 0 ? createKey(from + 1 + random.nextInt(3)) : null;
                     return new Access(KINDS.get(random.nextInt(3)), createKey(from), end, ColumnMask.ALL);
                 })
                 .limit(1 + random.nextInt(2))
@@ -132,6 +160,17 @@ class LockTableTest {
             case 3 -> new LockCommand.TryAcquire(id, requestId, OwnerIdentity.NONE, 1, 0, locks);
             default -> new LockCommand.Acquire(id, requestId, OwnerIdentity.NONE, random.nextInt(8) == 0, locks);
         };
+    }
+
+    private static List<byte[]> encodeHolders(LockTable table) {
+        return table.getHolders().stream()
+                .sorted(Comparator.comparingLong(holder -> holder.transactionId))
+                .map(holder -> {
+                    var writer = new BinaryWriter(64);
+                    holder.writeTo(writer);
+                    return writer.toByteArray();
+                })
+                .toList();
     }
 
     private static void applyCommand(LockTable table, LockCommand command) {

@@ -54,6 +54,38 @@ class LockingReadTest extends SeatFixture {
                 .isEqualTo("26");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "n BETWEEN 254 AND 258",
+                "n > 255 AND n < 259",
+                "n > 253 AND n <= 255",
+                "n BETWEEN -1 AND 1",
+                "n BETWEEN 250 AND 258",
+                "n >= 257 AND n <= 258 OR e = 1 AND n BETWEEN 254 AND 257",
+                "n >= 9223372036854775806"
+            })
+    void shortRangeOfAUniqueKeyReturnsAndLocksTheSameRowsAsAScan(String condition) {
+        first.execute("CREATE TABLE slot (e INT, n BIGINT, PRIMARY KEY (e, n))");
+        first.execute(
+                "INSERT INTO slot VALUES (1, -1), (1, 0), (1, 1), (1, 253), (1, 254), (1, 255), (1, 256), (1, 258),"
+                        + " (1, 259), (1, 9223372036854775807), (2, 0)");
+        String select = "SELECT n FROM slot WHERE e = 1 AND " + condition + " ORDER BY n DESC";
+        List<String> expected = first.query(select);
+
+        assertThat(first.query("BEGIN; " + select + " FOR UPDATE")).isNotEmpty().isEqualTo(expected);
+        assertThat(second.query("SELECT n FROM slot WHERE e = 1 ORDER BY n FOR SHARE SKIP LOCKED"))
+                .hasSize(10 - expected.size())
+                .doesNotContainAnyElementsOf(expected);
+    }
+
+    @Test
+    void absentKeyInAShortRangeIsLocked() {
+        first.execute("BEGIN; SELECT id FROM seats WHERE id BETWEEN 900 AND 902 FOR UPDATE");
+        assertThat(second.getErrorNumber("SELECT id FROM seats WHERE id = 901 FOR UPDATE NOWAIT"))
+                .isEqualTo(LOCK_NOWAIT);
+    }
+
     @Test
     void absentKeyIsNotLockedAtReadCommitted() {
         first.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN; UPDATE seats SET price = 1 WHERE id = 1");

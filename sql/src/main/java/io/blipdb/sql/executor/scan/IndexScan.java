@@ -65,7 +65,12 @@ public record IndexScan(
         if (ranges.filter() != null) {
             return readEntries(openCursor(frame, context), skipper, frame, context, consumer);
         }
-        List<KeyRange> keyRanges = ranges.computeRanges(frame, context);
+        List<KeyRange> keyRanges = ranges.computeRanges(
+                access.isLocking()
+                        && access.waitPolicy() == LockWaitPolicy.WAIT
+                        && !omitsGapLocks(context.getTransaction()),
+                frame,
+                context);
         for (int index = 0; index < keyRanges.size(); index++) {
             KeyRange range = keyRanges.get(reverse ? keyRanges.size() - 1 - index : index);
             context.countExaminedRow();

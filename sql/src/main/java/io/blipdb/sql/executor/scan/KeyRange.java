@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param isPoint whether {@code from} is the only key that can exist in the range
  */
 record KeyRange(byte[] from, byte[] to, boolean isPoint) {
+    private static final int MAXIMUM_SPLIT_KEY_COUNT = 8;
+
     static KeyRange ofPrefix(byte[] prefix, boolean isPoint) {
         return new KeyRange(prefix, Keys.getPrefixEnd(prefix), isPoint);
     }
@@ -60,6 +63,31 @@ record KeyRange(byte[] from, byte[] to, boolean isPoint) {
             reader.skipValue(leadingParts.get(index));
         }
         return reader.getOffset();
+    }
+
+    /**
+     * Adds this range to {@code output}, as single keys if {@code lastPart} is an integer and admits only a few.
+     *
+     * @param prefix the other parts of a unique key
+     */
+    void splitIntoKeys(byte[] prefix, KeyPart lastPart, List<KeyRange> output) {
+        OptionalLong first = lastPart.type().isInteger() && !lastPart.descending()
+                ? KeyReader.findNonNegativeNumber(from, prefix.length)
+                : OptionalLong.empty();
+        if (first.isPresent() && first.getAsLong() < Long.MAX_VALUE - MAXIMUM_SPLIT_KEY_COUNT) {
+            int previousCount = output.size();
+            for (long offset = 0; offset <= MAXIMUM_SPLIT_KEY_COUNT; offset++) {
+                byte[] key = continueKey(prefix)
+                        .writeValue(lastPart, first.getAsLong() + offset)
+                        .toByteArray();
+                if (Arrays.compareUnsigned(key, to) >= 0) {
+                    return;
+                }
+                output.add(ofPrefix(key, true));
+            }
+            output.subList(previousCount, output.size()).clear();
+        }
+        output.add(this);
     }
 
     /** Adds the keys of this range that are not in the sorted, disjoint {@code excluded} to {@code output}. */

@@ -82,14 +82,27 @@ public record KeyRanges(
 
     /** Returns disjoint ranges in key order. */
     List<KeyRange> computeRanges(@Nullable Object[] frame, StatementContext context) {
+        return computeRanges(false, frame, context);
+    }
+
+    /**
+     * With {@code splitsShortRanges}, a range of a few integers in the last part of a unique key becomes single keys,
+     * whose locks cost every node less than that of a range.
+     */
+    List<KeyRange> computeRanges(boolean splitsShortRanges, @Nullable Object[] frame, StatementContext context) {
         List<KeyRange> ranges = new ArrayList<>(1);
         for (int index = 0; index < patterns.size(); index++) {
-            addRanges(patterns.get(index), frame, context, ranges);
+            addRanges(patterns.get(index), splitsShortRanges, frame, context, ranges);
         }
         return ranges.size() > 1 ? KeyRange.mergeRanges(ranges) : ranges;
     }
 
-    private void addRanges(Pattern pattern, @Nullable Object[] frame, StatementContext context, List<KeyRange> ranges) {
+    private void addRanges(
+            Pattern pattern,
+            boolean splitsShortRanges,
+            @Nullable Object[] frame,
+            StatementContext context,
+            List<KeyRange> ranges) {
         // The leading equalities, which are usually all conditions, extend one key in place.
         KeyWriter commonPrefix = new KeyWriter().writeInt(keyspaceId);
         int partCount = 0;
@@ -117,7 +130,15 @@ public record KeyRanges(
             if (intervals.isEmpty()) {
                 ranges.add(range);
             } else {
+                int previousCount = ranges.size();
                 addIntervals(range, intervals, parts.get(partCount), frame, context, ranges);
+                if (splitsShortRanges
+                        && unique
+                        && partCount == parts.size() - 1
+                        && !prefix.containsNull
+                        && ranges.size() == previousCount + 1) {
+                    ranges.removeLast().splitIntoKeys(prefix.key, parts.getLast(), ranges);
+                }
             }
         }
     }

@@ -3,6 +3,7 @@ package io.blipdb.sql.type.codec;
 import io.blipdb.sql.type.Decimals;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the parts of a key that {@link KeyWriter} built. */
@@ -32,6 +33,19 @@ public final class KeyReader {
             value = (value << Byte.SIZE) | readByte(part);
         }
         return PackedValues.unpackValue(part.type(), value);
+    }
+
+    /** Returns the number that {@code key} ends with from {@code offset}, if that is a whole, ascending, non-negative one. */
+    public static OptionalLong findNonNegativeNumber(byte[] key, int offset) {
+        int byteCount = key.length - offset - 1;
+        if (byteCount < 0 || byteCount > Long.BYTES || (key[offset] & 0xFF) != KeyWriter.NON_NEGATIVE_TAG + byteCount) {
+            return OptionalLong.empty();
+        }
+        long value = 0;
+        for (int index = offset + 1; index < key.length; index++) {
+            value = (value << Byte.SIZE) | (key[index] & 0xFF);
+        }
+        return value < 0 ? OptionalLong.empty() : OptionalLong.of(value);
     }
 
     public void skipValue(KeyPart part) {
