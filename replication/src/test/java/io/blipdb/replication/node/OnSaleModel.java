@@ -158,7 +158,9 @@ final class OnSaleModel {
 
     /** Alternates holds with transitions, a fifth of which refund an arbitrary earlier booking. */
     private Delivery commitSale(Sale sale) {
-        var encoder = new WritesetEncoder(sale.transactionId(), 1400);
+        int session = random.nextInt(SESSION_COUNT);
+        var tag = new CommitTag(session % CHANNEL_COUNT, 1 + session / CHANNEL_COUNT, createValue(OUTCOME_BYTES));
+        var encoder = new WritesetEncoder(sale.transactionId(), tag, 1400);
         long saleIndex = saleCount;
         saleCount = saleIndex + 1;
         boolean hold = saleIndex % 2 == 0;
@@ -188,10 +190,7 @@ final class OnSaleModel {
         if (soldSeats.size() > IN_FLIGHT_COUNT) {
             busySeats.remove(soldSeats.remove());
         }
-        int session = random.nextInt(SESSION_COUNT);
-        var tag = new CommitTag(session % CHANNEL_COUNT, 1 + session / CHANNEL_COUNT, createValue(OUTCOME_BYTES));
-        return createDelivery(
-                WritesetEncoder.addTag(encodeWriteset(encoder, Math.min(IN_FLIGHT_COUNT, saleIndex)), tag));
+        return createDelivery(encodeWriteset(encoder, Math.min(IN_FLIGHT_COUNT, saleIndex)));
     }
 
     private byte[] encodeWriteset(WritesetEncoder encoder, long unseenCount) {

@@ -69,8 +69,8 @@ class TransactionTableTest {
 
         assertThat(table.getStatementAccesses()).containsExactly(createAccess(READ, 100));
         assertThat(IntStream.range(0, 100))
-                .allSatisfy(id -> assertThat(table.findWrite(createKey(id), 100).value())
-                        .isEqualTo(createRow(id)));
+                .allSatisfy(id ->
+                        assertThat(table.findWrite(createKey(id), 100).value()).isEqualTo(createRow(id)));
     }
 
     @Test
