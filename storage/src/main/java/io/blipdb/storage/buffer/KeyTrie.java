@@ -138,7 +138,11 @@ final class KeyTrie {
         while (!pending.isEmpty()) {
             long pointer = pending.pop();
             if (isNode(pointer)) {
+                int startIndex = pending.getSize();
                 pending.pushChildren(this, pointer, 0, SLOT_COUNT - 1, false);
+                for (int index = startIndex; index < pending.getSize(); index++) {
+                    loadedWords[index - startIndex] = prefetchNode(pending.getPointer(index));
+                }
             } else {
                 consumer.accept(getAddress(pointer));
             }
@@ -244,6 +248,14 @@ final class KeyTrie {
             chunks = extended;
         }
         return Long.MIN_VALUE | ((long) position << Integer.SIZE) | (firstSlot + occupiedSymbol);
+    }
+
+    /** Loads a node into the CPU cache, and ignores a leaf without a branch. The caller must store the result. */
+    private long prefetchNode(long pointer) {
+        int slot = getFirstSlot(pointer) & (int) (pointer >> (Long.SIZE - 1));
+        long[] words = chunks[slot >>> CHUNK_SHIFT];
+        int offset = slot & (WORDS_PER_CHUNK - 1);
+        return words[offset] + words[offset + SLOT_COUNT / 2] + words[offset + SLOT_COUNT - 1];
     }
 
     private long readSlot(int slot) {

@@ -53,13 +53,11 @@ final class PageIndex implements KeyResolver {
 
     /** Replaces a page with the same start. */
     void putPage(Page page) {
-        tree.putKeys(1, _ -> page.getStart().bytes(), (_, previousReference) -> {
-            int index = previousReference == NO_REFERENCE ? pageCount++ : (int) previousReference;
-            Page[] table = index < pages.length ? pages : Arrays.copyOf(pages, 2 * index);
-            table[index] = page;
-            pages = table;
-            return index;
-        });
+        int index = (int) tree.addKeyIfAbsent(page.getStart(), () -> appendPage(page));
+        // The volatile write publishes a replacement.
+        Page[] table = pages;
+        table[index] = page;
+        pages = table;
     }
 
     @Override
@@ -70,5 +68,12 @@ final class PageIndex implements KeyResolver {
     @Override
     public byte[] readKey(long reference) {
         return pages[(int) reference].getStart().bytes();
+    }
+
+    private int appendPage(Page page) {
+        Page[] table = pageCount < pages.length ? pages : Arrays.copyOf(pages, 2 * pageCount);
+        table[pageCount] = page;
+        pages = table;
+        return pageCount++;
     }
 }

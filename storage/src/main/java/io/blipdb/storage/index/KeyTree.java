@@ -1,8 +1,7 @@
 package io.blipdb.storage.index;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.Arrays;
-import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.LongConsumer;
 
 /**
@@ -12,18 +11,6 @@ import java.util.function.LongConsumer;
 public final class KeyTree {
     public static final long NO_REFERENCE = -1;
 
-    /** The number of keys that descend together. Their nodes fit in the first-level CPU cache. */
-    private static final int GROUP_SIZE = 32;
-
-    /** Higher levels have so few nodes that they stay in the CPU cache. */
-    private static final int PREFETCHED_LEVEL_COUNT = 3;
-
-    /** Creates the reference that replaces {@code previousReference}, which is NO_REFERENCE for a new key. */
-    @FunctionalInterface
-    public interface ReferenceFactory {
-        long createReference(int keyIndex, long previousReference);
-    }
-
     /** Leaves have level 0. */
     private record Root(int node, int level) {}
 
@@ -32,8 +19,6 @@ public final class KeyTree {
     private final NodePool pool = new NodePool();
     private final KeyResolver resolver;
     private final NodeTable nodes;
-    private final int[] groupNodes = new int[GROUP_SIZE];
-    private final long[] prefetchResults = new long[GROUP_SIZE];
     private volatile Root root;
 
     public KeyTree(KeyResolver resolver) {
@@ -42,18 +27,19 @@ public final class KeyTree {
         this.root = new Root(nodes.createNode(NO_REFERENCE), 0);
     }
 
-    public long getSizeBytes() {
-        return pool.getSizeBytes();
-    }
-
-    /** Returns the reference of {@code key}, or NO_REFERENCE. */
-    public long findReference(SearchKey key) {
-        return searchKey(key, false);
-    }
-
     /** Returns the reference of the greatest key at or before {@code key}, or NO_REFERENCE. */
     public long findFloorReference(SearchKey key) {
-        return searchKey(key, true);
+        while (true) {
+            long generation = pool.getGeneration();
+            int leaf = findNode(key, true, 0);
+            long permutation = nodes.getPermutation(leaf);
+            int searchResult = nodes.findRank(leaf, permutation, key);
+            int rank = searchResult < 0 ? ~searchResult - 1 : searchResult;
+            long reference = rank < 0 ? NO_REFERENCE : nodes.getReference(leaf, permutation, rank);
+            if (pool.isGeneration(generation)) {
+                return reference;
+            }
+        }
     }
 
     /** Visits all references in key order. No write may run concurrently. */
@@ -61,19 +47,22 @@ public final class KeyTree {
         visitNode(root.node(), root.level(), consumer);
     }
 
-    /** Adds or replaces the keys with the indexes below {@code keyCount}, in that order. */
-    public void putKeys(int keyCount, IntFunction<byte[]> keys, ReferenceFactory factory) {
-        for (int startIndex = 0; startIndex < keyCount; startIndex += GROUP_SIZE) {
-            var group = new SearchKey[Math.min(GROUP_SIZE, keyCount - startIndex)];
-            for (int index = 0; index < group.length; index++) {
-                group[index] = SearchKey.of(keys.apply(startIndex + index));
-            }
-            pool.recycleNodes();
-            findLeaves(group);
-            for (int index = 0; index < group.length; index++) {
-                putKey(group[index], groupNodes[index], factory, startIndex + index);
-            }
+    /** Adds {@code key} with the reference that {@code factory} returns, unless it exists, and returns its reference. */
+    public long addKeyIfAbsent(SearchKey key, LongSupplier factory) {
+        pool.recycleNodes();
+        int leaf = findNode(key, true, 0);
+        long permutation = nodes.getPermutation(leaf);
+        int rank = nodes.findRank(leaf, permutation, key);
+        if (rank >= 0) {
+            return nodes.getReference(leaf, permutation, rank);
         }
+        var slot = new NodeSlot(key.high(), key.low(), factory.getAsLong());
+        if (nodes.isFull(leaf)) {
+            splitNode(key, leaf, 0, ~rank, slot);
+        } else {
+            nodes.insertSlot(leaf, ~rank, slot);
+        }
+        return slot.payload();
     }
 
     NodePool getPool() {
@@ -100,20 +89,6 @@ public final class KeyTree {
         return node;
     }
 
-    private long searchKey(SearchKey key, boolean floor) {
-        while (true) {
-            long generation = pool.getGeneration();
-            int leaf = findNode(key, true, 0);
-            long permutation = nodes.getPermutation(leaf);
-            int searchResult = nodes.findRank(leaf, permutation, key);
-            int rank = searchResult < 0 && floor ? ~searchResult - 1 : searchResult;
-            long reference = rank < 0 ? NO_REFERENCE : nodes.getReference(leaf, permutation, rank);
-            if (pool.isGeneration(generation)) {
-                return reference;
-            }
-        }
-    }
-
     private int findChild(int node, SearchKey key, boolean inclusive) {
         while (true) {
             long permutation = nodes.getPermutation(node);
@@ -135,35 +110,6 @@ public final class KeyTree {
             } else {
                 visitNode(nodes.getChild(node, permutation, rank), level - 1, consumer);
             }
-        }
-    }
-
-    /** Moves all keys down one level at a time, so that their CPU cache misses overlap. */
-    private void findLeaves(SearchKey[] group) {
-        Arrays.fill(groupNodes, root.node());
-        for (int level = root.level() - 1; level >= 0; level--) {
-            for (int index = 0; index < group.length; index++) {
-                groupNodes[index] = findChild(groupNodes[index], group[index], true);
-            }
-            for (int index = 0; index < group.length && level < PREFETCHED_LEVEL_COUNT; index++) {
-                prefetchResults[index] = nodes.prefetchNode(groupNodes[index]);
-            }
-        }
-    }
-
-    private void putKey(SearchKey key, int foundLeaf, ReferenceFactory factory, int keyIndex) {
-        // An earlier key of the group may have replaced the leaf, but only if it is full.
-        int leaf = nodes.isFull(foundLeaf) ? findNode(key, true, 0) : foundLeaf;
-        long permutation = nodes.getPermutation(leaf);
-        int rank = nodes.findRank(leaf, permutation, key);
-        long reference = factory.createReference(
-                keyIndex, rank < 0 ? NO_REFERENCE : nodes.getReference(leaf, permutation, rank));
-        if (rank >= 0) {
-            nodes.setReference(leaf, rank, reference);
-        } else if (nodes.isFull(leaf)) {
-            splitNode(key, leaf, 0, ~rank, new NodeSlot(key.high(), key.low(), reference));
-        } else {
-            nodes.insertSlot(leaf, ~rank, new NodeSlot(key.high(), key.low(), reference));
         }
     }
 

@@ -41,10 +41,6 @@ final class NodePool {
         return chunks[node >>> CHUNK_SHIFT];
     }
 
-    long getSizeBytes() {
-        return (long) nodeCount * WORDS_PER_NODE * Long.BYTES;
-    }
-
     long getGeneration() {
         return generation;
     }

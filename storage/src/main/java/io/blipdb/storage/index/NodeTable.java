@@ -15,7 +15,6 @@ final class NodeTable {
     private static final int FIELD_BITS = 4;
     private static final int FIELD_MASK = 0xF;
     private static final int REFERENCE_BITS = 40;
-    private static final int WORDS_PER_CACHE_LINE = 8;
 
     // The words of a node follow its permutation, and those of a slot follow the high word of its prefix.
     private static final int END_WORD = 1;
@@ -65,10 +64,6 @@ final class NodeTable {
         return readWord(node, getSlotWord(permutation, rank) + PAYLOAD_WORD) & ((1L << REFERENCE_BITS) - 1);
     }
 
-    void setReference(int leaf, int rank, long reference) {
-        writeWord(leaf, getSlotWord(getPermutation(leaf), rank) + PAYLOAD_WORD, reference);
-    }
-
     int getChild(int node, long permutation, int rank) {
         return (int) (readWord(node, getSlotWord(permutation, rank) + PAYLOAD_WORD) >>> REFERENCE_BITS);
     }
@@ -87,17 +82,6 @@ final class NodeTable {
                 readWord(child, slotWord),
                 readWord(child, slotWord + LOW_WORD),
                 createPayload(getReference(child, permutation, 0), child));
-    }
-
-    /** Loads {@code node} into the CPU cache. Java has no prefetch, so the caller must store the meaningless result. */
-    long prefetchNode(int node) {
-        long[] words = pool.getWords(node);
-        int offset = NodePool.getOffset(node);
-        long sum = words[offset + NodePool.WORDS_PER_NODE - 1];
-        for (int index = 0; index < NodePool.WORDS_PER_NODE; index += WORDS_PER_CACHE_LINE) {
-            sum += words[offset + index];
-        }
-        return sum;
     }
 
     /** Returns the rank of {@code key}, or the bitwise complement of the rank at which it would be inserted. */

@@ -3,8 +3,7 @@ package io.blipdb.storage.index;
 import static io.blipdb.storage.index.KeyTree.NO_REFERENCE;
 
 /**
- * Iterates over a range of a {@link KeyTree}, copying the references of one leaf at a time. It takes the tree as an
- * argument of each step, so that an idle cursor does not keep the tree in the heap.
+ * Iterates over a range of a {@link KeyTree}, copying the references of one leaf at a time.
  */
 public final class TreeCursor {
     private static final long[] NO_REFERENCES = {};
@@ -26,18 +25,9 @@ public final class TreeCursor {
         this.reverse = reverse;
     }
 
-    public boolean isReverse() {
-        return reverse;
-    }
-
     /** Returns the reference of the next key, or {@code NO_REFERENCE} at the end. */
     public long findNextReference(KeyTree tree) {
         return nextIndex < references.length || enterNextLeaf(tree) ? references[nextIndex++] : NO_REFERENCE;
-    }
-
-    /** Makes the next step repeat the reference that the last step has returned. */
-    public void unreadReference() {
-        nextIndex--;
     }
 
     private boolean enterNextLeaf(KeyTree tree) {

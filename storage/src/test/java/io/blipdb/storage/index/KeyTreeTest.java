@@ -66,15 +66,15 @@ class KeyTreeTest {
     }
 
     private void putIds(KeyTree tree, IdKeys keys, int[] ids) {
-        tree.putKeys(ids.length, index -> keys.readKey(ids[index]), (index, _) -> {
-            lastWrittenId = ids[index] % KEY_COUNT;
-            return ids[index];
-        });
+        for (int id : ids) {
+            lastWrittenId = id % KEY_COUNT;
+            assertThat(tree.addKeyIfAbsent(SearchKey.of(keys.readKey(id)), () -> id)).isEqualTo(id);
+        }
     }
 
     private static void assertNeighborsAreFound(KeyTree tree, int firstId) {
         long lastId = (long) firstId + INITIAL_ID_STEP;
-        assertThat(tree.findReference(tree.readKey(firstId))).isEqualTo(firstId);
+        assertThat(tree.findFloorReference(tree.readKey(firstId))).isEqualTo(firstId);
         assertThat(tree.findFloorReference(tree.readKey(lastId - 1))).isBetween((long) firstId, lastId - 1);
         for (boolean reverse : List.of(false, true)) {
             var cursor = new TreeCursor(tree.readKey(firstId), tree.readKey(lastId + 1), reverse);
