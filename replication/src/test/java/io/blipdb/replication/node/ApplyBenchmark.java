@@ -58,6 +58,7 @@ final class ApplyBenchmark {
     private final long[] evictingWords = new long[32 * EVICTED_WORD_COUNT];
     private final Applier applier;
     private long storeNanos;
+    private int flushCount;
 
     private ApplyBenchmark(Store store) {
         applier = new Applier(
@@ -111,6 +112,7 @@ final class ApplyBenchmark {
             if (method.getName().equals("write")) {
                 storeNanos += System.nanoTime() - startNanos;
             }
+            flushCount += method.getName().equals("flushLazily") ? 1 : 0;
             return result;
         });
     }
@@ -155,6 +157,7 @@ final class ApplyBenchmark {
         long startNanos = System.nanoTime();
         long applyNanos = 0;
         long evictionNanos = 0;
+        long maxFlushBatchNanos = 0;
         storeNanos = 0;
         for (int index = 0; index < latencyNanos.length; index++) {
             while (generated.size() < Math.min(GENERATED_BATCH_COUNT, latencyNanos.length - index)) {
@@ -164,9 +167,12 @@ final class ApplyBenchmark {
             evictionNanos += evictCpuCaches(index);
             LockSupport.parkNanos(arrivalNanos - System.nanoTime());
             DeliveryBatch batch = generated.remove().join();
+            int earlierFlushCount = flushCount;
             long batchStartNanos = System.nanoTime();
             applyBatch(batch);
-            applyNanos += System.nanoTime() - batchStartNanos;
+            long batchNanos = System.nanoTime() - batchStartNanos;
+            applyNanos += batchNanos;
+            maxFlushBatchNanos = Math.max(maxFlushBatchNanos, flushCount > earlierFlushCount ? batchNanos : 0);
             latencyNanos[index] = System.nanoTime() - arrivalNanos;
             reads[index] = CompletableFuture.runAsync(this::executeReads, readers);
         }
@@ -174,10 +180,11 @@ final class ApplyBenchmark {
         Arrays.sort(latencyNanos);
         long writesetCount = (long) latencyNanos.length * BATCH_WRITESET_COUNT;
         System.out.printf(
-                "peak: serial %.1f us, buffer %.1f us, cache eviction %.1f us, p99 %.1f ms, max %.1f ms, %s%n",
+                "peak: serial %.1f us, buffer %.1f us, cache eviction %.1f us, flush %.1f ms, p99 %.1f ms, max %.1f ms, %s%n",
                 (applyNanos - storeNanos) / 1e3 / writesetCount,
                 storeNanos / 1e3 / writesetCount,
                 evictionNanos / 1e3 / writesetCount,
+                maxFlushBatchNanos / 1e6,
                 latencyNanos[latencyNanos.length * 99 / 100] / 1e6,
                 latencyNanos[latencyNanos.length - 1] / 1e6,
                 meter.formatCosts(writesetCount));
