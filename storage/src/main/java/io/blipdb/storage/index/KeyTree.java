@@ -1,8 +1,8 @@
 package io.blipdb.storage.index;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.function.LongSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * A B+tree from keys to 40-bit references, without deletion. One thread at a time writes, and readers never wait for

@@ -68,7 +68,8 @@ class KeyTreeTest {
     private void putIds(KeyTree tree, IdKeys keys, int[] ids) {
         for (int id : ids) {
             lastWrittenId = id % KEY_COUNT;
-            assertThat(tree.addKeyIfAbsent(SearchKey.of(keys.readKey(id)), () -> id)).isEqualTo(id);
+            assertThat(tree.addKeyIfAbsent(SearchKey.of(keys.readKey(id)), () -> id))
+                    .isEqualTo(id);
         }
     }
 
