@@ -58,6 +58,11 @@ final class Authenticator {
         isAuthenticated = true;
     }
 
+    /** Replaces the challenge before the greeting. */
+    void setChallenge(Challenge newChallenge) {
+        challenge = newChallenge;
+    }
+
     void sendGreeting(Runnable authenticationListener) {
         onAuthenticated = authenticationListener;
         challenge.writeGreeting(output.getPackets(), output.getSession().getId(), getServerCapabilityFlags());

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
+import io.blipdb.mysql.authentication.Challenge;
 import io.blipdb.replication.channel.ChannelOperation.Fence;
 import io.blipdb.replication.channel.ChannelService;
 import io.blipdb.router.protocol.ChannelHandshake;
@@ -16,6 +17,7 @@ import io.blipdb.router.protocol.FrameType;
 import io.blipdb.router.protocol.NodeAddress;
 import io.blipdb.router.protocol.Resumption;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoop;
 import io.netty.util.collection.IntObjectHashMap;
 import java.net.InetSocketAddress;
@@ -53,6 +55,9 @@ final class ChannelEndpoint implements FrameListener {
 
     /** Present once the channel is open. */
     private @Nullable SettingsSigner signer;
+
+    /** Has its own key, so that a ticket cannot pass for the settings of a session. */
+    private @Nullable SettingsSigner ticketSigner;
 
     private long id;
     private List<NodeAddress> sentMembers = List.of();
@@ -99,6 +104,10 @@ final class ChannelEndpoint implements FrameListener {
         return requireNonNull(signer);
     }
 
+    byte[] signTicket(LoginTicket ticket) {
+        return requireNonNull(ticketSigner).sign(ticket.encode());
+    }
+
     /** Returns null until the channel is open. One thread other than the event loop may call it. */
     @Nullable
     RouterActivity pollActivity() {
@@ -123,10 +132,7 @@ final class ChannelEndpoint implements FrameListener {
         switch (type) {
             case PING -> sink.sendFrame(FrameType.PONG, 0, barrierProbe.createHeartbeat(loop.isDraining())::writeTo);
             case FENCE -> orderFence(FenceRequest.readFrom(body));
-            case OPEN -> {
-                InetSocketAddress address = Fields.readAddress(body);
-                addStream(streamId, resolveAddress(address), 0).greetClient();
-            }
+            case OPEN -> startLogin(streamId, Fields.readAddress(body), ByteBufUtil.getBytes(body));
             case RESUME -> resumeSession(streamId, Resumption.readFrom(body));
             default -> {
                 StreamTransport stream = streams.get(streamId);
@@ -147,6 +153,18 @@ final class ChannelEndpoint implements FrameListener {
         ticks.cancel(false);
         loop.getChannels().remove(this);
         listStreams().forEach(StreamTransport::onAbandoned);
+    }
+
+    /** {@code signedTicket} is empty unless another node has greeted the client. */
+    private void startLogin(int streamId, InetSocketAddress address, byte[] signedTicket) {
+        if (signedTicket.length == 0) {
+            addStream(streamId, resolveAddress(address), 0).greetClient(new Challenge());
+        } else if (requireNonNull(ticketSigner).isAuthentic(signedTicket)) {
+            LoginTicket ticket = LoginTicket.decode(signedTicket);
+            addStream(streamId, ticket.address(), ticket.connectionId()).greetClient(new Challenge(ticket.nonce()));
+        } else {
+            sink.sendFrame(FrameType.CLOSE, streamId);
+        }
     }
 
     private void resumeSession(int streamId, Resumption resumption) {
@@ -227,6 +245,7 @@ final class ChannelEndpoint implements FrameListener {
                             isOpening = false;
                             if (failure == null) {
                                 signer = new SettingsSigner(key, router.subject());
+                                ticketSigner = new SettingsSigner(key, "ticket for " + router.subject());
                                 silenceMillis = 0;
                                 sink.sendFrame(FrameType.READY, 0, body -> body.writeLong(id));
                                 sendMembersIfChanged();

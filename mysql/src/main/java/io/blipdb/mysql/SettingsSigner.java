@@ -8,7 +8,7 @@ import com.google.common.primitives.Bytes;
 import java.security.MessageDigest;
 import java.util.Arrays;
 
-/** Proves that settings come from a node of this cluster, and were given to this router. */
+/** Proves that settings or tickets come from a node of this cluster, and were given to this router. */
 final class SettingsSigner {
     private static final int SIGNATURE_BYTES = 32;
 

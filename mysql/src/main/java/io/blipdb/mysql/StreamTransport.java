@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Bytes;
+import io.blipdb.mysql.authentication.Challenge;
 import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Transaction;
@@ -69,7 +70,10 @@ final class StreamTransport implements Transport {
         return id;
     }
 
-    void greetClient() {
+    void greetClient(Challenge challenge) {
+        connection.getAuthenticator().setChallenge(challenge);
+        byte[] ticket = endpoint.signTicket(new LoginTicket(session.getId(), address, challenge.getNonce()));
+        output.sendFrame(FrameType.TICKET, body -> body.writeBytes(ticket));
         endpoint.getLoop().admitConnection(connection);
     }
 
@@ -339,7 +343,7 @@ final class StreamTransport implements Transport {
     }
 
     private void closeConnection() {
-        if (isMoving && (exporter.isMovable() || resumer != null)) {
+        if (isMoving && (exporter.isMovable() || resumer != null || responseCount == 0)) {
             session.getMigration().closeForMove();
         }
         connection.onClosed();

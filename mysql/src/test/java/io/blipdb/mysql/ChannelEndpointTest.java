@@ -17,6 +17,7 @@ import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
@@ -94,6 +95,23 @@ class ChannelEndpointTest {
         assertThat(isResumed(openChannel("app1"), 1, login.status(), settings)).isTrue();
     }
 
+    @Test
+    void greetingIsRepeatedOnlyForAnUnchangedTicketOfTheSameRouter() throws Exception {
+        channel.openStream(1, new byte[0]);
+        byte[] ticket = ByteBufUtil.getBytes(channel.readFrame(FrameType.TICKET).body());
+        ByteBuf greeting = channel.readFrame(FrameType.OUTPUT).body();
+        byte[] settings = openChannel("app1").logIn(1).changes().getFirst().value();
+        byte[] changed = ticket.clone();
+        changed[changed.length / 2] ^= 1;
+
+        assertThat(repeatGreeting("app1", ticket).body()).isEqualTo(greeting);
+        assertThat(List.of(
+                        repeatGreeting("app2", ticket),
+                        repeatGreeting("app1", changed),
+                        repeatGreeting("app1", settings)))
+                .allMatch(frame -> frame.type() == FrameType.CLOSE);
+    }
+
     /** The node closes the statements of an abandoned stream at once, while its worker may still reach the commit. */
     @Test
     void outcomeOfAnAbandonedStreamNeverClosesItsStatements() throws Exception {
@@ -168,6 +186,12 @@ class ChannelEndpointTest {
         RawChannel other = openChannel("app2");
         other.logIn(1);
         other.executeRequest(1, RawClient.encodeCommand(COM_QUERY, "INSERT INTO t VALUES (1)"));
+    }
+
+    private RawChannel.Frame repeatGreeting(String routerName, byte[] ticket) throws Exception {
+        RawChannel other = openChannel(routerName);
+        other.openStream(1, ticket);
+        return other.readFrame(FrameType.OUTPUT, FrameType.CLOSE);
     }
 
     private RawChannel openChannel(String subject) throws Exception {

@@ -7,15 +7,22 @@ import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
-/** A TCP relay between a router and one node, which can hold back either direction or break its connections. */
+/** A TCP relay in front of a node or a router, which can hold back either direction or break its connections. */
 final class FaultyLink implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private final int nodePort;
+    private final Runnable requestListener;
     private boolean holdsRequests;
     private boolean holdsResponses;
 
     FaultyLink(int nodePort) throws IOException {
+        this(nodePort, () -> {});
+    }
+
+    /** {@code requestListener} runs before each chunk of a request is passed on. */
+    FaultyLink(int nodePort, Runnable requestListener) throws IOException {
+        this.requestListener = requestListener;
         this.nodePort = nodePort;
         Thread.startVirtualThread(this::acceptConnections);
     }
@@ -62,6 +69,9 @@ final class FaultyLink implements AutoCloseable {
             int byteCount;
             do {
                 byteCount = source.getInputStream().read(buffer);
+                if (isRequest) {
+                    requestListener.run();
+                }
                 awaitRelease(isRequest);
                 target.getOutputStream().write(buffer, 0, Math.max(0, byteCount));
             } while (byteCount >= 0);

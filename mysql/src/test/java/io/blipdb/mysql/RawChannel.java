@@ -52,9 +52,16 @@ final class RawChannel implements FrameSink {
         deliverFrame(FrameType.INPUT, streamId, body -> body.writeBytes(RawClient.encodePacket(payload)));
     }
 
+    void openStream(int streamId, byte[] ticket) {
+        deliverFrame(FrameType.OPEN, streamId, body -> {
+            Fields.writeAddress(body, ADDRESS);
+            body.writeBytes(ticket);
+        });
+    }
+
     /** Logs in as {@code guest}. */
     Progress logIn(int streamId) throws InterruptedException {
-        deliverFrame(FrameType.OPEN, streamId, body -> Fields.writeAddress(body, ADDRESS));
+        openStream(streamId, Fields.NO_BYTES);
         readFrame(FrameType.READ_PAYLOAD);
         return executeRequest(streamId, RawClient.encodeLogin());
     }

@@ -3,8 +3,10 @@ package io.blipdb.mysql;
 import static io.blipdb.mysql.JdbcClient.assertFailsWith;
 import static io.blipdb.mysql.TestRouter.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mysql.cj.jdbc.JdbcConnection;
 import io.blipdb.replication.node.StandaloneReplica;
 import io.blipdb.router.core.RouterCounter;
 import io.blipdb.router.core.RouterStatus.ChannelStatus;
@@ -20,11 +22,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Two servers share one replica, and the link from the router to the session's server fails. */
@@ -97,6 +101,37 @@ class RouterFailoverTest {
                 .isEqualTo("1 " + reportedId + " once");
         endFaults(fault);
         assertThat(queryText(direct, "SELECT GROUP_CONCAT(id) FROM sale")).isEqualTo(Long.toString(reportedId));
+    }
+
+    /** With TLS, the client's first three chunks are its TLS request, its hello, and the end of the TLS handshake. */
+    @ParameterizedTest
+    @CsvSource({
+        "RESPONSES_LOST, DISABLED, caching_sha2_password, 1",
+        "REQUESTS_DELAYED, DISABLED, mysql_native_password, 2",
+        "CONNECTION_CLOSED, DISABLED, mysql_native_password, 1",
+        "RESPONSES_LOST, REQUIRED, caching_sha2_password, 1",
+        "CONNECTION_CLOSED, REQUIRED, caching_sha2_password, 2",
+        "REQUESTS_DELAYED, REQUIRED, mysql_native_password, 3"
+    })
+    void loginContinuesOnAnotherNode(Fault fault, String tlsMode, String plugin, int chunkNumber) throws Exception {
+        direct.execute("CREATE USER buyer IDENTIFIED WITH " + plugin + " BY 'secret'");
+        client.close();
+        waitUntil(() -> router.collectStatus().getFirst().sessionCount() == 0);
+        AtomicInteger chunkCount = new AtomicInteger();
+        Runnable faultTrigger = () -> {
+            if (chunkCount.incrementAndGet() == chunkNumber) {
+                assertThatCode(() -> startFault(fault)).doesNotThrowAnyException();
+            }
+        };
+
+        try (FaultyLink link = new FaultyLink(router.getPort(), faultTrigger);
+                JdbcClient buyer = new JdbcClient(
+                        link.getPort(), "?allowPublicKeyRetrieval=true&sslMode=" + tlsMode, "buyer", "secret")) {
+            long greetedId = buyer.getConnection().unwrap(JdbcConnection.class).getId();
+            assertThat(queryText(buyer, "SELECT CONCAT(CURRENT_USER(), ' ', CONNECTION_ID())"))
+                    .isEqualTo("buyer@% " + greetedId);
+        }
+        endFaults(fault);
     }
 
     @ParameterizedTest

@@ -36,6 +36,16 @@ final class ClientInput {
         buffer = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(bytes.alloc(), buffer, bytes);
     }
 
+    /** Puts {@code bytes}, which start with a packet, before the buffer, and ends the demand. */
+    void prependBytes(byte[] bytes) {
+        ByteBuf rest = takeAll();
+        buffer = Unpooled.buffer().writeBytes(bytes).writeBytes(rest);
+        rest.release();
+        demand = Demand.NOTHING;
+        remainingPacketBytes = 0;
+        isPayloadContinued = false;
+    }
+
     void setDemand(Demand newDemand) {
         demand = newDemand;
     }

@@ -7,6 +7,7 @@ import io.blipdb.router.protocol.FrameSink;
 import io.blipdb.router.protocol.FrameType;
 import io.blipdb.router.protocol.Progress;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -23,13 +24,13 @@ public final class RoutedSession {
     static final long BALANCING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private enum Phase {
-        /** The client has received nothing, so any node can greet it. */
+        /** The client has received nothing. */
         UNGREETED,
         /** Between requests. */
         IDLE,
         /** {@code request} is in progress, and can be repeated elsewhere. */
         REPEATABLE,
-        /** The exchange in progress has to end on its stream. */
+        /** The exchange in progress has to end on its stream, unless it is the login. */
         PINNED,
         CLOSED
     }
@@ -40,6 +41,7 @@ public final class RoutedSession {
     private final SessionImage image = new SessionImage();
 
     private Phase phase = Phase.UNGREETED;
+    private @Nullable LoginRecord login = new LoginRecord();
     private @Nullable Stream stream;
     private byte @Nullable [] request;
     private int responseCount;
@@ -89,18 +91,26 @@ public final class RoutedSession {
             return;
         }
         switch (type) {
+            case TICKET -> {
+                if (login != null) {
+                    login.setTicket(ByteBufUtil.getBytes(body));
+                }
+            }
             case RESPONSE -> onResponse(source, Progress.readFrom(body), body);
             case OUTPUT -> {
                 pinRequest();
                 uncreditedBytes += body.readableBytes();
-                client.writeOutput(body);
-                returnCredit();
-                chargeMemory();
+                if (tryWriteOutput(body)) {
+                    returnCredit();
+                    chargeMemory();
+                }
             }
             case READ_PAYLOAD -> continueExchange(Demand.PAYLOAD);
             case READ_FILE -> continueExchange(Demand.FILE);
             case START_TLS -> {
-                client.startTls(input.takeAll());
+                if (login != null && login.tryStartTls()) {
+                    client.startTls(input.takeAll());
+                }
                 continueExchange(Demand.PAYLOAD);
             }
             case PIN -> {
@@ -109,7 +119,7 @@ public final class RoutedSession {
             }
             case LOST -> onStreamLost(source);
             case CLOSE -> {
-                client.writeOutput(body);
+                tryWriteOutput(body);
                 close();
             }
             default -> throw new IllegalArgumentException("a node sent " + type + " for a stream");
@@ -206,6 +216,9 @@ public final class RoutedSession {
             ByteBuf chunk;
             while (current.channel().getSink().isWritable() && (chunk = input.pollChunk()) != null) {
                 ByteBuf bytes = chunk;
+                if (login != null) {
+                    login.recordInput(bytes);
+                }
                 current.sendFrame(FrameType.INPUT, body -> body.writeBytes(bytes));
             }
         }
@@ -218,7 +231,7 @@ public final class RoutedSession {
     void attachOrWait() {
         Stream promoted = probe;
         probe = null;
-        NodeChannel channel = promoted == null ? router.chooseChannel(phase == Phase.UNGREETED) : promoted.channel();
+        NodeChannel channel = promoted == null ? router.chooseChannel(login != null) : promoted.channel();
         router.setWaiting(this, channel == null);
         if (channel == null) {
             return;
@@ -227,8 +240,13 @@ public final class RoutedSession {
         stream = opened;
         responseCount = 0;
         uncreditedBytes = 0;
-        if (phase == Phase.UNGREETED) {
-            opened.sendFrame(FrameType.OPEN, body -> Fields.writeAddress(body, client.getAddress()));
+        if (login != null) {
+            byte[] ticket = login.getTicket();
+            input.prependBytes(login.rewind());
+            opened.sendFrame(FrameType.OPEN, body -> {
+                Fields.writeAddress(body, client.getAddress());
+                body.writeBytes(ticket);
+            });
         } else if (promoted != null) {
             opened.sendFrame(FrameType.PROMOTE);
             sendRequest(opened);
@@ -296,14 +314,27 @@ public final class RoutedSession {
     private void applyProgress(Progress progress, ByteBuf output) {
         image.applyProgress(progress, request);
         hasProbed = false;
-        if (output.isReadable()) {
-            client.writeOutput(output);
+        if (!tryWriteOutput(output)) {
+            return;
         }
+        login = null;
         if (!progress.hasFlag(Progress.CONTINUES)) {
             router.countEvent(RouterCounter.REQUESTS);
             request = null;
             phase = Phase.IDLE;
         }
+    }
+
+    /** Closes the client, and returns false, if a repeated login contradicts what the client has received. */
+    private boolean tryWriteOutput(ByteBuf output) {
+        if (login != null && !login.skipRepeatedOutput(output)) {
+            closeAsLost();
+            return false;
+        }
+        if (output.isReadable()) {
+            client.writeOutput(output);
+        }
+        return true;
     }
 
     private void continueExchange(Demand demand) {
@@ -329,7 +360,8 @@ public final class RoutedSession {
         return switch (phase) {
             case UNGREETED -> true;
             case IDLE, REPEATABLE -> image.isMovable();
-            case PINNED, CLOSED -> false;
+            case PINNED -> login != null;
+            case CLOSED -> false;
         };
     }
 
@@ -388,7 +420,10 @@ public final class RoutedSession {
     }
 
     private void chargeMemory() {
-        long bufferBytes = input.compactBuffer() + client.getPendingBytes() + (request == null ? 0 : request.length);
+        long bufferBytes = input.compactBuffer()
+                + client.getPendingBytes()
+                + (request == null ? 0 : request.length)
+                + (login == null ? 0 : login.getSizeBytes());
         long sizeBytes = bufferBytes + image.getSizeBytes();
         boolean isWithinLimit = router.getMemory().chargeSession(chargedBytes, sizeBytes);
         chargedBytes = sizeBytes;

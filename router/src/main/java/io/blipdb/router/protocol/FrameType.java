@@ -5,7 +5,7 @@ package io.blipdb.router.protocol;
  * the whole channel have stream id 0.
  */
 public enum FrameType {
-    /** To the node: starts a stream for a new client, whose address follows. */
+    /** To the node: starts a stream for a client that has not logged in. Its address follows, and any {@link #TICKET}. */
     OPEN,
     /** To the node: starts a stream for a session that ran elsewhere. See {@link Resumption}. */
     RESUME,
@@ -31,6 +31,8 @@ public enum FrameType {
     READY,
     /** To the router: the members of the cluster, as a list of {@link NodeAddress}. */
     MEMBERS,
+    /** To the router: precedes a greeting, which another node can repeat from the bytes that follow. */
+    TICKET,
     /** To the router: bytes for the client that do not end the request. They use credit. */
     OUTPUT,
     /** To the router: ends a request with its {@link Progress} and its last bytes, and asks for the next payload. */

@@ -76,8 +76,9 @@ final class Application {
                 + request.stream().map(step -> step.kind() + " " + step.sql()).toList();
     }
 
-    /** A login cannot move, and a node that lacks a quorum confirms it only with the first statement. */
+    /** A node that lacks a quorum confirms a login only with the first statement, and until then it cannot move. */
     private void onLogin(Response response) {
+        checkError(response);
         if (response.errorNumber() == 0) {
             // A session is closed if it loses its named lock, which only a failed node may cause.
             String sql = "USE test; SET @counter = 0"
