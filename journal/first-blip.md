@@ -37,7 +37,7 @@ Logs of class loading and deoptimization, taken on a busy 32-core machine, showe
 | With the preloader too (`a6e2428b`) | 86, 80, 56, 65, 38, 70, 60: **65** | 252, 232, 405, 373, 1,000: **373** | 39, 64, 47, 71, 46, 47, 59: **47** |
 
 **The measured gain is that of the statements**, so it removes a cost that coincided with the blip and does not make the handover faster.
-The preloader has no measurable gain in this fault. It stays for the deoptimizations after a pause or an isolation, which were not timed.
+The preloader has no measurable gain in this fault. It was kept at first for the deoptimizations after a pause or an isolation, and [removed later](jvm-settings.md#removals).
 It takes 0.8 to 1.0 s on a busy machine, but the time until all nodes had started did not rise: 7.1 to 8.8 s against 6.7 to 9.8 on VMs 1 and 3.
 
 ## What did not help

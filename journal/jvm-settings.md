@@ -136,3 +136,20 @@ Writing 64 MiB of prefaulted heap for the first time took 2.3 ms, against 26 ms 
 | Huge pages | 12.8 / 12.4 / 11.6 | 91 / 103 / 108 | 25.8 / 27.7 / 26.9 |
 
 Huge pages for malloc and the code cache added nothing measurable, alone or with compact headers and without safepoint polls in counted loops.
+
+## Removals
+
+Three single nodes ran at once, each on three cores with a client on a fourth, at 1,500 transactions a second, and rotated cores in each of
+three rounds. Other work loaded the rest of the machine. The figures are the node's µs a transaction from second 30 to 48.
+
+| Variant | User time | With system time | Resident, GB | Decision |
+|---|---|---|---|---|
+| Unchanged | 734 / 731 / 821 | 1,264 / 1,291 / 1,404 | 1.5 / 1.5 / 1.3 | |
+| Without the lambda compile commands | 725 / 802 / 846 | 1,313 / 1,301 / 1,433 | 1.4 / 1.4 / 1.3 | Removed. The 1 to 4% agrees with the profile above, and the commands name a private method of the JDK. |
+| Without `HeapFile`, `HeapPrefaulter` and `ClassPreloader`, in steps of 32 MiB | 856 / 830 / 877 | 1,420 / 1,362 / 1,371 | 1.1 / 1.1 / 1.1 | The first two stay: 7 to 17% more user time. |
+
+The last row does not separate the huge pages from the faster growth that prefaulting allows. No supported option replaces `HeapFile`:
+`UseTransparentHugePages` reaches ZGC's heap only if `shmem_enabled` is not `never`, the kernel's default.
+
+`ClassPreloader` is removed. It acts only at the start and in a first blip, where it [measured no gain](first-blip.md). Readiness did not change either: 4.0 / 6.2 / 3.7 s
+without it against 3.9 / 6.1 / 3.6 s. Busy polling had already gone when [locks moved into the log](locks-in-the-log.md).

@@ -3,7 +3,6 @@ package io.blipdb.server.command;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.node.Node;
-import io.blipdb.server.warmup.ClassPreloader;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.FileSystemException;
@@ -38,7 +37,6 @@ final class NodeProcess {
 
     private static Node startNode(NodeConfig config) throws IOException {
         try {
-            ClassPreloader.initializeClasses();
             return new Node(config);
         } catch (IOException e) {
             // The message of a FileSystemException is only the path.
