@@ -17,7 +17,8 @@ public final class Keys {
      */
     public static final int MAXIMUM_KEYSPACE_ID = 15;
 
-    /** It holds no data. The lock on its first key lets one very large writeset at a time into the log. */
+    /** It holds no data. The lock on its first key lets one very large writeset at a time into the log, and
+     * those on other keys order the waiters of table locks. */
     public static final int TURN_KEYSPACE_ID = 14;
 
     private Keys() {}

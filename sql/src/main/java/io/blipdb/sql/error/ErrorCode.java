@@ -60,6 +60,7 @@ public enum ErrorCode {
     NO_TABLES_USED(1096, "HY000", "No tables used"),
     TOO_BIG_SET(1097, "HY000", "Too many strings for column %s and SET"),
     TABLE_NOT_LOCKED_FOR_WRITE(1099, "HY000", "Table '%s' was locked with a READ lock and can't be updated"),
+    TABLE_NOT_LOCKED(1100, "HY000", "Table '%s' was not locked with LOCK TABLES"),
     BLOB_CANT_HAVE_DEFAULT(1101, "42000", "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value"),
     WRONG_DB_NAME(1102, "42000", "Incorrect database name '%s'"),
     WRONG_TABLE_NAME(1103, "42000", "Incorrect table name '%s'"),

@@ -30,6 +30,7 @@ final class TableLockWait {
         TableLocks locks = session.getTableLocks();
         Catalog snapshotCatalog = session.getEngine().getLocalCatalog().getAtSnapshot(transaction);
         for (TableUse use : plan.tableUses()) {
+            locks.checkTableIsLocked(use, latestCatalog);
             TableLock snapshotLock = locks.findExcludingLock(snapshotCatalog, use);
             // A writer from before the lock may hold row locks that the holder needs. If so, it cannot commit anyway.
             boolean mayWait = snapshotLock != null || (!transaction.hasWrites() && !transaction.holdsLocks());

@@ -86,6 +86,34 @@ class TableLockTest {
         assertThat(other.queryRow("SELECT n FROM counter")).isEqualTo(String.valueOf(10 * roundCount));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT * FROM price", "INSERT INTO price VALUES (1)", "DELETE FROM counter"})
+    void holderUsesOnlyTheTablesThatItHasLocked(String sql) {
+        holder.execute("CREATE TEMPORARY TABLE own (id INT); LOCK TABLES parent WRITE");
+
+        assertThat(holder.getErrorNumber(sql)).isEqualTo(1100);
+        assertThat(holder.getErrorNumber("DELETE FROM parent; SELECT * FROM own, information_schema.tables"))
+                .isZero();
+        assertThat(holder.getErrorNumber("UNLOCK TABLES; " + sql)).isZero();
+    }
+
+    @Test
+    void readLockWaitsBehindAnEarlierWriteLock() {
+        holder.execute("LOCK TABLES price READ");
+        try (TestConnection writer = database.connect()) {
+            CompletableFuture<TestResult> writeLock = writer.submit("LOCK TABLES price WRITE");
+            // A READ lock succeeds only until the WRITE lock has reached the queue.
+            int errorNumber = 0;
+            for (int attempt = 0; attempt < 1000 && errorNumber == 0; attempt++) {
+                errorNumber = other.getErrorNumber("SET lock_wait_timeout = 1; LOCK TABLES price READ; UNLOCK TABLES");
+            }
+            assertThat(errorNumber).isEqualTo(1205);
+
+            holder.execute("UNLOCK TABLES");
+            assertThat(TestConnection.getErrorNumber(writeLock)).isZero();
+        }
+    }
+
     @Test
     void readLocksAreSharedAndPermitOnlyReads() {
         holder.execute("CREATE VIEW prices AS SELECT * FROM price; LOCK TABLES prices READ");

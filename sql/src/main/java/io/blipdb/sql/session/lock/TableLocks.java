@@ -1,5 +1,9 @@
 package io.blipdb.sql.session.lock;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+import com.google.common.collect.Comparators;
+import com.google.common.base.Stopwatch;
+import java.util.Set;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
@@ -42,6 +46,9 @@ public final class TableLocks {
     /** Separate from {@link #rows}, because BEGIN and LOCK TABLES do not release it. */
     private final SessionLocks globalRow;
 
+    /** The tables of the latest LOCK TABLES. */
+    private Set<QualifiedName> lockedTables = Set.of();
+
     public TableLocks(
             NamedLockService service,
             CatalogTransactions catalogs,
@@ -58,13 +65,32 @@ public final class TableLocks {
     /** Acquires all of {@code uses} in one transaction, which rules out deadlocks. Returns false after {@code timeout}. */
     public boolean acquireLocks(List<TableUse> uses, Duration timeout, Consumer<Duration> sleeper) {
         List<String> rowNames = uses.stream().map(this::getRowName).distinct().toList();
-        return rows.acquireLocks(
-                rowNames,
-                () -> service.tryAcquireLocks(
-                        rowNames, rows, rowWriter -> commitLocksAfterRowLocks(_ -> uses, rowWriter)),
-                () -> areAvailable(uses, catalogs.cache().getLocalCatalog()),
-                timeout,
-                sleeper);
+        lockedTables = uses.stream().map(TableUse::table).collect(toImmutableSet());
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        try (var turn = new TableLockTurn(catalogs.manager())) {
+            // The waiters in the queue may be waiting for this session's global lock.
+            return (globalRow.hasLocks() || turn.awaitTurn(uses, timeout, sleeper))
+                    && rows.acquireLocks(
+                            rowNames,
+                            () -> service.tryAcquireLocks(
+                                    rowNames, rows, rowWriter -> commitLocksAfterRowLocks(_ -> uses, rowWriter)),
+                            () -> areAvailable(uses, catalogs.cache().getLocalCatalog()),
+                            Comparators.max(timeout.minus(stopwatch.elapsed()), Duration.ZERO),
+                            sleeper);
+        }
+    }
+
+    /**
+     * Throws error 1100 for a table that the session's LOCK TABLES has not named. The restriction ends once one of those
+     * tables is dropped or renamed.
+     */
+    public void checkTableIsLocked(TableUse use, Catalog catalog) {
+        if (rows.hasLocks()
+                && !use.isCascade()
+                && !lockedTables.contains(use.table())
+                && lockedTables.stream().allMatch(table -> catalog.findTable(table) != null)) {
+            throw new SqlException(ErrorCode.TABLE_NOT_LOCKED, use.table().name());
+        }
     }
 
     /** Stops the writes and schema changes of all sessions. Returns false after {@code timeout}. */

@@ -161,6 +161,12 @@ final class SessionPlanningContext implements PlanningContext {
     }
 
     @Override
+    public void recordCascade(QualifiedName table) {
+        tableNames.add(table);
+        tableUses.add(new TableUse(table, true, true));
+    }
+
+    @Override
     public void recordTableUse(QualifiedName table, boolean exclusive) {
         tableNames.add(table);
         if (getCatalog().findTemporaryTable(table) == null) {

@@ -25,7 +25,11 @@ public final class TableWriters {
         while (!pendingTables.isEmpty()) {
             Table table = pendingTables.remove();
             if (!reachable.writers.containsKey(table.getQualifiedName())) {
-                context.recordTableUse(table.getQualifiedName(), true);
+                if (reachable.writers.isEmpty()) {
+                    context.recordTableUse(table.getQualifiedName(), true);
+                } else {
+                    context.recordCascade(table.getQualifiedName());
+                }
                 reachable.writers.put(table.getQualifiedName(), new TableWriter(table, context, reachable));
                 context.getCatalog().getIncomingForeignKeys(table).stream()
                         .filter(key -> ChildAction.writesChildren(

@@ -19,4 +19,9 @@ public interface WriterPlanningContext {
     /** Returns the listener for writes of {@code table}, or null if no pending schema change needs one. */
     @Nullable
     RowChangeListener createRowChangeListener(Table table);
+
+    /** Records a table that the statement writes through a foreign key. */
+    default void recordCascade(QualifiedName table) {
+        recordTableUse(table, true);
+    }
 }
