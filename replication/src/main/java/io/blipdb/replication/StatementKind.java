@@ -7,11 +7,18 @@ package io.blipdb.replication;
 public enum StatementKind {
     /** A query in a transaction of several statements. Its locks are explicit. */
     QUERY,
+    /** Like QUERY, for a shape whose results have lately been outdated. Its plain reads may take update locks. */
+    CONTENDED_QUERY,
     /**
-     * A write in a transaction of several statements. The locks of its reads are explicit if the transaction has none
-     * yet, since applications also use an UPDATE to claim a row, and if it reads many rows.
+     * A write in a transaction of several statements. Applications also claim a row with a write, so its locks are explicit
+     * if it is the first to read rows with a lock, or inserts before any other explicit lock or guarded delta. The locks of its
+     * reads also are if it reads many rows.
      */
     WRITE,
+    /** Like WRITE, for a shape whose results have lately been outdated. Its locks are explicit. */
+    CONTENDED_WRITE,
+    /** Like WRITE, for an insert whose unique keys are all generated, so that they claim nothing. */
+    APPEND,
     /** The only statement of its transaction. The locks of its reads are explicit if it writes and reads many rows. */
     AUTOCOMMIT,
     /** Like AUTOCOMMIT, for a batch that yields to other transactions however many rows it reads. */

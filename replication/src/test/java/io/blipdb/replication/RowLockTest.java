@@ -212,6 +212,31 @@ class RowLockTest extends ClusterFixture {
         assertThat(cluster.readValue(0, 1)).isEqualTo(7);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"WRITE", "CONTENDED_WRITE"})
+    void insertThatClaimsAKeyExcludesTheSameInsertOnAnotherNode(StatementKind kind) {
+        List<Transaction> claimants = new ArrayList<>();
+        List<Boolean> results = new ArrayList<>();
+        List<CompletableFuture<Void>> inserts = new ArrayList<>();
+        for (int nodeId : List.of(0, 1)) {
+            Transaction claimant = cluster.getNode(nodeId).createTransaction(IsolationLevel.SERIALIZABLE);
+            if (kind == StatementKind.CONTENDED_WRITE) {
+                cluster.executeStatement(claimant, lockRow(1, LockMode.SHARED));
+            }
+            claimant.setStatementKind(kind);
+            inserts.add(
+                    cluster.startStatement(claimant, _ -> results.add(claimant.insert(createKey(9), new byte[16]))));
+            claimants.add(claimant);
+            cluster.getScheduler().runUntilIdle();
+        }
+        assertThat(inserts).extracting(CompletableFuture::isDone).containsExactly(true, false);
+
+        assertCommits(claimants.getFirst());
+
+        assertThat(inserts.getLast()).isCompleted();
+        assertThat(results.getLast()).isFalse();
+    }
+
     @Test
     void earlierWriteOfAnotherNodeCannotFailTheHolder() {
         Transaction writer = executeOn(1, transaction -> writeRow(transaction, 1, 7));

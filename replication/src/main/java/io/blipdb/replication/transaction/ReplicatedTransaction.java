@@ -398,6 +398,9 @@ public final class ReplicatedTransaction implements Transaction {
 
     @Override
     public boolean addDelta(byte[] key, byte[] delta, long columnMask) {
+        if (getData().getLocks().locksCounter(key)) {
+            return false;
+        }
         if (snapshot.isUnverified()) {
             // The guard is no recorded read, so the confirmation could not tell that it still holds.
             throw new RestartStatementException(snapshot.requestBarrier());

@@ -65,6 +65,11 @@ final class TransactionLocks {
     private boolean restartAllowed = true;
     private boolean isConfirming;
     private boolean hasAwaitedHolders;
+
+    /** Whether an earlier statement has read with explicit locks that exclude. */
+    private boolean hasExplicitRead;
+
+    private boolean hasDelta;
     private int staleExecutionCount;
     private long statementStartSeqno;
 
@@ -182,10 +187,49 @@ final class TransactionLocks {
         return new Confirmation(isExecuting).lockReads();
     }
 
+    /** Returns whether the current statement's locking reads, and its writes with them, exclude across nodes. */
+    boolean excludesReaders() {
+        return switch (settings.getStatementKind()) {
+            case QUERY, CONTENDED_QUERY, CONTENDED_WRITE -> true;
+            case WRITE, APPEND -> !hasExplicitRead;
+            case AUTOCOMMIT, BACKGROUND -> false;
+        };
+    }
+
+    /** Like {@link #excludesReaders}, for a statement without a locking read. A guarded delta never excludes. */
+    private boolean excludesInserters() {
+        List<Access> keys = claims.writtenKeys;
+        if (keys.isEmpty() || keys.size() > LARGE_ROW_COUNT) {
+            return false;
+        }
+        if (keys.getFirst().kind() == AccessKind.DELTA) {
+            hasDelta = true;
+            return false;
+        }
+        return switch (settings.getStatementKind()) {
+            case CONTENDED_WRITE -> true;
+            case WRITE -> !hasDelta && !settings.getLockOwner().holdsPromisedLocks();
+            case QUERY, CONTENDED_QUERY, APPEND, AUTOCOMMIT, BACKGROUND -> false;
+        };
+    }
+
+    /** Returns whether the current statement locks the row {@code key} as MySQL does, instead of adding a delta. */
+    boolean locksCounter(byte[] key) {
+        StatementKind kind = settings.getStatementKind();
+        return (kind == StatementKind.WRITE || kind == StatementKind.CONTENDED_WRITE)
+                && excludesReaders()
+                && !services.contention().isHotCounter(key);
+    }
+
+    boolean isContendedQuery() {
+        return settings.getStatementKind() == StatementKind.CONTENDED_QUERY;
+    }
+
     private boolean locksPlainReads() {
         return switch (settings.getStatementKind()) {
-            case QUERY -> false;
-            case WRITE -> claims.rowCount > LARGE_ROW_COUNT || staleExecutionCount >= MAX_STALE_EXECUTION_COUNT;
+            case QUERY, CONTENDED_QUERY -> false;
+            case WRITE, CONTENDED_WRITE, APPEND ->
+                claims.rowCount > LARGE_ROW_COUNT || staleExecutionCount >= MAX_STALE_EXECUTION_COUNT;
             case AUTOCOMMIT ->
                 (claims.rowCount > LARGE_ROW_COUNT || staleExecutionCount >= MAX_STALE_EXECUTION_COUNT)
                         && statement.hasWrites();
@@ -271,15 +315,14 @@ final class TransactionLocks {
             if (!claims.immediateLocks.isEmpty()) {
                 return lockImmediately();
             }
-            boolean excludes = claims.hasReads()
-                    && (kind == StatementKind.QUERY || (kind == StatementKind.WRITE && !owner.holdsPromisedLocks()));
+            boolean excludes = claims.hasReads() ? excludesReaders() : excludesInserters();
             if (locksPlainReads()) {
                 reads = concat(reads, listPlainReads());
             } else if (!excludes) {
                 return lockRemainingClaims();
             }
             hasLockedReads = true;
-            promisesReads = excludes && manager.isReplicated();
+            promisesReads = excludes && claims.hasReads();
             // Its few writes travel with the request, so that no later lock of another node can fail this holder.
             boolean locksWrites = excludes && claims.writtenKeys.size() <= LARGE_ROW_COUNT;
             List<Access> keys = locksWrites ? concat(claims.readKeys, claims.writtenKeys) : claims.readKeys;
@@ -353,9 +396,10 @@ final class TransactionLocks {
         }
 
         private CompletableFuture<@Nullable Void> completeConfirmation() {
-            if (promisesReads) {
+            if (promisesReads && manager.isReplicated()) {
                 claims.recordPromise();
             }
+            hasExplicitRead |= promisesReads;
             discardClaims();
             return ReplicatedTransaction.COMPLETED;
         }

@@ -39,7 +39,7 @@ final class UpdateLocks {
 
     /** Precedes a plain read of one key. */
     void prepareKeyRead(byte[] key, long columnMask) {
-        if (contention.isContended(key)) {
+        if (isContended(key)) {
             Access read = Access.ofKey(AccessKind.READ, key, columnMask | ColumnMask.EXISTENCE);
             lockIfPredicted(read);
             trackRead(read);
@@ -63,7 +63,7 @@ final class UpdateLocks {
     void trackRead(Access read) {
         if (enabled
                 && contendedReads.size() < MAX_TRACKED_READ_COUNT
-                && contention.isContended(read.getContentionKey())
+                && isContended(read.getContentionKey())
                 && !contendedReads.contains(read)) {
             contendedReads.add(read);
         }
@@ -89,7 +89,12 @@ final class UpdateLocks {
     }
 
     private boolean predictsUpdate(byte[] key, Access read) {
-        return contention.isContended(key) && predictor.predictsUpdate(key, read.columnMask());
+        return isContended(key) && predictor.predictsUpdate(key, read.columnMask());
+    }
+
+    /** A key that conflicts only a few times a second is not contended by itself, but can be through its statement. */
+    private boolean isContended(byte[] key) {
+        return locks.isContendedQuery() || contention.isContended(key);
     }
 
     private void lockKey(byte[] key, Access read) {

@@ -41,5 +41,10 @@ public interface ExecutableStatement {
         return false;
     }
 
+    /** Returns whether it inserts rows that no other row can be a duplicate of. */
+    default boolean generatesAllKeys() {
+        return false;
+    }
+
     void execute(StatementContext context, ResultSink sink);
 }

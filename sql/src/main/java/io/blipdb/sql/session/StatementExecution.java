@@ -13,6 +13,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.WriteStatement;
+import io.blipdb.sql.session.digest.ConflictHistory;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.record.StatementTrace;
 import io.blipdb.sql.session.state.SessionTransaction;
@@ -251,12 +252,19 @@ final class StatementExecution {
             awaitedFuture = skipsBarrier ? null : transaction.beginStatement(plan.syntax() instanceof Query);
             transaction
                     .getTransaction()
-                    .setStatementKind(ownsTransaction ? StatementKind.AUTOCOMMIT : plan.getStatementKind());
+                    .setStatementKind(
+                            ownsTransaction
+                                    ? StatementKind.AUTOCOMMIT
+                                    : plan.getStatementKind(getConflictHistory().beginExecution()));
         } else if (!isCatalogCurrent && plan.readsCatalogWithoutSnapshot()) {
             refreshCatalog();
         }
         needsWorker = plan.isDefinition() || request.isLarge() || executesOnWorker || predictsLongExecution;
         return Phase.EXECUTE;
+    }
+
+    private ConflictHistory getConflictHistory() {
+        return session.getDigest(request).getConflictHistory();
     }
 
     private boolean shouldSpeculate(Plan plan) {
@@ -338,6 +346,7 @@ final class StatementExecution {
             needsWorker = true;
         } else if (cause instanceof RestartStatementException restart && attempt.isRepeatable()) {
             engine.getCounter(StatusCounter.STATEMENT_RESTARTS).increment();
+            getConflictHistory().recordRestart();
             awaitedFuture = control.isInterrupted() ? null : restart.getReadyFuture();
             phase = Phase.RESTART;
         } else if (!isCatalogCurrent && mayStemFromStaleCatalog(cause)) {
@@ -449,7 +458,7 @@ final class StatementExecution {
         if (replay == null) {
             attempt.sendResult();
         } else {
-            replay.compareResponse(trace, null);
+            replay.compareResponse(request, trace, null);
         }
     }
 
@@ -475,7 +484,7 @@ final class StatementExecution {
             session.getDigest(request).recordError();
             sendAfterLockRelease(error);
         } else {
-            replay.compareResponse(trace, cause);
+            replay.compareResponse(request, trace, cause);
         }
     }
 

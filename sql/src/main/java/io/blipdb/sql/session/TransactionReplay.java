@@ -80,13 +80,16 @@ final class TransactionReplay {
      *
      * @param trace null if the statement has ended the transaction or its record
      */
-    void compareResponse(@Nullable StatementTrace trace, @Nullable Throwable failure) {
+    void compareResponse(StatementRequest request, @Nullable StatementTrace trace, @Nullable Throwable failure) {
         if (trace != null
                 && trace.hasSameResponse(remainingStatements.removeFirst().trace())) {
             scheduleNextStatement();
             return;
         }
         session.getEngine().getCounter(StatusCounter.REPLAY_MISMATCHES).increment();
+        if (trace != null) {
+            session.getDigest(request).getConflictHistory().recordMismatch();
+        }
         // A rollback keeps the assignments of all statements that the client has executed.
         session.restoreSettings(initialSettings);
         session.getState().restoreStatus(initialStatus);

@@ -52,6 +52,25 @@ class TransactionReplayTest {
     }
 
     @Test
+    void queryWhoseResultWasOutdatedTakesAnUpdateLockOnceItsTransactionsHaveWrittenWhatItRead() {
+        String findOldest = "BEGIN; SELECT id FROM item ORDER BY id LIMIT 1";
+        first.execute("INSERT INTO item (id) VALUES (3), (4), (5), (6)");
+        first.execute(findOldest);
+        second.execute("DELETE FROM item WHERE id = 1");
+        assertThat(first.getErrorNumber("DELETE FROM item WHERE id = 1")).isEqualTo(1213);
+        for (int id = 2; id <= 3; id++) {
+            first.execute(findOldest + "; DELETE FROM item WHERE id = " + id + "; COMMIT");
+        }
+
+        first.execute(findOldest + "; DELETE FROM item WHERE id = 4");
+        CompletableFuture<TestResult> oldest = second.submit(findOldest);
+        database.awaitSessionState("waiting for row lock");
+        first.execute("COMMIT");
+
+        assertThat(oldest.join().rows()).containsExactly(List.of("5"));
+    }
+
+    @Test
     void failedSnapshotAdvanceReplaysAndContinuesTheStatement() {
         first.execute("BEGIN; SELECT amount > 0 FROM item WHERE id = 1");
         second.execute("UPDATE item SET amount = amount + 1");

@@ -15,6 +15,7 @@ import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.executor.write.table.WriteContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +25,15 @@ import org.jspecify.annotations.Nullable;
  * to protect them. Below SERIALIZABLE that can add conflicts, so only a hot counter takes deltas there.
  *
  * @param rows finds the row of {@code source} without locking it or reading a changed column
+ * @param expectsDelta whether the last execution added a delta, and so needed a barrier and no lock
  */
 public record DeltaUpdateStatement(
-        TableWriter writer, PlannedRows rows, TargetSlots source, DeltaTemplate delta, UpdateStatement ordinaryUpdate)
+        TableWriter writer,
+        PlannedRows rows,
+        TargetSlots source,
+        DeltaTemplate delta,
+        UpdateStatement ordinaryUpdate,
+        AtomicBoolean expectsDelta)
         implements ExecutableStatement {
     @Override
     public Kind getKind() {
@@ -34,8 +41,17 @@ public record DeltaUpdateStatement(
     }
 
     @Override
+    public boolean locksTargetRows() {
+        return !expectsDelta.get();
+    }
+
+    @Override
     public void execute(StatementContext statement, ResultSink sink) {
-        if (!allowsDelta(statement) || !tryDelta(new WriteContext(statement, false), sink)) {
+        boolean isDelta = allowsDelta(statement) && tryDelta(new WriteContext(statement, false), sink);
+        if (expectsDelta.get() != isDelta) {
+            expectsDelta.set(isDelta);
+        }
+        if (!isDelta) {
             ordinaryUpdate.execute(statement, sink);
         }
     }

@@ -16,6 +16,7 @@ public record InsertStatement(
         RowDefaults defaults,
         @Nullable AutoIncrementColumn autoIncrement,
         boolean setsLastInsertId,
+        boolean generatesAllKeys,
         DuplicateHandling duplicateHandling,
         @Nullable RowUpdate duplicateUpdate,
         ReturningClause returning,
@@ -30,6 +31,11 @@ public record InsertStatement(
     @Override
     public boolean needsReadBarrier() {
         return autoIncrement != null;
+    }
+
+    @Override
+    public boolean locksTargetRows() {
+        return !generatesAllKeys && !needsReadBarrier() && source instanceof ValuesSource;
     }
 
     @Override

@@ -148,10 +148,20 @@ final class InsertPlanner {
                 new RowDefaults(writer.getRules().getColumns(), listedColumns),
                 AutoIncrementColumn.find(table),
                 view == null || view.columnPositions().contains(table.findAutoIncrementPosition()),
+                generatesAllKeys(listedColumns),
                 duplicateHandling,
                 duplicateUpdate,
                 returning,
                 planner.plan(null, List.of(), null).frameSize());
+    }
+
+    private boolean generatesAllKeys(List<ColumnWriter> listedColumns) {
+        int position = table.findAutoIncrementPosition();
+        return listedColumns.stream().noneMatch(column -> column.getPosition() == position)
+                && table.getIndexes().stream()
+                        .allMatch(index -> !index.unique()
+                                || (index.isPrimary() && table.hasHiddenPrimaryKey())
+                                || index.getColumnPositions().contains(position));
     }
 
     /** Like MariaDB, whose dumps contain them, it discards the values of generated columns outside strict mode. */

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Plans UPDATE of one or several tables. */
 final class UpdatePlanner {
@@ -111,6 +112,7 @@ final class UpdatePlanner {
                 planner.plan(delta.getRowCondition(), List.of(), null),
                 TargetTables.getSlots(source),
                 delta,
-                statement);
+                statement,
+                new AtomicBoolean());
     }
 }

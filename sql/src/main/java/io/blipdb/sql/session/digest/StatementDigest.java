@@ -18,6 +18,7 @@ public final class StatementDigest {
     private final LongAdder affectedRowCount = new LongAdder();
     private final LongAdder sentRowCount = new LongAdder();
     private final AtomicLong maxNanos = new AtomicLong();
+    private final ConflictHistory conflictHistory = new ConflictHistory();
     private volatile long lastSeenNanos;
 
     StatementDigest(long nowNanos) {
@@ -34,6 +35,10 @@ public final class StatementDigest {
         if (endNanos - lastSeenNanos > LAST_SEEN_RESOLUTION_NANOS) {
             lastSeenNanos = endNanos;
         }
+    }
+
+    public ConflictHistory getConflictHistory() {
+        return conflictHistory;
     }
 
     public void recordError() {

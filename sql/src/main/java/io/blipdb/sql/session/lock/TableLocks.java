@@ -1,9 +1,9 @@
 package io.blipdb.sql.session.lock;
 
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
-import com.google.common.collect.Comparators;
+
 import com.google.common.base.Stopwatch;
-import java.util.Set;
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
@@ -19,6 +19,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

@@ -88,8 +88,14 @@ public record Plan(
     }
 
     /** Returns the kind that the statement has in a transaction of several statements. */
-    public StatementKind getStatementKind() {
-        return getKind() == ExecutableStatement.Kind.READ || hasLockingRead ? StatementKind.QUERY : StatementKind.WRITE;
+    public StatementKind getStatementKind(boolean isContended) {
+        if (getKind() == ExecutableStatement.Kind.READ || hasLockingRead) {
+            return isContended && !hasLockingRead ? StatementKind.CONTENDED_QUERY : StatementKind.QUERY;
+        }
+        if (executable.generatesAllKeys()) {
+            return StatementKind.APPEND;
+        }
+        return isContended ? StatementKind.CONTENDED_WRITE : StatementKind.WRITE;
     }
 
     public boolean changesData() {

@@ -25,6 +25,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ConcurrentWriteTest {
     private static final String BUY = "UPDATE events SET remaining = remaining - 1 WHERE id = 1 AND remaining >= 1";
 
+    /** After a first lock, an increment is a delta although its counter is not hot. */
+    private static final String BEGIN_WITH_LOCK = "BEGIN; SELECT id FROM events WHERE id = 0 FOR SHARE; ";
+
     private final TestDatabase database = new TestDatabase();
     private final SqlEngine secondEngine = new SqlEngine(
             database.getTransactionManager(),
@@ -55,7 +58,7 @@ class ConcurrentWriteTest {
     @Test
     void concurrentIncrementsCommuteWithEachOtherAndWithReadersOfOtherColumns() {
         for (TestConnection buyer : List.of(first, second)) {
-            buyer.execute("BEGIN; SELECT price FROM events WHERE id = 1; " + BUY
+            buyer.execute(BEGIN_WITH_LOCK + "SELECT price FROM events WHERE id = 1; " + BUY
                     + "; INSERT INTO orders (event_id) VALUES (1)");
         }
         assertThat(second.commitWithoutReplay()).isZero();
@@ -69,7 +72,7 @@ class ConcurrentWriteTest {
     @ParameterizedTest
     @ValueSource(strings = {BUY, "UPDATE events SET remaining = remaining - 1 WHERE id = 1"})
     void guardOrCheckIsEvaluatedAgainAtCommit(String decrement) {
-        first.execute("BEGIN; " + decrement + "; INSERT INTO orders (event_id) VALUES (1)");
+        first.execute(BEGIN_WITH_LOCK + decrement + "; INSERT INTO orders (event_id) VALUES (1)");
         second.execute(decrement + ";" + decrement);
 
         assertThat(first.commitWithoutReplay()).isEqualTo(1213);
@@ -88,7 +91,7 @@ class ConcurrentWriteTest {
             })
     void otherFormsOfAnIncrementCommute(String form) {
         String decrement = "UPDATE events SET remaining = " + form;
-        first.execute("BEGIN; " + decrement);
+        first.execute(BEGIN_WITH_LOCK + decrement);
         second.execute("SET innodb_lock_wait_timeout = 1; " + decrement);
         assertThat(first.commitWithoutReplay()).isZero();
         assertThat(first.queryRow("SELECT remaining FROM events")).isEqualTo("0");
@@ -141,6 +144,35 @@ class ConcurrentWriteTest {
     void incrementWithLimitZeroEvaluatesNoGuard() {
         assertThat(first.getErrorNumber(BUY + " AND remaining + 9223372036854775807 > 0 LIMIT 0"))
                 .isZero();
+    }
+
+    @Test
+    void firstIncrementOfACounterThatIsNotHotExcludesOtherIncrements() {
+        first.execute("BEGIN; " + BUY);
+
+        assertThat(second.getErrorNumber("SET innodb_lock_wait_timeout = 1; " + BUY))
+                .isEqualTo(1205);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO events (id) VALUES (2) | 1
+            INSERT INTO events (id) VALUES (2); INSERT INTO events (id) VALUES (3) | 1
+            INSERT INTO events (id) VALUES (2); DELETE FROM events WHERE id = 1 | 2
+            INSERT INTO orders (note) VALUES (1) | 0
+            INSERT INTO orders (note) VALUES (1); INSERT INTO events (id) VALUES (2) | 1
+            SELECT * FROM events WHERE id = 1 FOR UPDATE; DELETE FROM orders; INSERT INTO events (id) VALUES (2) | 1
+            """)
+    void firstInsertOfAChosenKeyAndFirstUpdateLockExplicitly(String statements, int expectedRequestCount) {
+        first.execute("INSERT INTO orders (note) VALUES (0)");
+        long previousCount = getLockRequestCount();
+        first.execute("BEGIN; " + statements);
+
+        assertThat(getLockRequestCount() - previousCount).isEqualTo(expectedRequestCount);
+    }
+
+    private long getLockRequestCount() {
+        return database.getTransactionManager().getStatus().counters().get("cluster_lock_requests");
     }
 
     @Test

@@ -12,6 +12,9 @@ import org.junit.jupiter.api.Test;
 class RolledBackDeltaTest {
     private static final String SELL = "UPDATE event SET sold = sold + 1 WHERE id = 1 AND sold + 1 <= capacity";
 
+    /** After a first lock, an increment is a delta although its counter is not hot. */
+    private static final String BEGIN = "BEGIN; SELECT id FROM event WHERE id = 0 FOR SHARE; ";
+
     @AutoClose
     private final TestDatabase database = new TestDatabase();
 
@@ -30,17 +33,17 @@ class RolledBackDeltaTest {
 
     @Test
     void guardColumnThatTheDeltaDoesNotChangeStaysCertified() {
-        first.execute("BEGIN; SAVEPOINT s; " + SELL + "; ROLLBACK TO s");
+        first.execute(BEGIN + "SAVEPOINT s; " + SELL + "; ROLLBACK TO s");
         second.execute(
-                "BEGIN; SELECT COUNT(*) FROM hold; UPDATE event SET capacity = capacity - 1 WHERE id = 1; COMMIT");
+                BEGIN + "SELECT COUNT(*) FROM hold; UPDATE event SET capacity = capacity - 1 WHERE id = 1; COMMIT");
 
         assertThat(first.getErrorNumber("INSERT INTO hold VALUES (1); COMMIT")).isEqualTo(1213);
     }
 
     @Test
     void snapshotDoesNotAdvanceToAStateInWhichTheGuardIsFalse() {
-        first.execute("BEGIN; SAVEPOINT s; " + SELL);
-        second.execute("BEGIN; " + SELL + "; UPDATE flag SET is_set = 1; COMMIT");
+        first.execute(BEGIN + "SAVEPOINT s; " + SELL);
+        second.execute(BEGIN + SELL + "; UPDATE flag SET is_set = 1; COMMIT");
 
         assertThat(first.getErrorNumber("SELECT is_set FROM flag WHERE id = 1 FOR UPDATE"))
                 .isEqualTo(1213);
@@ -48,8 +51,8 @@ class RolledBackDeltaTest {
 
     @Test
     void snapshotAdvancesToAStateInWhichTheGuardStillHolds() {
-        first.execute("UPDATE event SET capacity = 2; BEGIN; SAVEPOINT s; " + SELL);
-        second.execute("BEGIN; " + SELL + "; UPDATE flag SET is_set = 1; COMMIT");
+        first.execute("UPDATE event SET capacity = 2; " + BEGIN + "SAVEPOINT s; " + SELL);
+        second.execute(BEGIN + SELL + "; UPDATE flag SET is_set = 1; COMMIT");
 
         assertThat(first.queryRow("SELECT is_set FROM flag WHERE id = 1 FOR UPDATE"))
                 .isEqualTo("1");
