@@ -105,6 +105,7 @@ final class Authenticator {
         } else {
             output.getSession().setMultiStatementsAllowed(capabilities.contains(Capabilities.MULTI_STATEMENTS));
             LoginRequest request = LoginRequest.readHandshakeResponse(reader, capabilities);
+            connection.getDispatcher().setMariaDbBinlogProgram(request.isMariaDbBinlogProgram());
             selectCollation(request);
             startLogin(request);
         }

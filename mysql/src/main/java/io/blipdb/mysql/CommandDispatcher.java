@@ -14,6 +14,8 @@ import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.type.CharacterSet;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the commands of an authenticated connection and passes them to its session. */
 final class CommandDispatcher {
@@ -25,6 +27,8 @@ final class CommandDispatcher {
     private static final int COM_PROCESS_KILL = 0x0C;
     private static final int COM_PING = 0x0E;
     private static final int COM_CHANGE_USER = 0x11;
+    private static final int COM_BINLOG_DUMP = 0x12;
+    private static final int COM_REGISTER_REPLICA = 0x15;
     private static final int COM_STMT_PREPARE = 0x16;
     private static final int COM_STMT_EXECUTE = 0x17;
     private static final int COM_STMT_SEND_LONG_DATA = 0x18;
@@ -32,6 +36,7 @@ final class CommandDispatcher {
     private static final int COM_STMT_RESET = 0x1A;
     private static final int COM_SET_OPTION = 0x1B;
     private static final int COM_STMT_FETCH = 0x1C;
+    private static final int COM_BINLOG_DUMP_GTID = 0x1E;
     private static final int COM_RESET_CONNECTION = 0x1F;
     static final int NO_CONTINUATION = -1;
 
@@ -43,6 +48,8 @@ final class CommandDispatcher {
     private final Authenticator authenticator;
     private final SqlEngine engine;
     private final StatementHandles statements;
+    private @Nullable BinaryLogSender logSender;
+    private boolean isMariaDbBinlogProgram;
     private int resumeOffset;
     private int resumeSequenceId = NO_CONTINUATION;
 
@@ -92,7 +99,9 @@ final class CommandDispatcher {
                 }
                 case COM_STMT_FETCH ->
                     throw new SqlException(ErrorCode.STMT_HAS_NO_OPEN_CURSOR, readStatementId(reader));
-                case COM_PING -> output.finishWithOk();
+                case COM_PING, COM_REGISTER_REPLICA -> output.finishWithOk();
+                case COM_BINLOG_DUMP -> startLogSender(sender -> sender.startAtPosition(reader));
+                case COM_BINLOG_DUMP_GTID -> startLogSender(sender -> sender.startAfterGtids(reader));
                 case COM_QUIT -> output.disconnect();
                 case COM_INIT_DB ->
                     executeText("USE " + quoteIdentifier(readText(payload).getString()));
@@ -132,6 +141,23 @@ final class CommandDispatcher {
 
     void closeStatements() {
         statements.closeAll();
+        if (logSender != null) {
+            logSender.cancelDump();
+        }
+    }
+
+    void setMariaDbBinlogProgram(boolean isProgram) {
+        isMariaDbBinlogProgram = isProgram;
+    }
+
+    boolean isSendingLog() {
+        return logSender != null && !logSender.isEnded();
+    }
+
+    private void startLogSender(Consumer<BinaryLogSender> starter) {
+        var sender = new BinaryLogSender(output);
+        starter.accept(sender);
+        logSender = sender;
     }
 
     private void executeText(String sql) {
@@ -140,7 +166,9 @@ final class CommandDispatcher {
 
     private void executeText(RequestText text, int offset) {
         responses.setRowFormat(RowFormat.TEXT);
-        session.executeText(text, offset);
+        // That program refuses every version 8, although it reads its format, which is that of 5.7.
+        boolean hidesVersion = isMariaDbBinlogProgram && text.getString().equals("SELECT VERSION()");
+        session.executeText(hidesVersion ? RequestText.of("SELECT '5.7.0-BlipDB'") : text, offset);
     }
 
     private void executePrepared(PayloadReader reader) {

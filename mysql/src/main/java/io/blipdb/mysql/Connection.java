@@ -127,7 +127,9 @@ final class Connection implements LoginQueue.PendingLogin {
     }
 
     void closeIfDrained() {
-        if (loop.isDraining() && isIdle && !session.getState().getTransaction().isOpen()) {
+        if (loop.isDraining()
+                && (isIdle || dispatcher.isSendingLog())
+                && !session.getState().getTransaction().isOpen()) {
             isClosing = true;
             transport.closeForShutdown();
         }

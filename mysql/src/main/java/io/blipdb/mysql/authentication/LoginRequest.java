@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.blipdb.mysql.packet.Capabilities;
 import io.blipdb.mysql.packet.PayloadReader;
 import io.blipdb.sql.account.AuthenticationPlugin;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -16,7 +18,15 @@ import java.util.Set;
  *     Only the name of the client's library tells that from an empty password.
  */
 public record LoginRequest(
-        String user, byte[] response, String database, int collationId, String pluginName, boolean isWaitingForNonce) {
+        String user,
+        byte[] response,
+        String database,
+        int collationId,
+        String pluginName,
+        boolean isWaitingForNonce,
+        boolean isMariaDbBinlogProgram) {
+    private static final String LIBRARY_ATTRIBUTE = "_client_name";
+    private static final String PROGRAM_ATTRIBUTE = "program_name";
     private static final String MYSQL_C_LIBRARY = "libmysql";
     private static final String MARIADB_C_LIBRARY = "libmariadb";
     private static final String NATIVE_PASSWORD = AuthenticationPlugin.MYSQL_NATIVE_PASSWORD.getPluginName();
@@ -34,11 +44,19 @@ public record LoginRequest(
                 : readShortResponse(reader, capabilities);
         String database = capabilities.contains(Capabilities.CONNECT_WITH_DB) ? readString(reader) : "";
         String pluginName = readPluginName(reader, capabilities);
+        Map<String, String> names = readClientNames(reader, capabilities);
         // The C libraries give the greeting's nonce only to the plugin that the greeting names.
         boolean isWaitingForNonce = response.length == 0
                 && pluginName.equals(NATIVE_PASSWORD)
-                && Set.of(MYSQL_C_LIBRARY, MARIADB_C_LIBRARY).contains(readLibraryName(reader, capabilities));
-        return new LoginRequest(user, response, database, collationId, pluginName, isWaitingForNonce);
+                && Set.of(MYSQL_C_LIBRARY, MARIADB_C_LIBRARY).contains(names.get(LIBRARY_ATTRIBUTE));
+        return new LoginRequest(
+                user,
+                response,
+                database,
+                collationId,
+                pluginName,
+                isWaitingForNonce,
+                names.equals(Map.of(LIBRARY_ATTRIBUTE, MARIADB_C_LIBRARY, PROGRAM_ATTRIBUTE, "mysqlbinlog")));
     }
 
     /** Reads COM_CHANGE_USER from after its command byte. */
@@ -51,8 +69,8 @@ public record LoginRequest(
         // Other libraries answer an earlier nonce of the connection.
         boolean isWaitingForNonce = response.length == 0
                 && AuthenticationPlugin.findByName(pluginName).isPresent()
-                && readLibraryName(reader, capabilities).equals(MYSQL_C_LIBRARY);
-        return new LoginRequest(user, response, database, collationId, pluginName, isWaitingForNonce);
+                && MYSQL_C_LIBRARY.equals(readClientNames(reader, capabilities).get(LIBRARY_ATTRIBUTE));
+        return new LoginRequest(user, response, database, collationId, pluginName, isWaitingForNonce, false);
     }
 
     private static byte[] readShortResponse(PayloadReader reader, Capabilities capabilities) {
@@ -65,19 +83,18 @@ public record LoginRequest(
         return capabilities.contains(Capabilities.PLUGIN_AUTH) ? readString(reader) : NATIVE_PASSWORD;
     }
 
-    /** Returns the connection attribute {@code _client_name}, or an empty string. */
-    private static String readLibraryName(PayloadReader reader, Capabilities capabilities) {
+    /** Returns the connection attributes that name the client. */
+    private static Map<String, String> readClientNames(PayloadReader reader, Capabilities capabilities) {
+        Map<String, String> names = new HashMap<>(Map.of(LIBRARY_ATTRIBUTE, "", PROGRAM_ATTRIBUTE, ""));
         if (capabilities.contains(Capabilities.CONNECT_ATTRS) && reader.hasRemaining()) {
             PayloadReader attributes = new PayloadReader(reader.readLengthEncodedBytes());
             while (attributes.hasRemaining()) {
-                String name = new String(attributes.readLengthEncodedBytes(), UTF_8);
-                String value = new String(attributes.readLengthEncodedBytes(), UTF_8);
-                if (name.equals("_client_name")) {
-                    return value;
-                }
+                names.replace(
+                        new String(attributes.readLengthEncodedBytes(), UTF_8),
+                        new String(attributes.readLengthEncodedBytes(), UTF_8));
             }
         }
-        return "";
+        return names;
     }
 
     private static String readString(PayloadReader reader) {

@@ -11,6 +11,7 @@ import io.blipdb.replication.node.ReplicaOptions;
 import io.blipdb.server.config.DataDirectoryLock;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.config.NodeResources;
+import io.blipdb.sql.changestream.LogWriter;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
 import io.blipdb.storage.BallastFile;
 import io.blipdb.storage.Directories;
@@ -36,6 +37,7 @@ final class DataLayers implements Closeable {
     private final BallastFile ballast;
     private final Path logDirectory;
     private final Path storeDirectory;
+    private final LogWriter binaryLogWriter;
 
     DataLayers(NodeConfig config) throws IOException {
         this.config = config;
@@ -45,10 +47,15 @@ final class DataLayers implements Closeable {
         resources = NodeResources.detect(config);
         logDirectory = config.dataDirectory().resolve("log");
         storeDirectory = config.dataDirectory().resolve("store");
+        binaryLogWriter = closer.register(new LogWriter(config.dataDirectory().resolve("binlog")));
     }
 
     NodeResources getResources() {
         return resources;
+    }
+
+    LogWriter getBinaryLogWriter() {
+        return binaryLogWriter;
     }
 
     /** Returns a future that fails with the first fatal error of any layer, and never succeeds. */
@@ -78,8 +85,12 @@ final class DataLayers implements Closeable {
         ReplicaOptions options = new ReplicaOptions(
                 config.dataDirectory().resolve("transfer"),
                 config.limits().snapshotBytesPerSecond().orElse(ReplicaOptions.DEFAULT_TRANSFER_BYTES_PER_SECOND));
-        Replica replica =
-                Replica.start(store, runtime.getGroup(), new RowDeltaEvaluator(), options, this::reportFailure);
+        Replica replica = Replica.start(
+                store,
+                runtime.getGroup(),
+                new RowDeltaEvaluator(),
+                options.withChangeSink(binaryLogWriter),
+                this::reportFailure);
         closer.register(replica::close);
         return replica;
     }

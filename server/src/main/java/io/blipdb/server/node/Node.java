@@ -81,7 +81,10 @@ public final class Node {
                         closer.register(new LogArchiver(archive, runtime.getGroup(), replica.getTransactionManager())));
 
         SqlEngine engine = new SqlEngine(
-                replica.getTransactionManager(), engineOptions, () -> StatusVariables.listVariables(observeLayers()));
+                replica.getTransactionManager(),
+                engineOptions,
+                () -> StatusVariables.listVariables(observeLayers()),
+                layers.getBinaryLogWriter());
         closer.register(engine::close);
         Follower follower = engine.startFollower(
                 config.local().name(), () -> runtime.getGroup().getStatus().clusterId());

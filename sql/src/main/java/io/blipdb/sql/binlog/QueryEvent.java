@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.shyiko.mysql.binlog.event.EventData;
 import com.github.shyiko.mysql.binlog.io.ByteArrayInputStream;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.type.Collation;
@@ -93,6 +94,15 @@ public record QueryEvent(
                 timeZone,
                 serverCollationId,
                 micros);
+    }
+
+    /** Returns the bits of the modes in {@code sqlMode}, which commas separate. */
+    public static long encodeSqlMode(String sqlMode) {
+        return Splitter.on(',')
+                .splitToStream(sqlMode)
+                .map(SQL_MODE_BITS::get)
+                .mapToLong(bit -> bit == null ? 0 : 1L << bit)
+                .sum();
     }
 
     public List<String> listSqlModes() {

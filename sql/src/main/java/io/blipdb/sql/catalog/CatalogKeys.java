@@ -6,6 +6,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.blipdb.replication.Keys;
 import io.blipdb.sql.account.AccountName;
+import org.jspecify.annotations.Nullable;
 
 /** The keys of the system keyspaces. A catalog key is keyspace 0, one byte for the kind of record, and its name. */
 public final class CatalogKeys {
@@ -20,6 +21,12 @@ public final class CatalogKeys {
 
     /** The keyspace of the settings and position of replication from an external source. */
     public static final int FOLLOWER_KEYSPACE_ID = 8;
+
+    /** The keyspace of what only the binary log reads: its clock, and the latest schema statement. */
+    public static final int BINARY_LOG_KEYSPACE_ID = 11;
+
+    /** The global variable that is stored exactly while the binary log is on, and written only for a new log. */
+    public static final String LOG_IDENTITY_VARIABLE = "server_uuid";
 
     static final byte ACCOUNT_KIND = 'a';
     static final byte DATABASE_KIND = 'd';
@@ -45,6 +52,22 @@ public final class CatalogKeys {
     /** These keys exist from cluster version 3. */
     public static byte[] encodeGlobalVariableKey(String name) {
         return encodeCatalogKey(GLOBAL_VARIABLE_KIND, name);
+    }
+
+    /** Returns null unless the catalog key {@code key} is that of a global variable. */
+    public static @Nullable String findGlobalVariableName(byte[] key) {
+        int nameOffset = Keys.KEYSPACE_ID_BYTES + 1;
+        return key[Keys.KEYSPACE_ID_BYTES] == GLOBAL_VARIABLE_KIND
+                ? new String(key, nameOffset, key.length - nameOffset, UTF_8)
+                : null;
+    }
+
+    public static byte[] encodeLogClockKey() {
+        return Bytes.concat(Keys.getKeyspaceStart(BINARY_LOG_KEYSPACE_ID), new byte[] {'c'});
+    }
+
+    public static byte[] encodeLoggedStatementKey() {
+        return Bytes.concat(Keys.getKeyspaceStart(BINARY_LOG_KEYSPACE_ID), new byte[] {'s'});
     }
 
     /** Returns the key of the sequence from which keyspaces, counters and schema changes take their ids. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     against
  * @param keepsZeroIds whether that session had NO_AUTO_VALUE_ON_ZERO; null in the records of earlier releases
  * @param migrationId identifies the changes of one collation migration, which end together; null for ALTER TABLE
+ * @param loggedStatement what the binary log gets when the change is published; null while that is off
  */
 public record SchemaChange(
         int id,
@@ -22,7 +23,8 @@ public record SchemaChange(
         long startEpochMillis,
         List<String> validatedForeignKeys,
         @Nullable Boolean keepsZeroIds,
-        @Nullable Integer migrationId) {
+        @Nullable Integer migrationId,
+        @Nullable LoggedStatement loggedStatement) {
     public boolean isMigration() {
         return migrationId != null;
     }

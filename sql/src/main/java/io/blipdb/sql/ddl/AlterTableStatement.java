@@ -14,6 +14,7 @@ import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.online.RowConverter;
 import io.blipdb.sql.ddl.online.SchemaChanges;
 import io.blipdb.sql.ddl.table.ConditionalActions;
+import io.blipdb.sql.ddl.table.ExpressionRules;
 import io.blipdb.sql.ddl.table.TableAlteration;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -77,6 +78,9 @@ final class AlterTableStatement {
         }
         if (table.getPrimaryIndex().keyspaceId() != target.getPrimaryIndex().keyspaceId() && editor.hasRows(table)) {
             requireDefaultSettings(target, session);
+            if (editor.hasBinaryLog()) {
+                requireRepeatableColumns(table, target);
+            }
         }
         QualifiedName newName = table.getQualifiedName();
         for (AlterAction action : statement.actions()) {
@@ -103,7 +107,8 @@ final class AlterTableStatement {
                 session.getStatementTime().toEpochMilli(),
                 validatedKeys,
                 session.hasSqlMode(RowConverter.KEEP_ZERO_MODE),
-                null);
+                null,
+                editor.findLoggedStatement());
     }
 
     /** INSTANT demands that no row is visited, and INPLACE that no value is converted. */
@@ -135,6 +140,16 @@ final class AlterTableStatement {
                     throw SqlException.unsupported(
                             "computing column " + column.name() + " for existing rows under " + name + " = " + value);
                 }
+            }
+        }
+    }
+
+    /** The binary log gets the statement, and not the values that it gives to existing rows. */
+    private static void requireRepeatableColumns(Table table, Table target) {
+        for (Column column : target.getDeclaredColumns()) {
+            if (column.slot() >= table.getDefinition().nextSlot() && !ExpressionRules.isRepeatable(target, column)) {
+                throw SqlException.unsupported(
+                        "generating column " + column.name() + " for existing rows while the binary log is on");
             }
         }
     }

@@ -106,7 +106,15 @@ public final class CatalogService implements AutoCloseable {
 
             @Override
             public void execute(StatementContext context, ResultSink sink) {
-                action.accept(statement, new DefinitionContext(context, sink, names, transactions, loadProbe));
+                action.accept(
+                        statement,
+                        new DefinitionContext(
+                                context,
+                                sink,
+                                names,
+                                transactions,
+                                loadProbe,
+                                !(statement instanceof AccountStatement)));
             }
         };
     }

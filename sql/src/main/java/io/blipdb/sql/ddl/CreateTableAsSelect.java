@@ -61,6 +61,7 @@ final class CreateTableAsSelect {
                 Table table = editor.findTable(name);
                 if (table != null && !editor.hasRows(table)) {
                     new TableEdits(editor).dropTables(List.of(name), false);
+                    context.logDrop(editor, List.of(name));
                 }
             });
         } catch (TransactionException failure) {

@@ -12,6 +12,7 @@ import io.blipdb.sql.ddl.table.Identifiers;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultColumn;
+import io.blipdb.sql.metadata.CreateStatementText;
 import io.blipdb.sql.metadata.ViewDescriber;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.tree.SchemaStatement;
@@ -76,6 +77,7 @@ final class CreateViewStatement {
                 editor.checkAvailableName(name);
             }
             editor.putView(view);
+            context.logStatement(editor, () -> CreateStatementText.formatViewReplacement(view));
         });
     }
 

@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl;
 
+import com.google.common.base.Strings;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
@@ -7,8 +8,10 @@ import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.ForeignKey;
+import io.blipdb.sql.catalog.LoggedStatement;
 import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.ddl.edit.PendingChangeException;
@@ -18,24 +21,29 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.parser.SqlText;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.UserName;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.Temporals;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** One execution of a schema or account statement. */
+/** One execution of a schema or account statement. Only the former {@code isLogged} in the binary log. */
 record DefinitionContext(
         StatementContext session,
         ResultSink sink,
         NameResolver names,
         CatalogTransactions transactions,
-        LoadProbe loadProbe) {
+        LoadProbe loadProbe,
+        boolean isLogged) {
     private static final Duration PENDING_CHANGE_POLL_INTERVAL = Duration.ofMillis(100);
 
     Account getAccount() {
@@ -43,9 +51,7 @@ record DefinitionContext(
     }
 
     Collation getServerCollation() {
-        return Collation.forName(String.valueOf(session.getSession()
-                .getSystemVariable(VariableScope.SESSION, "collation_server")
-                .value()));
+        return Collation.forName(getVariableText("collation_server"));
     }
 
     boolean hasForeignKeyChecks() {
@@ -125,6 +131,7 @@ record DefinitionContext(
             try {
                 return transactions.executeEdit(editor -> {
                     checkAccountExists(editor);
+                    logStatement(editor, session::getStatementText);
                     T result = body.apply(editor);
                     if (!session.admitDefinition(
                             editor.getTransaction(), editor.getOriginalCatalog(), editor.getChangedTableNames())) {
@@ -136,6 +143,30 @@ record DefinitionContext(
                 sleep(PENDING_CHANGE_POLL_INTERVAL);
             }
         }
+    }
+
+    /** Makes the result of {@code text} the statement that the binary log gets for {@code editor}. */
+    void logStatement(CatalogEditor editor, Supplier<String> text) {
+        if (isLogged && editor.hasBinaryLog()) {
+            editor.setLoggedStatement(new LoggedStatement(
+                    SqlText.encode(text.get()),
+                    Strings.nullToEmpty(names.defaultDatabase()),
+                    getVariableText("sql_mode"),
+                    hasForeignKeyChecks(),
+                    session.getTimeZone().getId(),
+                    Temporals.toMicros(session.getStatementTime()),
+                    Collation.forName(getVariableText("collation_connection")),
+                    getServerCollation()));
+        }
+    }
+
+    /** For a statement that names temporary tables too, or none of those that it drops. */
+    void logDrop(CatalogEditor editor, List<QualifiedName> tableNames) {
+        logStatement(
+                editor,
+                () -> tableNames.stream()
+                        .map(name -> SqlQuoting.quoteName(name, null))
+                        .collect(Collectors.joining(", ", "DROP TABLE IF EXISTS ", "")));
     }
 
     void executeEdit(Consumer<CatalogEditor> body) {
@@ -150,6 +181,12 @@ record DefinitionContext(
         if (editor.getOriginalCatalog().getAccounts().findAccount(getAccount().getIdentity()) == null) {
             throw new SqlException(ErrorCode.SPECIFIC_ACCESS_DENIED_ERROR, Privilege.CREATE_USER.getSqlName());
         }
+    }
+
+    private String getVariableText(String name) {
+        return String.valueOf(session.getSession()
+                .getSystemVariable(VariableScope.SESSION, name)
+                .value());
     }
 
     private void checkTablePrivilege(QualifiedName name, Privilege privilege) {

@@ -16,6 +16,7 @@ import io.blipdb.sql.ddl.edit.TableEdits;
 import io.blipdb.sql.ddl.table.TableDraft;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.metadata.CreateStatementText;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.SchemaStatement.ExistingTableAction;
 import io.blipdb.sql.parser.tree.TableName;
@@ -45,6 +46,9 @@ final class TableStatements {
             draft.addDefinition(statement, selectedColumns, context.session());
             Table table = draft.build(null, editor::allocateId);
             initializeCounter(editor, table, statement.options());
+            if (statement.query() != null) {
+                logDefinition(editor, table, statement.ifExists(), context);
+            }
             return table;
         });
     }
@@ -63,8 +67,23 @@ final class TableStatements {
                     ? temporarySource
                     : editor.getOriginalCatalog()
                             .getTable(context.authorizeTable(statement.source(), Privilege.SELECT));
-            return TableDraft.copyOf(source, name).build(null, editor::allocateId);
+            Table table = TableDraft.copyOf(source, name).build(null, editor::allocateId);
+            if (temporarySource != null) {
+                logDefinition(editor, table, statement.ifExists(), context);
+            }
+            return table;
         });
+    }
+
+    /** A replica has no temporary tables, and gets the rows of a query as row events. */
+    private static void logDefinition(
+            CatalogEditor editor, Table table, ExistingTableAction ifExists, DefinitionContext context) {
+        context.logStatement(
+                editor,
+                () -> CreateStatementText.formatQualifiedTable(
+                        table,
+                        ifExists == ExistingTableAction.REPLACE,
+                        context.session().getTimeZone()));
     }
 
     static void initializeCounter(CatalogEditor editor, Table table, TableOptions options) {
@@ -79,6 +98,7 @@ final class TableStatements {
                     .filter(name -> editor.findTable(name) != null)
                     .toList();
             new TableEdits(editor).dropTables(existing, context.hasForeignKeyChecks());
+            context.logDrop(editor, existing);
             return existing;
         });
     }

@@ -189,6 +189,7 @@ public enum ErrorCode {
     VIEW_CHECK_FAILED(1369, "HY000", "CHECK OPTION failed '%s'"),
     PS_MANY_PARAM(1390, "HY000", "Prepared statement contains too many placeholders"),
     KEY_PART_0(1391, "HY000", "Key part '%s' length cannot be 0"),
+    NO_BINARY_LOGGING(1381, "HY000", "You are not using binary logging"),
     CANNOT_USER(1396, "HY000", "Operation %s failed for %s"),
     DATA_TOO_LONG(1406, "22001", "Data too long for column '%s' at row %s"),
     CANT_CREATE_USER_WITH_GRANT(1410, "42000", "You are not allowed to create a user with GRANT"),

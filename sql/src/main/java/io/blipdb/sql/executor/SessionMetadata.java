@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The state of a session and its node that SHOW, system tables and DDL read. No method waits for the group. */
+/** The state of a session and its node that SHOW, system tables and DDL read. Only the await methods wait for the group. */
 public interface SessionMetadata {
     /** A note, warning or error; {@code level} is Note, Warning or Error. */
     record Diagnostic(String level, int code, String message) {}
@@ -39,6 +39,16 @@ public interface SessionMetadata {
             long sentRowCount,
             Instant firstSeen,
             Instant lastSeen) {}
+
+    /** A point in the binary log. */
+    record LogStatus(String fileName, long offset, String gtidSet) {}
+
+    /** Returns the end of the binary log after every acknowledged commit, or null while the log is off. */
+    @Nullable
+    LogStatus awaitLogStatus();
+
+    /** Returns the sizes of this node's files of the binary log, by name and in order. */
+    Map<String, Long> awaitLogFileSizes();
 
     /** Returns the authenticated account with its current privileges. */
     Account getAccount();

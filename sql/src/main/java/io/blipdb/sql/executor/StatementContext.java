@@ -52,6 +52,9 @@ public interface StatementContext extends EvaluationContext {
 
     SessionMetadata getSessionMetadata();
 
+    /** Returns the text of the client's statement, or of the one that its EXECUTE names. */
+    String getStatementText();
+
     AutoIncrementSequence getAutoIncrementSequence(Table table);
 
     /** Returns the same claim to each execution of the statement that needs {@code valueCount} values. */

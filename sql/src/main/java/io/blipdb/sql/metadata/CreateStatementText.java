@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Formats the statements of SHOW CREATE, in the layout that drivers and dump tools parse. */
-final class CreateStatementText {
+public final class CreateStatementText {
     private CreateStatementText() {}
 
     static String formatDatabase(Database database, boolean ifNotExists) {
@@ -33,6 +33,22 @@ final class CreateStatementText {
     }
 
     static String formatTable(Table table, @Nullable Long nextAutoIncrement, ZoneId timeZone) {
+        return (table.isTemporary() ? "CREATE TEMPORARY TABLE " : "CREATE TABLE ")
+                + SqlQuoting.quoteIdentifier(table.getName())
+                + formatTableBody(table, nextAutoIncrement, timeZone);
+    }
+
+    public static String formatQualifiedTable(Table table, boolean replaces, ZoneId timeZone) {
+        return (replaces ? "CREATE OR REPLACE TABLE " : "CREATE TABLE ")
+                + SqlQuoting.quoteName(table.getQualifiedName(), null)
+                + formatTableBody(table, null, timeZone);
+    }
+
+    public static String formatViewReplacement(View view) {
+        return "CREATE OR REPLACE" + formatView(view, null).substring("CREATE".length());
+    }
+
+    private static String formatTableBody(Table table, @Nullable Long nextAutoIncrement, ZoneId timeZone) {
         TableDefinition definition = table.getDefinition();
         StringJoiner elements = new StringJoiner(",\n  ", " (\n  ", "\n)");
         table.getDeclaredColumns()
@@ -44,8 +60,7 @@ final class CreateStatementText {
         table.getDeclaredChecks().stream()
                 .sorted(Comparator.comparing(CheckConstraint::name, String.CASE_INSENSITIVE_ORDER))
                 .forEach(check -> elements.add(formatCheck(check)));
-        return (table.isTemporary() ? "CREATE TEMPORARY TABLE " : "CREATE TABLE ")
-                + SqlQuoting.quoteIdentifier(table.getName()) + elements
+        return elements
                 + " ENGINE=" + FeatureRows.ENGINE_NAME
                 + (nextAutoIncrement == null || nextAutoIncrement == 1
                         ? ""

@@ -46,6 +46,12 @@ final class ListingPlanner {
         QualifiedName tableName = findSystemTableName(listing);
         if (tableName == null) {
             String[] names = getProjection(listing).stream().map(Element::name).toArray(String[]::new);
+            if (listing.kind() == ListingKind.BINARY_LOG_STATUS) {
+                return BinaryLogRows.planStatus(names);
+            }
+            if (listing.kind() == ListingKind.BINARY_LOGS) {
+                return BinaryLogRows.planFiles(names);
+            }
             TransactionManager manager =
                     listing.kind() == ListingKind.REPLICA_STATUS ? planning.getTransactionManager() : null;
             return new ShowPlan(Kind.LOCAL, ShowPlanner.createTextColumns(names), (context, rows) -> {
@@ -98,7 +104,7 @@ final class ListingPlanner {
         });
     }
 
-    /** Returns null for a listing without a system table. All but REPLICA_STATUS are always empty. */
+    /** Returns null for a listing without a system table. */
     private static @Nullable QualifiedName findSystemTableName(ShowListing listing) {
         String scope = listing.scope() == VariableScope.GLOBAL ? "global_" : "session_";
         String name = switch (listing.kind()) {
@@ -110,7 +116,7 @@ final class ListingPlanner {
             case PROCEDURE_STATUS, FUNCTION_STATUS -> "ROUTINES";
             case TABLES, COLUMNS, PROCESSLIST, CHARACTER_SETS, COLLATIONS, ENGINES, PLUGINS, TRIGGERS, EVENTS ->
                 listing.kind().name();
-            case BINARY_LOG_STATUS, OPEN_TABLES, REPLICAS, REPLICA_STATUS -> null;
+            case BINARY_LOG_STATUS, BINARY_LOGS, OPEN_TABLES, REPLICAS, REPLICA_STATUS -> null;
             case PRIVILEGES -> throw SqlException.unsupported("SHOW PRIVILEGES");
         };
         return name == null

@@ -121,6 +121,9 @@ final class ShowParser {
         if (tokens.acceptSequence("BINARY", "LOG", "STATUS") || tokens.acceptSequence("MASTER", "STATUS")) {
             return ListingKind.BINARY_LOG_STATUS;
         }
+        if (tokens.acceptSequence("BINARY", "LOGS") || tokens.acceptSequence("MASTER", "LOGS")) {
+            return ListingKind.BINARY_LOGS;
+        }
         if (tokens.acceptSequence("REPLICA", "STATUS") || tokens.acceptSequence("SLAVE", "STATUS")) {
             return ListingKind.REPLICA_STATUS;
         }

@@ -32,7 +32,7 @@ public final class SqlText {
     }
 
     /** The inverse of {@link #decode}. */
-    static byte[] encode(String text) {
+    public static byte[] encode(String text) {
         ByteArrayOutputStream output = new ByteArrayOutputStream(text.length());
         int runStart = 0;
         for (int index = 0; index < text.length(); index++) {

@@ -416,6 +416,11 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
+    public String getStatementText() {
+        return session.getStatementText();
+    }
+
+    @Override
     public Account getAccount() {
         return requireNonNull(account);
     }

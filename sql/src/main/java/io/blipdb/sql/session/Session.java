@@ -205,6 +205,10 @@ public final class Session implements AutoCloseable {
         return isMultiStatementsAllowed;
     }
 
+    String getStatementText() {
+        return requireNonNull(execution).getRequest().getText();
+    }
+
     boolean isExecuting() {
         return execution != null;
     }

@@ -1,5 +1,7 @@
 package io.blipdb.sql.session;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.catalog.SqlQuoting;
@@ -45,6 +47,12 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
             case ERROR_COUNT -> new TypedValue(stored.type(), diagnostics.getErrorCount());
             case TIMESTAMP ->
                 new TypedValue(stored.type(), Instant.EPOCH.until(context.getStatementTime(), ChronoUnit.MICROS) / 1e6);
+            case GTID_EXECUTED, GTID_PURGED ->
+                new TypedValue(
+                        stored.type(),
+                        requireNonNullElse(
+                                new BinaryLogView(session, context).awaitGtidSet(variable),
+                                getVariables(true).getText(variable)));
             default -> stored;
         };
     }
@@ -149,12 +157,28 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
 
     @Override
     public Map<String, String> getSystemVariables(boolean global) {
-        return getVariables(global).listValues();
+        Map<String, String> values = getVariables(global).listValues();
+        values.putAll(session.getEngine().getBinaryLog().listGtidVariables());
+        return values;
     }
 
     @Override
     public Map<String, String> getStatusVariables(boolean global) {
-        return session.getEngine().getStatusVariables();
+        Map<String, String> values = session.getEngine().getStatusVariables();
+        if (!global) {
+            values.putAll(new BinaryLogView(session, context).listSnapshotVariables());
+        }
+        return values;
+    }
+
+    @Override
+    public @Nullable LogStatus awaitLogStatus() {
+        return new BinaryLogView(session, context).awaitStatus();
+    }
+
+    @Override
+    public Map<String, Long> awaitLogFileSizes() {
+        return new BinaryLogView(session, context).awaitFileSizes();
     }
 
     @Override

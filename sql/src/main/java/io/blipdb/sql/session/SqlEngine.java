@@ -6,6 +6,8 @@ import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.account.DigestCache;
 import io.blipdb.sql.catalog.CatalogCache;
 import io.blipdb.sql.catalog.CatalogKeys;
+import io.blipdb.sql.changestream.BinaryLog;
+import io.blipdb.sql.changestream.LogWriter;
 import io.blipdb.sql.ddl.CatalogService;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.executor.spill.SpillDirectory;
@@ -30,6 +32,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The SQL layer of one node: everything that its sessions share. Thread-safe. */
 public final class SqlEngine implements AutoCloseable {
@@ -49,6 +52,7 @@ public final class SqlEngine implements AutoCloseable {
     private final SessionRegistry sessions;
     private final PeerSessions peerSessions;
     private final CatalogTransactions catalogTransactions;
+    private final BinaryLog binaryLog;
     private final GlobalVariables clusterVariables;
     private final SystemVariables globalVariables;
     private final LongAdder[] counters =
@@ -58,12 +62,22 @@ public final class SqlEngine implements AutoCloseable {
     /** {@code nodeStatus} supplies further status variables, and must not wait for the group. */
     public SqlEngine(
             TransactionManager transactionManager, SqlEngineOptions options, Supplier<Map<String, String>> nodeStatus) {
+        this(transactionManager, options, nodeStatus, null);
+    }
+
+    /** {@code logWriter} is the sink of the commits of {@code transactionManager}, if that has one. */
+    public SqlEngine(
+            TransactionManager transactionManager,
+            SqlEngineOptions options,
+            Supplier<Map<String, String>> nodeStatus,
+            @Nullable LogWriter logWriter) {
         this.transactionManager = transactionManager;
         this.nodeStatus = nodeStatus;
         CatalogCache catalogCache =
                 new CatalogCache(transactionManager, Credential.ofConfiguredPassword(options.rootPassword()));
         catalogTransactions = new CatalogTransactions(transactionManager, catalogCache);
-        clusterVariables = new GlobalVariables(catalogTransactions);
+        binaryLog = new BinaryLog(catalogTransactions, logWriter);
+        clusterVariables = new GlobalVariables(catalogTransactions, binaryLog);
         globalVariables = clusterVariables.getValues();
         localCatalog = new LocalCatalog(transactionManager, catalogCache, clusterVariables);
         sessions = new SessionRegistry(transactionManager.getLocalMemberId());
@@ -115,6 +129,7 @@ public final class SqlEngine implements AutoCloseable {
     /** Returns the rows of SHOW STATUS without waiting for the group. */
     public Map<String, String> getStatusVariables() {
         Map<String, String> status = new TreeMap<>(nodeStatus.get());
+        status.putAll(binaryLog.listStatusVariables());
         for (StatusCounter counter : StatusCounter.values()) {
             status.put(counter.getVariableName(), getCounter(counter).toString());
         }
@@ -156,6 +171,7 @@ public final class SqlEngine implements AutoCloseable {
     /** Stops the engine's threads. Close the sessions first and the transaction manager afterwards. */
     @Override
     public void close() {
+        binaryLog.close();
         catalogService.close();
         peerSessions.close();
         namedLocks.close();
@@ -216,6 +232,10 @@ public final class SqlEngine implements AutoCloseable {
 
     CatalogTransactions getCatalogTransactions() {
         return catalogTransactions;
+    }
+
+    BinaryLog getBinaryLog() {
+        return binaryLog;
     }
 
     GlobalVariables getClusterVariables() {

@@ -2,6 +2,7 @@ package io.blipdb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -201,6 +202,13 @@ final class StatementRequest {
             plan.workHistory().setDigest(digest);
         }
         return digest;
+    }
+
+    /** Returns the whole text without its terminator. */
+    String getText() {
+        return CharMatcher.whitespace()
+                .or(CharMatcher.is(';'))
+                .trimFrom(namedSql == null ? text.getString().substring(offset, getTextEnd()) : namedSql);
     }
 
     /** Returns the text for the process list, unless it may contain a password. */

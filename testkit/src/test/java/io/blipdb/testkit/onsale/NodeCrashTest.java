@@ -19,7 +19,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class NodeCrashTest {
+public class NodeCrashTest {
     @Test
     void killingTheSequencerAndThenAMemberDuringTheOnSaleLosesNothingAndBothRejoin(@TempDir Path directory)
             throws Exception {
@@ -88,7 +88,7 @@ class NodeCrashTest {
         }
     }
 
-    static void waitForCommits(LoadGenerator generator) throws InterruptedException {
+    public static void waitForCommits(LoadGenerator generator) throws InterruptedException {
         generator.takeInterval();
         long deadlineMillis = generator.getElapsedMillis() + 60_000;
         for (long commitCount = 0;

@@ -3,6 +3,7 @@ package io.blipdb.testkit.operations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
@@ -89,6 +90,26 @@ final class Operator {
         try (Connection connection = openConnection(node)) {
             return executeSql(connection, sql);
         }
+    }
+
+    /** Executes the statements of {@code script}, which are separated by a semicolon and whitespace. */
+    static void executeScript(Connection connection, String script) throws SQLException {
+        for (String sql : script.split(";\\s+", -1)) {
+            executeSql(connection, sql);
+        }
+    }
+
+    /** Returns the command of a MySQL or MariaDB client program that connects to {@code node} as root. */
+    static ProcessBuilder createClientCommand(String program, LocalNode node, String... arguments) {
+        return createClientCommand(program, node.getMember().getSqlAddress().getPort(), ROOT_PASSWORD, arguments);
+    }
+
+    static ProcessBuilder createClientCommand(String program, int port, String password, String... arguments) {
+        var builder = new ProcessBuilder(
+                Lists.newArrayList(program, "--no-defaults", "--host=127.0.0.1", "--port=" + port, "--user=root"));
+        builder.command().addAll(List.of(arguments));
+        builder.environment().put("MYSQL_PWD", password);
+        return builder;
     }
 
     static void waitForLogMessage(LocalNode node, String message) throws Exception {

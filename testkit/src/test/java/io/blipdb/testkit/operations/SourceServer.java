@@ -1,13 +1,20 @@
 package io.blipdb.testkit.operations;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.blipdb.server.local.FreePorts;
+import io.blipdb.server.local.LocalNode;
 import io.blipdb.testkit.fault.host.SystemCommands;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** A real MySQL or MariaDB process with a row-format binary log and GTIDs, on a free loopback port. */
@@ -25,7 +32,7 @@ final class SourceServer implements AutoCloseable {
     private final List<String> command;
     private Process process;
 
-    SourceServer(Product product, Path directory) throws Exception {
+    SourceServer(Product product, Path directory, String... extraOptions) throws Exception {
         this.product = product;
         port = FreePorts.findPort();
         logFile = Files.createDirectories(directory).resolve("server.log");
@@ -61,11 +68,14 @@ final class SourceServer implements AutoCloseable {
                                 "--performance-schema=OFF"),
                         isMySql
                                 ? List.of("--mysqlx=OFF", "--gtid-mode=ON", "--enforce-gtid-consistency")
-                                : List.<String>of())
+                                : List.<String>of(),
+                        List.of(extraOptions))
                 .flatMap(List::stream)
                 .toList();
         process = startProcess();
-        executeSql("CREATE USER follower IDENTIFIED BY '" + PASSWORD + "'; GRANT REPLICATION SLAVE ON *.* TO follower");
+        Operator.waitUntil("the server accepts statements", this::isReady);
+        executeSql("CREATE USER IF NOT EXISTS follower IDENTIFIED BY '" + PASSWORD
+                + "'; GRANT REPLICATION SLAVE ON *.* TO follower");
     }
 
     int getPort() {
@@ -79,9 +89,7 @@ final class SourceServer implements AutoCloseable {
     /** Executes the statements of {@code script}, which are separated by a semicolon and whitespace, in one session. */
     void executeSql(String script) throws SQLException {
         try (Connection connection = openConnection()) {
-            for (String sql : script.split(";\\s+", -1)) {
-                Operator.executeSql(connection, sql);
-            }
+            Operator.executeScript(connection, script);
         }
     }
 
@@ -103,6 +111,57 @@ final class SourceServer implements AutoCloseable {
         }
     }
 
+    void loadDump(Path dump) throws Exception {
+        Operator.runProcess(0, Operator.createClientCommand("mariadb", port, "").redirectInput(dump.toFile()));
+    }
+
+    /** Makes this server a replica of {@code node}. The {@code position} options are spelled as for MySQL. */
+    void changeSource(LocalNode node, String position) throws SQLException {
+        String sql =
+                "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %d, SOURCE_USER = 'follower', SOURCE_PASSWORD = '%s', %s"
+                        .formatted(node.getMember().getSqlAddress().getPort(), PASSWORD, position);
+        executeSql(
+                product == Product.MYSQL
+                        ? sql
+                        : sql.replace("REPLICATION SOURCE", "MASTER").replace("SOURCE_", "MASTER_"));
+    }
+
+    Map<String, String> readReplicaStatus() throws SQLException {
+        try (Connection connection = openConnection()) {
+            return readReplicaStatus(connection);
+        }
+    }
+
+    /** Returns the row of SHOW REPLICA STATUS under MySQL's column names. */
+    static Map<String, String> readReplicaStatus(Connection connection) throws SQLException {
+        Map<String, String> status = new HashMap<>();
+        try (Statement statement = connection.createStatement();
+                ResultSet row = statement.executeQuery("SHOW REPLICA STATUS")) {
+            assertThat(row.next()).isTrue();
+            for (int column = 1; column <= row.getMetaData().getColumnCount(); column++) {
+                status.put(
+                        row.getMetaData()
+                                .getColumnLabel(column)
+                                .replace("Master", "Source")
+                                .replace("Slave", "Replica"),
+                        row.getString(column));
+            }
+        }
+        return status;
+    }
+
+    void waitForPosition(List<String> position) throws Exception {
+        Operator.waitUntil(product + " reaches " + position, () -> hasReached(readReplicaStatus(), position));
+    }
+
+    /** Returns whether a replica has applied its source's log up to the file and offset that start {@code position}. */
+    static boolean hasReached(Map<String, String> status, List<String> position) {
+        assertThat(status.get("Last_IO_Error") + status.get("Last_SQL_Error")).isEmpty();
+        int order = status.get("Relay_Source_Log_File").compareTo(position.get(0));
+        return order > 0
+                || (order == 0 && Long.parseLong(status.get("Exec_Source_Log_Pos")) >= Long.parseLong(position.get(1)));
+    }
+
     void restart() throws Exception {
         process.destroy();
         process.waitFor();
@@ -112,6 +171,15 @@ final class SourceServer implements AutoCloseable {
     @Override
     public void close() {
         process.destroyForcibly().onExit().join();
+    }
+
+    /** A Galera node accepts connections before it has joined its cluster. */
+    private boolean isReady() throws SQLException {
+        try (Connection connection = openConnection()) {
+            return !command.contains("--wsrep-on")
+                    || Operator.executeSql(connection, "SHOW STATUS LIKE 'wsrep_local_state_comment'")
+                            .contains("Synced");
+        }
     }
 
     private Process startProcess() throws Exception {

@@ -18,6 +18,7 @@ import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.Database;
+import io.blipdb.sql.catalog.LoggedStatement;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.TableDefinition;
@@ -53,6 +54,7 @@ public final class CatalogEditor {
     private final boolean hasReachedVersion3;
     private int nextId;
     private long addedBytes;
+    private @Nullable LoggedStatement loggedStatement;
 
     CatalogEditor(Transaction transaction, Catalog catalog, boolean hasReachedVersion3) {
         this.hasReachedVersion3 = hasReachedVersion3;
@@ -71,6 +73,19 @@ public final class CatalogEditor {
     /** Returns the catalog without the changes of this edit. */
     public Catalog getOriginalCatalog() {
         return catalog;
+    }
+
+    public boolean hasBinaryLog() {
+        return catalog.getGlobalVariables().containsKey(CatalogKeys.LOG_IDENTITY_VARIABLE);
+    }
+
+    public @Nullable LoggedStatement findLoggedStatement() {
+        return loggedStatement;
+    }
+
+    /** Sets what the binary log gets if this edit changes anything. */
+    public void setLoggedStatement(@Nullable LoggedStatement statement) {
+        loggedStatement = statement;
     }
 
     public int allocateId() {
@@ -209,6 +224,10 @@ public final class CatalogEditor {
         new TableChanges(this).writeTo(transaction, tablesWithEndedChange);
         if (transaction.hasWrites()) {
             transaction.put(CatalogKeys.encodeNextIdKey(), Ints.toByteArray(nextId), ColumnMask.ALL);
+            if (loggedStatement != null && hasBinaryLog()) {
+                transaction.putUncertified(
+                        CatalogKeys.encodeLoggedStatementKey(), CatalogCodec.encodeRecord(loggedStatement));
+            }
         }
     }
 

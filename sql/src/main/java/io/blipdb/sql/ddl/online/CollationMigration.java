@@ -117,7 +117,8 @@ final class CollationMigration {
                     clock.millis(),
                     List.of(),
                     false,
-                    groupId);
+                    groupId,
+                    null);
             changingTables.add(
                     new Table(table.getDefinition().withMigrationFailure(null).withPendingChange(change)));
         }

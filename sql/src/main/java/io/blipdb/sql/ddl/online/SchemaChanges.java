@@ -38,6 +38,7 @@ public final class SchemaChanges {
             return false;
         }
         editor.putTable(changingTable);
+        editor.setLoggedStatement(null);
         Progress.startPhase(phase, 0).writeTo(editor.getTransaction(), change.id());
         return true;
     }
@@ -76,6 +77,7 @@ public final class SchemaChanges {
             initializeCounter(editor.getTransaction(), table, target, change);
         }
         new TableEdits(editor).publishTable(target, change.newName());
+        editor.setLoggedStatement(change.loggedStatement());
     }
 
     /** Finding the highest value conflicts with every insertion, so it is avoided or done under the inserters' lock. */

@@ -11,7 +11,7 @@ import io.blipdb.sql.parser.tree.ExpressionNode;
 import java.util.List;
 
 /** Validates the expressions of generated columns, defaults and checks. */
-final class ExpressionRules {
+public final class ExpressionRules {
     /** The first construct that makes an expression depend on more than its row. */
     private enum Dependency {
         NONE,
@@ -36,6 +36,14 @@ final class ExpressionRules {
                 throw SqlException.unsupported("a nondeterministic expression in a partition definition");
             }
         }
+    }
+
+    /** Returns whether a replica that adds {@code column} to the same rows computes the same values. */
+    public static boolean isRepeatable(Table table, Column column) {
+        String text = column.source().expression();
+        return text == null
+                ? !column.isAutoIncrement()
+                : column.source().isCurrentTimestamp(column.type()) || findDependency(table, text) == Dependency.NONE;
     }
 
     private static void checkColumnExpression(Table table, Column column, String text) {

@@ -23,6 +23,7 @@ public sealed interface ShowStatement extends Statement {
         PROCEDURE_STATUS,
         FUNCTION_STATUS,
         BINARY_LOG_STATUS,
+        BINARY_LOGS,
         OPEN_TABLES,
         REPLICAS,
         REPLICA_STATUS

@@ -121,6 +121,11 @@ final class SetPlanner {
                     : isGlobal
                             ? variable.getDefaultValue()
                             : state.getVariables().getDefaultValue(variable);
+            if (variable == SystemVariable.SQL_LOG_BIN
+                    && Boolean.FALSE.equals(newValue)
+                    && state.getVariables().isEnabled(SystemVariable.LOG_BIN)) {
+                throw SqlException.unsupported("sql_log_bin = 0 while the binary log is on");
+            }
             if (isGlobal) {
                 checkGlobalAssignment(variable, context);
                 changes.global()

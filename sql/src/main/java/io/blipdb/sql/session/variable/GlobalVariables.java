@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.group.VersionRange;
 import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.changestream.BinaryLog;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.error.SqlException;
 import java.time.Duration;
@@ -42,6 +43,7 @@ public final class GlobalVariables {
 
     private final SystemVariables values = SystemVariables.createGlobalScope();
     private final CatalogTransactions catalogs;
+    private final BinaryLog binaryLog;
 
     /** What each variable was before the catalog first set it, which may come from the node's configuration. */
     private final Map<SystemVariable, @Nullable Object> initialValues = new EnumMap<>(SystemVariable.class);
@@ -49,7 +51,8 @@ public final class GlobalVariables {
     private Map<String, String> appliedTexts = Map.of();
     private long appliedVersion = -1;
 
-    public GlobalVariables(CatalogTransactions catalogs) {
+    public GlobalVariables(CatalogTransactions catalogs, BinaryLog binaryLog) {
+        this.binaryLog = binaryLog;
         this.catalogs = catalogs;
     }
 
@@ -79,6 +82,9 @@ public final class GlobalVariables {
             if (assignment.persists() && !isClusterWide) {
                 throw SqlException.unsupported("SET PERSIST before every member is upgraded");
             }
+            if (assignment.variable() == SystemVariable.LOG_BIN && !isClusterWide) {
+                throw SqlException.unsupported("the binary log before every member is upgraded");
+            }
             if (isClusterWide && (assignment.persists() || !NODE_VARIABLES.contains(assignment.variable()))) {
                 addTexts(assignment, texts);
             }
@@ -98,7 +104,10 @@ public final class GlobalVariables {
     /** Executes RESET PERSIST of the variable {@code name}, or of all if that is null. Returns whether any was stored. */
     public boolean resetValues(@Nullable String name) {
         return storeTexts(stored -> Maps.toMap(
-                Sets.filter(stored.keySet(), candidate -> name == null || candidate.equalsIgnoreCase(name)),
+                Sets.filter(
+                        stored.keySet(),
+                        candidate -> (name == null || candidate.equalsIgnoreCase(name))
+                                && !BinaryLog.MANAGED_VARIABLES.contains(candidate)),
                 _ -> Optional.empty()));
     }
 
@@ -135,7 +144,13 @@ public final class GlobalVariables {
         boolean hasChanges = catalogs.executeEdit(editor -> {
             Catalog catalog = editor.getOriginalCatalog();
             Map<String, Optional<String>> texts = change.apply(catalog.getGlobalVariables());
-            texts.forEach((name, text) -> editor.setGlobalVariable(name, text.orElse(null)));
+            texts.forEach((name, text) -> {
+                if (name.equals(SystemVariable.LOG_BIN.getName())) {
+                    binaryLog.switchLog(editor, text.filter("ON"::equals).isPresent());
+                } else {
+                    editor.setGlobalVariable(name, text.orElse(null));
+                }
+            });
             if (texts.containsKey(SystemVariable.READ_ONLY.getName())
                     && texts.get(SystemVariable.READ_ONLY.getName())
                             .filter("ON"::equals)

@@ -17,6 +17,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.blipdb.sql.catalog.StorageEngines;
+import io.blipdb.sql.changestream.LogSettings;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.function.string.EncryptionMode;
@@ -32,6 +33,9 @@ public enum SystemVariable {
     AUTO_INCREMENT_INCREMENT(BOTH, ofInteger(1, 1, 65_535)),
     AUTO_INCREMENT_OFFSET(BOTH, ofInteger(1, 1, 65_535)),
     AUTOCOMMIT(BOTH, ofFlag(true)),
+    BINLOG_DIALECT(GLOBAL, ofChoice("MYSQL", "MYSQL", "MARIADB")),
+    BINLOG_EXPIRE_LOGS_SECONDS(GLOBAL, ofInteger(LogSettings.DEFAULT_EXPIRY_SECONDS, 0, 0xFFFF_FFFFL)),
+    BINLOG_SPACE_LIMIT(GLOBAL, ofInteger(0)),
     BLOCK_ENCRYPTION_MODE(BOTH, ofText(EncryptionMode.DEFAULT_NAME, EncryptionMode::parse)),
     CHARACTER_SET_CLIENT(BOTH, ofCharacterSet()),
     CHARACTER_SET_CONNECTION(BOTH, ofCharacterSet()),
@@ -54,8 +58,10 @@ public enum SystemVariable {
     LC_TIME_NAMES(BOTH, ofText("en_US", SqlLocale::forName)),
     LOCAL_INFILE(GLOBAL, ofFlag(true)),
     LOCK_WAIT_TIMEOUT(BOTH, ofTimeoutSeconds(31_536_000)),
+    LOG_BIN(GLOBAL, ofFlag(false)),
     LONG_QUERY_TIME(BOTH, new VariableType.FractionalSeconds(10.0)),
     MAX_ALLOWED_PACKET(GLOBAL, ofInteger(64 << 20, 1024, 1 << 30)),
+    MAX_BINLOG_SIZE(GLOBAL, ofInteger(LogSettings.DEFAULT_FILE_BYTES, 4096, 1 << 30)),
     MAX_EXECUTION_TIME(BOTH, ofInteger(0, 0, Integer.MAX_VALUE)),
     MAX_JOIN_SIZE(BOTH, ofInteger(Long.MAX_VALUE)),
     MAX_PREPARED_STMT_COUNT(GLOBAL, ofInteger(1 << 20, 0, 1 << 22)),
@@ -153,6 +159,9 @@ public enum SystemVariable {
     WSREP_SYNC_WAIT(BOTH, ofInteger(15, 0, 15)),
 
     // Descriptions of the server.
+    BINLOG_CHECKSUM(ofText("CRC32")),
+    BINLOG_ROW_METADATA(ofText("MINIMAL")),
+    BINLOG_ROW_VALUE_OPTIONS(ofText("")),
     CHARACTER_SET_SYSTEM(ofText("utf8mb3")),
     DATADIR(ofText("")),
     ENFORCE_GTID_CONSISTENCY(ofText("OFF")),
@@ -169,7 +178,7 @@ public enum SystemVariable {
     INNODB_ROLLBACK_ON_TIMEOUT(ofFlag(false)),
     INNODB_VERSION(ofText(SystemVariable.SERVER_VERSION)),
     LICENSE(ofText("")),
-    LOG_BIN(ofFlag(false)),
+    LOG_REPLICA_UPDATES(ofFlag(true)),
     LOWER_CASE_FILE_SYSTEM(ofFlag(false)),
     LOWER_CASE_TABLE_NAMES(ofInteger(0)),
     MAX_CONNECTIONS(ofInteger(0)),
@@ -180,6 +189,7 @@ public enum SystemVariable {
     PROTOCOL_VERSION(ofInteger(10)),
     REQUIRE_SECURE_TRANSPORT(ofFlag(false)),
     SERVER_ID(ofInteger(1)),
+    SERVER_UUID(ofText("")),
     SKIP_NAME_RESOLVE(ofFlag(true)),
     SKIP_NETWORKING(ofFlag(false)),
     SOCKET(ofText("")),

@@ -53,6 +53,7 @@ final class PausedChange {
                     0,
                     Lists.transform(target.getForeignKeys(), ForeignKey::name),
                     false,
+                    null,
                     null);
             assertThat(SchemaChanges.startChange(editor, table, change))
                     .as("the change is pending")

@@ -1,0 +1,142 @@
+package io.blipdb.sql.changestream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.blipdb.replication.ChangeSink;
+import io.blipdb.replication.CommittedWrites;
+import io.blipdb.sql.catalog.CatalogKeys;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a node's copy of the binary log in one directory. Close it after the replica that feeds it. */
+public final class LogWriter implements ChangeSink, Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogWriter.class);
+
+    /** The fsync of the group log would wait behind a large burst of writeback. */
+    private static final long SYNC_INTERVAL_MILLIS = 100;
+
+    private final Path directory;
+    private @Nullable ScheduledExecutorService maintenance;
+    private volatile @Nullable OpenLog log;
+    private volatile CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
+
+    /** Creates {@code directory} only once the log is on. */
+    public LogWriter(Path directory) {
+        this.directory = directory;
+    }
+
+    @Override
+    public byte[] getSwitchKey() {
+        return CatalogKeys.encodeGlobalVariableKey(CatalogKeys.LOG_IDENTITY_VARIABLE);
+    }
+
+    @Override
+    public void startOutput(long seqno, Contents contents, byte[] state) {
+        try {
+            close();
+            var opened = new OpenLog(directory, seqno, contents, state);
+            log = opened;
+            maintenance = Executors.newSingleThreadScheduledExecutor(
+                    Thread.ofPlatform().daemon().name("binlog-files").factory());
+            var _ = maintenance.scheduleWithFixedDelay(
+                    () -> maintainFiles(opened), SYNC_INTERVAL_MILLIS, SYNC_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (IOException failure) {
+            throw new UncheckedIOException("Cannot open the binary log in " + directory, failure);
+        }
+    }
+
+    @Override
+    public void deleteOutput() {
+        try {
+            close();
+            LogFiles.deleteAllFiles(directory);
+        } catch (IOException failure) {
+            throw new UncheckedIOException("Cannot delete the binary log in " + directory, failure);
+        }
+    }
+
+    @Override
+    public void addCommit(CommittedWrites writes) {
+        try {
+            requireNonNull(log).addCommit(writes);
+        } catch (IOException failure) {
+            throw new UncheckedIOException("Cannot write the binary log in " + directory, failure);
+        }
+    }
+
+    @Override
+    public void advanceTo(long seqno) {
+        OpenLog current = requireNonNull(log);
+        if (seqno > current.getPublishedSeqno()) {
+            current.publishEvents(seqno);
+            signalChange();
+        }
+    }
+
+    @Override
+    public Supplier<byte[]> captureState() {
+        OpenLog current = requireNonNull(log);
+        byte[] state = current.encodeState();
+        return () -> {
+            try {
+                current.getFiles().syncFiles();
+                return state;
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+        };
+    }
+
+    @Override
+    public void close() throws IOException {
+        OpenLog current = log;
+        log = null;
+        signalChange();
+        if (maintenance != null) {
+            maintenance.close();
+        }
+        if (current != null) {
+            current.close();
+        }
+    }
+
+    /** Returns null while the log is off. A full copy replaces the result. */
+    @Nullable
+    OpenLog findLog() {
+        return log;
+    }
+
+    /** Returns a future that completes when the log next grows or is closed. */
+    CompletableFuture<Boolean> getNextChange() {
+        return nextChange;
+    }
+
+    private void signalChange() {
+        CompletableFuture<Boolean> change = nextChange;
+        nextChange = new CompletableFuture<>();
+        change.complete(true);
+    }
+
+    /** A failed sync fails the next flush too, which stops the node. */
+    private static void maintainFiles(OpenLog log) {
+        try {
+            log.getFiles()
+                    .purgeFiles(
+                            log.getSettings().getMaxSizeBytes(),
+                            log.getSettings().getMaxAge());
+            log.getFiles().syncFiles();
+        } catch (IOException failure) {
+            LOGGER.warn("Cannot purge or sync the binary log: {}", failure.toString());
+        }
+    }
+}

@@ -1,0 +1,384 @@
+package io.blipdb.testkit.operations;
+
+import static io.blipdb.testkit.operations.Operator.executeSql;
+import static io.blipdb.testkit.operations.Operator.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import io.blipdb.server.local.LocalCluster;
+import io.blipdb.server.local.LocalNode;
+import io.blipdb.storage.Directories;
+import io.blipdb.testkit.operations.SourceServer.Product;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Real replicas and programs read the binary log of a cluster of three nodes. */
+@Execution(ExecutionMode.SAME_THREAD)
+class BinaryLogTest {
+    private static final Map<Product, SourceServer> REPLICAS = new EnumMap<>(Product.class);
+    private static LocalCluster cluster;
+
+    private final LocalNode node = cluster.getNode("node1");
+
+    @BeforeAll
+    static void startServers(@TempDir Path directory) throws Exception {
+        cluster = LocalCluster.create(
+                directory.resolve("cluster"),
+                LocalCluster.createLoopbackMembers(3),
+                Operator.ROOT_PASSWORD,
+                Map.of("log_retention", "\"1MiB\"", "warm_up_timeout", "\"0s\""));
+        cluster.start();
+        for (Product product : Product.values()) {
+            REPLICAS.put(product, new SourceServer(product, directory.resolve(product.name())));
+        }
+        executeScript(
+                "CREATE USER follower IDENTIFIED WITH mysql_native_password BY '%s'; GRANT REPLICATION SLAVE ON *.* TO follower"
+                        .formatted(SourceServer.PASSWORD));
+    }
+
+    @AfterAll
+    static void stopServers() throws Exception {
+        REPLICAS.values().forEach(SourceServer::close);
+        cluster.close();
+    }
+
+    @AfterEach
+    void resetServers() throws Exception {
+        for (SourceServer replica : REPLICAS.values()) {
+            replica.executeSql("STOP REPLICA; RESET REPLICA ALL; DROP DATABASE IF EXISTS shop");
+        }
+        executeScript(
+                "SET GLOBAL log_bin = OFF, max_binlog_size = DEFAULT, binlog_space_limit = DEFAULT; DROP DATABASE IF EXISTS shop");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void everyColumnTypeArrivesUnchanged(Product product) throws Exception {
+        SourceServer replica = startReplica(product, false);
+        executeScript(ColumnTypes.SCRIPT);
+        executeScript("""
+                USE shop;
+                UPDATE typed SET j = JSON_ARRAY(1.50, -0.001, DATE '2020-01-02', TIMESTAMP '2020-01-02 03:04:05.6',
+                  TIME '-01:02:03.5', 0xFF00, -3, 1e300, CAST(7 AS UNSIGNED), JSON_OBJECT('k', JSON_ARRAY(), 'n', -40000))
+                  WHERE id = 1;
+                UPDATE typed SET j = JSON_OBJECT('long', REPEAT('x', 70000), 'i', -2, 'j', 100000, 'k', FALSE) WHERE id = 4;
+                UPDATE typed SET u1 = u1 - 1, d0 = d0 + 1 WHERE id = 2""");
+        assertSameRows(replica, ColumnTypes.QUERY);
+        assertSameRows(replica, "SELECT id, u8, d30, c FROM shop.keyless ORDER BY id");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void definitionsCascadesAndExchangedUniqueValuesReachAReplica(Product product) throws Exception {
+        SourceServer replica = startReplica(product, product == Product.MYSQL);
+        executeScript("""
+                USE shop;
+                CREATE TABLE parent (id INT AUTO_INCREMENT PRIMARY KEY, name VARCHAR(20), UNIQUE (name));
+                CREATE TABLE child (id INT PRIMARY KEY, parent_id INT,
+                  FOREIGN KEY (parent_id) REFERENCES parent (id) ON DELETE CASCADE ON UPDATE CASCADE);
+                INSERT INTO parent VALUES (1, 'a'), (2, 'b'), (3, 'c'), (4, 'd');
+                INSERT INTO child VALUES (1, 1), (2, 2), (3, 3), (4, 4);
+                BEGIN; DELETE FROM parent WHERE id = 1; SAVEPOINT s; DELETE FROM child; ROLLBACK TO s;
+                UPDATE parent SET name = 'x' WHERE id = 2; UPDATE parent SET name = 'b' WHERE id = 3;
+                UPDATE parent SET name = 'c' WHERE id = 2; UPDATE parent SET id = 9 WHERE id = 4;
+                INSERT INTO parent VALUES (5, 'a'); COMMIT;
+                SET timestamp = 1700000000.25, time_zone = '+02:00', sql_mode = 'ANSI_QUOTES';
+                ALTER TABLE "parent" ADD "créé" DATETIME(2) NOT NULL DEFAULT CURRENT_TIMESTAMP(2) AFTER id;
+                ALTER TABLE parent MODIFY name CHAR(10), ADD INDEX (créé);
+                INSERT INTO parent (name) VALUES ('e');
+                CREATE TABLE old_rows LIKE child; INSERT INTO old_rows VALUES (1, 1); TRUNCATE old_rows;
+                RENAME TABLE old_rows TO new_rows; INSERT INTO new_rows VALUES (2, 2);
+                PREPARE s FROM 'CREATE INDEX by_both ON new_rows (id, parent_id)'; EXECUTE s;
+                CREATE VIEW names AS SELECT name FROM parent;
+                CREATE TEMPORARY TABLE scratch (id INT); INSERT INTO scratch VALUES (1);
+                CREATE TABLE dropped LIKE scratch; DROP TABLE scratch, dropped;
+                CREATE USER clerk IDENTIFIED BY 'clerk-secret'; DROP USER clerk;
+                CREATE TABLE repeated (n INT); INSERT INTO repeated VALUES (1), (1)""");
+        assertThatThrownBy(() -> executeSql(node, "ALTER TABLE shop.repeated ADD UNIQUE (n)"))
+                .hasMessageContaining("Duplicate");
+        assertThatThrownBy(() -> executeSql(node, "ALTER TABLE shop.repeated ADD u CHAR(36) DEFAULT (UUID())"))
+                .hasMessageContaining("binary log");
+        assertThatThrownBy(() -> executeSql(node, "ALTER TABLE shop.repeated ADD id SERIAL"))
+                .hasMessageContaining("binary log");
+        executeScript("ALTER TABLE shop.repeated ADD m INT DEFAULT (n + 1); DELETE FROM shop.repeated LIMIT 1");
+        for (String table : List.of("parent", "child", "new_rows", "repeated")) {
+            assertSameRows(replica, "SELECT * FROM shop." + table + " ORDER BY 1");
+        }
+        assertSameRows(replica, "SHOW TABLES FROM shop");
+        assertThat(runBinlogProgram(0, node, readLogEnd(node).getFirst())).doesNotContain("clerk");
+    }
+
+    /** One table has no key, so a repeated transaction would add a row. The other's updates are guarded deltas. */
+    @Test
+    void replicasSwitchNodesThroughAKillARestartAndAFullCopy() throws Exception {
+        executeSql(node, "SET GLOBAL max_binlog_size = 30000");
+        List<SourceServer> replicas = List.of(startReplica(Product.MARIADB, false), followLog(Product.MYSQL, true));
+        executeScript("""
+                CREATE TABLE shop.numbers (n INT);
+                CREATE TABLE shop.stock (id INT PRIMARY KEY, remaining INT); INSERT INTO shop.stock VALUES (1, 100000000)""");
+        LocalNode restarted = cluster.getNode("node2");
+        LocalNode copied = cluster.getNode("node3");
+        var isStopping = new AtomicBoolean();
+        try (ExecutorService executor = Executors.newFixedThreadPool(2)) {
+            List<Future<?>> writers = List.of(
+                    executor.submit(() -> writeUntil(isStopping)), executor.submit(() -> writeUntil(isStopping)));
+            try {
+                switchSource(replicas, restarted);
+                restarted.kill();
+                switchSource(replicas, copied);
+                cluster.start();
+                switchSource(replicas, restarted);
+                copied.kill();
+                Directories.deleteRecursively(copied.getConfig().dataDirectory());
+                discardGroupLog(restarted);
+                cluster.start();
+                assertThat(executeSql(copied, "SHOW STATUS LIKE 'blipdb_snapshot_transfers'"))
+                        .contains("1");
+                switchSource(replicas, node);
+                switchSource(replicas, copied);
+            } finally {
+                isStopping.set(true);
+            }
+            for (Future<?> writer : writers) {
+                writer.get();
+            }
+        }
+        for (SourceServer replica : replicas) {
+            assertSameRows(replica, "SELECT COUNT(*), SUM(n), (SELECT remaining FROM shop.stock) FROM shop.numbers");
+        }
+        String firstFile = executeSql(node, "SHOW BINARY LOGS").getFirst();
+        assertThat(runBinlogProgram(1, copied, firstFile)).contains("This node lacks");
+        assertThat(executeSql(restarted, "SHOW BINARY LOGS")).isEqualTo(executeSql(node, "SHOW BINARY LOGS"));
+        for (Path file : listFiles(node)) {
+            byte[] expected = Files.readAllBytes(file);
+            assertThat(getDirectory(restarted).resolve(file.getFileName())).hasBinaryContent(expected);
+            Path copy = getDirectory(copied).resolve(file.getFileName());
+            if (Files.exists(copy)) {
+                assertThat(copy).hasBinaryContent(expected);
+            }
+        }
+    }
+
+    @Test
+    void aDumpNamesThePositionOfItsSnapshot(@TempDir Path directory) throws Exception {
+        executeScript("""
+                CREATE DATABASE shop COLLATE utf8mb4_general_ci; CREATE TABLE shop.numbers (n INT);
+                CREATE TABLE shop.stock (id INT PRIMARY KEY, remaining INT); INSERT INTO shop.stock VALUES (1, 100000000);
+                SET GLOBAL log_bin = ON""");
+        var isStopping = new AtomicBoolean();
+        try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            Future<?> writer = executor.submit(() -> writeUntil(isStopping));
+            try {
+                for (Product product : Product.values()) {
+                    boolean isMySql = product == Product.MYSQL;
+                    SourceServer replica = REPLICAS.get(product);
+                    replica.executeSql(isMySql ? "RESET BINARY LOGS AND GTIDS" : "RESET MASTER");
+                    replica.changeSource(node, isMySql ? "SOURCE_AUTO_POSITION = 1" : "MASTER_USE_GTID = no");
+                    Path dump = directory.resolve(product + ".sql");
+                    Operator.runProcess(
+                            0,
+                            Operator.createClientCommand(
+                                    isMySql ? Operator.HOME + "/build/tools/mysql/bin/mysqldump" : "mariadb-dump",
+                                    cluster.getNode("node2"),
+                                    "--single-transaction",
+                                    isMySql ? "--set-gtid-purged=ON" : "--master-data",
+                                    "--result-file=" + dump,
+                                    "--databases",
+                                    "shop"));
+                    replica.loadDump(dump);
+                    replica.executeSql("START REPLICA");
+                }
+            } finally {
+                isStopping.set(true);
+            }
+            writer.get();
+        }
+        for (SourceServer replica : REPLICAS.values()) {
+            assertSameRows(replica, "SELECT COUNT(*), SUM(n), (SELECT remaining FROM shop.stock) FROM shop.numbers");
+        }
+    }
+
+    @Test
+    void aConsumerThatWouldMissTransactionsGetsAnError() throws Exception {
+        executeSql(node, "SET GLOBAL max_binlog_size = 4096, binlog_space_limit = 20000");
+        SourceServer replica = startReplica(Product.MYSQL, true);
+        executeSql(node, "CREATE TABLE shop.notes (body TEXT)");
+        assertSameRows(replica, "SHOW TABLES FROM shop");
+        replica.executeSql("STOP REPLICA");
+        for (int index = 0; index < 20; index++) {
+            executeSql(node, "INSERT INTO shop.notes VALUES (REPEAT('x', 5000))");
+        }
+        waitUntil(
+                "old files are purged",
+                () -> listFiles(node).stream()
+                                .mapToLong(file -> file.toFile().length())
+                                .sum()
+                        <= 20_000);
+        assertThat(waitForReadError(replica)).contains("This node lacks");
+
+        executeScript("SET GLOBAL log_bin = OFF");
+        waitUntil("the files are deleted", () -> listFiles(node).isEmpty());
+        executeScript("SET GLOBAL log_bin = ON");
+        assertThat(waitForReadError(replica)).contains("the data that precedes the binary log");
+    }
+
+    @Test
+    void binlogProgramsPrintBeforeImages() throws Exception {
+        executeScript("""
+                SET GLOBAL log_bin = ON; CREATE DATABASE shop; CREATE TABLE shop.stock (id INT PRIMARY KEY, remaining INT);
+                INSERT INTO shop.stock VALUES (1, 10); UPDATE shop.stock SET remaining = remaining - 3 WHERE id = 1""");
+        String file = readLogEnd(node).getFirst();
+        for (String output : List.of(
+                runBinlogProgram(0, node, file),
+                Operator.runProcess(
+                        0,
+                        Operator.createClientCommand(
+                                "mariadb-binlog", node, "--read-from-remote-server", "--verbose", file)),
+                Operator.runProcess(
+                        0,
+                        new ProcessBuilder(
+                                "mariadb-binlog",
+                                "--no-defaults",
+                                "--verbose",
+                                getDirectory(node).resolve(file).toString())))) {
+            assertThat(output.replaceAll("[#\\s]+", " "))
+                    .contains("CREATE DATABASE shop", "UPDATE `shop`.`stock` WHERE @1=1 @2=10 SET @1=1 @2=7");
+        }
+    }
+
+    private SourceServer startReplica(Product product, boolean usesGtids) throws Exception {
+        executeSql(node, "SET GLOBAL log_bin = ON, binlog_dialect = '" + product + "'");
+        return followLog(product, usesGtids);
+    }
+
+    /** The first replica's position precedes the creation of the database, which the later ones do themselves. */
+    private SourceServer followLog(Product product, boolean usesGtids) throws Exception {
+        SourceServer replica = REPLICAS.get(product);
+        List<String> end = readLogEnd(node);
+        String createDatabase = "CREATE DATABASE IF NOT EXISTS shop COLLATE utf8mb4_general_ci";
+        if (!executeSql(node, "SHOW DATABASES LIKE 'shop'").isEmpty()) {
+            replica.executeSql(createDatabase);
+        }
+        if (usesGtids) {
+            replica.executeSql("RESET BINARY LOGS AND GTIDS; SET GLOBAL gtid_purged = '" + end.getLast() + "'");
+        }
+        replica.changeSource(
+                node,
+                usesGtids
+                        ? "SOURCE_AUTO_POSITION = 1"
+                        : "SOURCE_LOG_FILE = '%s', SOURCE_LOG_POS = %s".formatted(end.get(0), end.get(1)));
+        replica.executeSql("START REPLICA");
+        executeSql(node, createDatabase);
+        return replica;
+    }
+
+    /** Returns once the replicas have applied a transaction that they got from {@code source}. */
+    private void switchSource(List<SourceServer> replicas, LocalNode source) throws Exception {
+        for (SourceServer replica : replicas) {
+            replica.executeSql("STOP REPLICA");
+            Map<String, String> status = replica.readReplicaStatus();
+            replica.changeSource(
+                    source,
+                    "1".equals(status.get("Auto_Position"))
+                            ? "SOURCE_AUTO_POSITION = 1"
+                            : "SOURCE_LOG_FILE = '%s', SOURCE_LOG_POS = %s"
+                                    .formatted(status.get("Relay_Source_Log_File"), status.get("Exec_Source_Log_Pos")));
+            replica.executeSql("START REPLICA");
+            executeSql(node, "INSERT INTO shop.numbers VALUES (-1)");
+            replica.waitForPosition(readLogEnd(source));
+        }
+    }
+
+    /** A backup flushes the store, which lets a node discard its log. */
+    private void discardGroupLog(LocalNode peer) throws Exception {
+        executeScript("CREATE TABLE shop.padding (body LONGTEXT)");
+        for (int index = 0; index < 8; index++) {
+            executeSql(node, "INSERT INTO shop.padding VALUES (REPEAT('x', 500000))");
+        }
+        for (LocalNode member : List.of(node, peer)) {
+            Operator.runBlipDb(
+                    0,
+                    "backup",
+                    "create",
+                    Operator.formatConfigOption(member),
+                    getDirectory(member).resolveSibling("backup"));
+        }
+    }
+
+    private Void writeUntil(AtomicBoolean isStopping) throws Exception {
+        try (Connection connection = Operator.openConnection(node)) {
+            for (int number = 0; !isStopping.get(); number++) {
+                executeSql(connection, "INSERT INTO shop.numbers VALUES (" + number + ")");
+                executeSql(
+                        connection, "UPDATE shop.stock SET remaining = remaining - 1 WHERE id = 1 AND remaining >= 1");
+                Thread.sleep(Duration.ofMillis(5));
+            }
+        }
+        return null;
+    }
+
+    private void assertSameRows(SourceServer replica, String query) throws Exception {
+        replica.waitForPosition(readLogEnd(node));
+        try (Connection connection = replica.openConnection()) {
+            assertThat(executeSql(connection, query)).isEqualTo(executeSql(cluster.getNode("node3"), query));
+        }
+    }
+
+    private static String waitForReadError(SourceServer replica) throws Exception {
+        replica.executeSql("STOP REPLICA; START REPLICA");
+        waitUntil(
+                "the replica stops",
+                () -> "No".equals(replica.readReplicaStatus().get("Replica_IO_Running")));
+        return replica.readReplicaStatus().get("Last_IO_Error");
+    }
+
+    private static String runBinlogProgram(int expectedExitCode, LocalNode source, String file) throws Exception {
+        return Operator.runProcess(
+                expectedExitCode,
+                Operator.createClientCommand(
+                        Operator.HOME + "/build/tools/mysql/bin/mysqlbinlog",
+                        source,
+                        "--read-from-remote-server",
+                        "--verify-binlog-checksum",
+                        "--verbose",
+                        file));
+    }
+
+    private static List<String> readLogEnd(LocalNode source) throws SQLException {
+        return executeSql(source, "SHOW BINARY LOG STATUS");
+    }
+
+    private static Path getDirectory(LocalNode member) {
+        return member.getConfig().dataDirectory().resolve("binlog");
+    }
+
+    private static List<Path> listFiles(LocalNode member) throws Exception {
+        return MoreFiles.listFiles(getDirectory(member));
+    }
+
+    private static void executeScript(String script) throws SQLException {
+        try (Connection connection = Operator.openConnection(cluster.getNode("node1"))) {
+            Operator.executeScript(connection, script);
+        }
+    }
+}
