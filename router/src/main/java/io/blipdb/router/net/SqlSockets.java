@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
@@ -24,6 +25,9 @@ import java.util.function.Consumer;
 public final class SqlSockets {
     /** Large enough for all clients to reconnect at once; the kernel caps it at net.core.somaxconn. */
     private static final int ACCEPT_BACKLOG = 16_384;
+
+    /** Otherwise the kernel takes up to 4 MiB of a result for each client that does not read it. */
+    private static final Long MAX_UNSENT_BYTES = 128L << 10;
 
     private static final int LINGER_SECONDS = 2;
 
@@ -48,6 +52,7 @@ public final class SqlSockets {
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new ReadBufferAllocator())
+                .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, Epoll.isAvailable() ? MAX_UNSENT_BYTES : null)
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {

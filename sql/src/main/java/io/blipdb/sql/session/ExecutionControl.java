@@ -56,7 +56,7 @@ final class ExecutionControl {
             threadMemory = null;
         }
         if (longTask != null) {
-            workers.endLongTask(longTask);
+            longTask.releaseSlot();
             longTask = null;
         }
     }
@@ -123,13 +123,10 @@ final class ExecutionControl {
     private void extendBudget() {
         if (longTask == null) {
             requireWorkerThread();
-            longTask = workers.beginLongTask();
+            longTask = workers.createLongTask();
         }
         isLongRunning |= !isWithinShortBudget();
-        CompletableFuture<?> slot = longTask.acquireSlot();
-        if (!slot.isDone()) {
-            awaitUnlessInterrupted(slot);
-        }
+        awaitSlot();
         HeapBackpressure.awaitHeadroom();
         long addedWeight = (long) EVENT_LOOP_ROW_BUDGET * RowWork.KEYED.getWeight() - remainingWeight;
         grantedWeight += addedWeight;
@@ -165,6 +162,15 @@ final class ExecutionControl {
     void awaitCompletion(CompletableFuture<?> future) {
         prepareToBlock();
         awaitUnlessInterrupted(future);
+        // A result is flushed more often than the budget ends, so a thousand of them would otherwise compute at once.
+        awaitSlot();
+    }
+
+    private void awaitSlot() {
+        CompletableFuture<?> slot = longTask == null ? null : longTask.acquireSlot();
+        if (slot != null && !slot.isDone()) {
+            awaitUnlessInterrupted(slot);
+        }
     }
 
     private void awaitUnlessInterrupted(CompletableFuture<?> future) {

@@ -1,6 +1,7 @@
 package io.blipdb.sql.session;
 
 import com.google.common.base.Ticker;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -82,17 +83,10 @@ final class LongTaskScheduler {
         /** Takes or renews a slot. The task may continue once the result completes. */
         CompletableFuture<@Nullable Void> acquireSlot() {
             synchronized (LongTaskScheduler.this) {
-                if (runningTasks.contains(this)) {
-                    long nowNanos = ticker.read();
-                    usedSliceNanos += nowNanos - renewalNanos;
-                    renewalNanos = nowNanos;
-                    if (usedSliceNanos < TIME_SLICE_NANOS) {
-                        return GRANTED;
-                    }
-                    runningTasks.remove(this);
-                    usedSliceNanos = 0;
-                    queueNumber = ++lastQueueNumber;
+                if (runningTasks.contains(this) && renewLease()) {
+                    return GRANTED;
                 }
+                runningTasks.remove(this);
                 grant = new CompletableFuture<>();
                 queuedTasks.add(this);
                 grantSlots();
@@ -100,15 +94,30 @@ final class LongTaskScheduler {
             }
         }
 
-        /** Leaves the slot or the queue. If the task returns, it has its earlier position. */
+        /** Leaves the slot or the queue. If the task returns, it has its earlier position for the rest of its time slice. */
         void releaseSlot() {
             synchronized (LongTaskScheduler.this) {
                 if (runningTasks.remove(this)) {
+                    renewLease();
                     grantSlots();
                 } else if (!grant.isDone()) {
                     queuedTasks.remove(this);
                 }
             }
+        }
+
+        /** Charges the time since the last renewal. Returns false if that ends the time slice. */
+        @CanIgnoreReturnValue
+        private boolean renewLease() {
+            long nowNanos = ticker.read();
+            usedSliceNanos += nowNanos - renewalNanos;
+            renewalNanos = nowNanos;
+            if (usedSliceNanos < TIME_SLICE_NANOS) {
+                return true;
+            }
+            usedSliceNanos = 0;
+            queueNumber = ++lastQueueNumber;
+            return false;
         }
     }
 }

@@ -83,13 +83,14 @@ public final class SqlEngine implements AutoCloseable {
         sessions = new SessionRegistry(transactionManager.getLocalMemberId());
         peerSessions = new PeerSessions(sessions, transactionManager.getPeerMessenger());
         catalogService = new CatalogService(transactionManager, catalogCache, this::getStatementCount);
-        planCache = new PlanCache(new StatementPlanner(transactionManager, catalogService));
+        workers = new WorkerPool(options.workerThreadCount());
+        planCache = new PlanCache(
+                new StatementPlanner(transactionManager, catalogService, workers::executeOnPlatformThread));
         autoIncrementAllocator = new AutoIncrementAllocator(transactionManager);
         namedLocks =
                 new NamedLockService(transactionManager, Keys.getKeyspaceStart(CatalogKeys.NAMED_LOCK_KEYSPACE_ID));
         tableLocks = new NamedLockService(transactionManager, CatalogKeys.encodeTableLockPrefix());
         spillDirectory = new SpillDirectory(options.spillDirectory(), transactionManager::getTemporaryFileSpaceBytes);
-        workers = new WorkerPool(options.workerThreadCount());
         globalVariables.setValue(SystemVariable.HOSTNAME, options.nodeName());
         globalVariables.setValue(SystemVariable.WSREP_NODE_NAME, options.nodeName());
         globalVariables.setValue(

@@ -2,78 +2,112 @@ package io.blipdb.sql.session;
 
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.MoreExecutors;
-import com.google.common.util.concurrent.Runnables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import jdk.management.VirtualThreadSchedulerMXBean;
 
 /**
- * The threads for statements that may block. Only short statements count against its parallelism, so slow ones cannot
- * keep a cache miss, a login or a KILL from running: a {@link ForkJoinPool} replaces a thread that waits for a future,
- * and a long computation adds a thread for its duration.
+ * The threads for statements that may block. They are virtual, so one that waits for its client, a timer, a lock or a slot holds
+ * no platform thread, and cannot keep a cache miss, a login or a KILL from running.
  */
 final class WorkerPool implements AutoCloseable {
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
-    private static final int MAX_PARALLELISM = 1024;
+    private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(1);
     private static final int THREADS_PER_CORE = 4;
 
-    private final ForkJoinPool pool;
+    /** Reuses threads, because collators and readers of the store are thread-local and expensive to create. */
+    private final ExecutorService executor = Executors.newCachedThreadPool(
+            Thread.ofVirtual().name("sql-worker-", 1).factory());
 
+    private final ThreadPoolExecutor platformExecutor;
+    private final AtomicInteger queuedTaskCount = new AtomicInteger();
+    private final Set<Thread> busyThreads = ConcurrentHashMap.newKeySet();
     private final LongTaskScheduler longTasks;
 
-    private int requestedParallelism;
-
     WorkerPool(int parallelism) {
-        pool = new ForkJoinPool(parallelism, WorkerPool::createThread, null, true);
-        requestedParallelism = parallelism;
         int coreCount = Math.min(Runtime.getRuntime().availableProcessors(), parallelism / THREADS_PER_CORE);
+        int slotCount = Math.max(1, coreCount / 2);
         longTasks = new LongTaskScheduler(
-                Math.max(1, coreCount / 2),
+                slotCount,
                 Ticker.systemTicker(),
                 CompletableFuture.delayedExecutor(LongTaskScheduler.LEASE_NANOS, TimeUnit.NANOSECONDS, Runnable::run));
+        raiseCarrierCount(parallelism + slotCount);
+        platformExecutor = new ThreadPoolExecutor(
+                parallelism,
+                parallelism,
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().daemon().name("sql-worker-platform-", 1).factory());
+        platformExecutor.allowCoreThreadTimeOut(true);
     }
 
     void execute(Runnable task) {
-        pool.execute(task);
+        executor.execute(trackTask(task));
     }
 
-    LongTaskScheduler.Task beginLongTask() {
-        adjustParallelism(1);
-        // The pool starts threads only on a submission, and tasks may already be queued.
-        pool.execute(Runnables.doNothing());
+    /** {@code task} must not wait for another statement. */
+    void executeOnPlatformThread(Runnable task) {
+        platformExecutor.execute(trackTask(task));
+    }
+
+    private Runnable trackTask(Runnable task) {
+        queuedTaskCount.incrementAndGet();
+        return () -> {
+            busyThreads.add(Thread.currentThread());
+            queuedTaskCount.decrementAndGet();
+            try {
+                task.run();
+            } finally {
+                busyThreads.remove(Thread.currentThread());
+            }
+        };
+    }
+
+    LongTaskScheduler.Task createLongTask() {
         Thread thread = Thread.currentThread();
         return longTasks.createTask(() -> thread.getState() != Thread.State.RUNNABLE);
     }
 
-    void endLongTask(LongTaskScheduler.Task task) {
-        task.releaseSlot();
-        adjustParallelism(-1);
+    boolean hasRunningTask() {
+        // One pass misses a thread that is woken, after it was examined, by one that then stops.
+        return IntStream.range(0, 2).anyMatch(_ -> isAnyTaskRunnable());
     }
 
-    boolean hasRunningTask() {
-        return pool.hasQueuedSubmissions() || pool.getRunningThreadCount() > 0;
+    private boolean isAnyTaskRunnable() {
+        return queuedTaskCount.get() > 0
+                || busyThreads.stream().anyMatch(thread -> thread.getState() == Thread.State.RUNNABLE);
     }
 
     void awaitIdle(Duration timeout) {
-        pool.awaitQuiescence(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        long startNanos = System.nanoTime();
+        while ((queuedTaskCount.get() > 0 || !busyThreads.isEmpty())
+                && System.nanoTime() - startNanos < timeout.toNanos()) {
+            Uninterruptibles.sleepUninterruptibly(IDLE_POLL_INTERVAL);
+        }
     }
 
     @Override
     public void close() {
-        MoreExecutors.shutdownAndAwaitTermination(pool, SHUTDOWN_TIMEOUT);
+        MoreExecutors.shutdownAndAwaitTermination(executor, SHUTDOWN_TIMEOUT);
+        platformExecutor.shutdown();
     }
 
-    private synchronized void adjustParallelism(int difference) {
-        int parallelism = requestedParallelism + difference;
-        requestedParallelism = parallelism;
-        pool.setParallelism(Math.min(parallelism, MAX_PARALLELISM));
-    }
-
-    private static ForkJoinWorkerThread createThread(ForkJoinPool pool) {
-        ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
-        thread.setName("sql-worker-" + thread.threadId());
-        return thread;
+    /** A disk read in RocksDB and a long computation keep their carrier, so one for each core is too few. */
+    private static synchronized void raiseCarrierCount(int carrierCount) {
+        VirtualThreadSchedulerMXBean scheduler =
+                ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+        scheduler.setParallelism(Math.max(carrierCount, scheduler.getParallelism()));
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
 import io.blipdb.sql.testing.TestResult;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -38,6 +40,26 @@ class LongStatementTest {
                 .forEach(id -> first.execute("KILL QUERY " + id));
         assertThat(queries.stream().map(query -> TestConnection.getErrorNumber(query)))
                 .containsOnly(1317);
+    }
+
+    @Test
+    void sleepingStatementsHoldNoPlatformThread() {
+        int sleeperCount = 300;
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        List<TestConnection> sleepers =
+                Stream.generate(database::connect).limit(sleeperCount).toList();
+        int initialThreadCount = threads.getThreadCount();
+        List<CompletableFuture<TestResult>> sleeps = sleepers.stream()
+                .map(connection -> connection.submit("SELECT SLEEP(600)"))
+                .toList();
+        List<String> ids;
+        do {
+            ids = first.query("SELECT id FROM information_schema.processlist WHERE info = 'SELECT SLEEP(600)'");
+        } while (ids.size() < sleeperCount || database.getEngine().hasRunningWorker());
+
+        assertThat(threads.getThreadCount()).isLessThan(initialThreadCount + sleeperCount / 2);
+        ids.forEach(id -> first.execute("KILL QUERY " + id));
+        sleeps.forEach(CompletableFuture::join);
     }
 
     @Test

@@ -40,6 +40,21 @@ class LongTaskSchedulerTest {
     }
 
     @Test
+    void timeBeforeAWaitCountsTowardsTheTimeSlice() {
+        assertThat(first.acquireSlot()).isDone();
+        assertThat(second.acquireSlot()).isNotDone();
+        var thirdGrant = third.acquireSlot();
+
+        nowNanos += LongTaskScheduler.TIME_SLICE_NANOS;
+        first.releaseSlot();
+        var firstGrant = first.acquireSlot();
+        second.releaseSlot();
+
+        assertThat(thirdGrant).isDone();
+        assertThat(firstGrant).isNotDone();
+    }
+
+    @Test
     void blockedTaskLosesItsSlot() {
         assertThat(first.acquireSlot()).isDone();
         var secondGrant = second.acquireSlot();

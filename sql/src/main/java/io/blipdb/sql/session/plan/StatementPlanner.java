@@ -1,5 +1,9 @@
 package io.blipdb.sql.session.plan;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.ddl.CatalogService;
@@ -29,6 +33,9 @@ import io.blipdb.sql.session.command.TemporaryTablePlanner;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.type.SqlType;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -40,8 +47,11 @@ public final class StatementPlanner {
 
     private final TransactionManager transactionManager;
     private final CatalogService catalogService;
+    private final Executor platformExecutor;
 
-    public StatementPlanner(TransactionManager transactionManager, CatalogService catalogService) {
+    public StatementPlanner(
+            TransactionManager transactionManager, CatalogService catalogService, Executor platformExecutor) {
+        this.platformExecutor = platformExecutor;
         this.transactionManager = transactionManager;
         this.catalogService = catalogService;
     }
@@ -59,6 +69,17 @@ public final class StatementPlanner {
             PlanningSettings settings,
             List<SqlType> parameterTypes,
             PlanRequest request) {
+        if (Thread.currentThread().isVirtual()) {
+            // PlanningMemory needs the thread's allocation counter, which only a platform thread has.
+            var planning = new FutureTask<>(() -> planStatement(parser, tokenCount, settings, parameterTypes, request));
+            platformExecutor.execute(planning);
+            try {
+                return Uninterruptibles.getUninterruptibly(planning);
+            } catch (ExecutionException failure) {
+                Throwables.throwIfUnchecked(requireNonNull(failure.getCause()));
+                throw new IllegalStateException(failure);
+            }
+        }
         var memory = new PlanningMemory(MemoryAccount.STATEMENT_POOL, tokenCount);
         return memory.executePlanning(() -> createPlan(parser.get(), settings, parameterTypes, request, memory));
     }
