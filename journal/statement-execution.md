@@ -19,7 +19,8 @@ user variables have an undo log, a `LOAD DATA` file is buffered, and streaming r
 repetition off first.
 
 Workers are a `ForkJoinPool`, which adds a thread whenever one waits for a future. With a fixed pool, enough `GET_LOCK`
-waiters would occupy every thread and the holder could never run `RELEASE_LOCK`.
+waiters would occupy every thread and the holder could never run `RELEASE_LOCK`. They later became virtual threads
+([heavy clients](heavy-clients.md#waiting-statements)).
 
 ## Measurements
 

@@ -1,5 +1,7 @@
 package io.blipdb.replication.certification;
 
+import io.blipdb.storage.StoreSnapshot;
+import com.google.common.primitives.Longs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.replication.ColumnMask;
@@ -37,6 +39,38 @@ class LargeWritesetTest {
 
         assertThat(large.findSpans()).hasSize(1);
         assertThat(certifier.certifyWriteset(2, large, batch).outcome()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, CONFLICT", "true, COMMITTED"})
+    void preparedWritesetIsCertifiedFromItsTrailerAndWrittenOnlyIfItCommits(
+            boolean hasTrailer, Verdict.Outcome expected) {
+        var certifier = new Certifier((_, _) -> null, ConflictWindow.DEFAULT_CAPACITY_BYTES);
+        var store = new MemoryStore();
+        var batch = new MutationBatch(store::write, store::createSnapshot);
+        certifier.certifyWriteset(1, createWriteset(IntStream.of(5)), batch);
+        store.write(batch.takeUnwrittenMutations());
+        Writeset large = createWriteset(IntStream.range(0, ROW_COUNT))
+                .prepareMutations(store.tryPrepareWrite())
+                .withTrailer(hasTrailer ? Longs.toByteArray(1) : new byte[0]);
+
+        Verdict verdict = certifier.certifyWriteset(2, large, batch.createSuccessor());
+
+        assertThat(verdict.outcome()).isEqualTo(expected);
+        try (StoreSnapshot snapshot = store.createSnapshot()) {
+            assertThat(snapshot.get(Rows.createKey(ROW_COUNT - 1), false) != null).isEqualTo(hasTrailer);
+        }
+    }
+
+    @Test
+    void searchOfALargeWritesetTestsOnlyTheKeysOfMatchingBlocks() {
+        Writeset large = createWriteset(IntStream.range(0, ROW_COUNT));
+        Access last = Access.ofKey(AccessKind.WRITE, Rows.createKey(ROW_COUNT - 1), ColumnMask.ALL);
+        List<Access> tested = new ArrayList<>();
+
+        assertThat(large.findAccess(access -> tested.add(access) && access.conflictsAfter(last)))
+                .isEqualTo(last);
+        assertThat(tested).hasSizeLessThan(1000);
     }
 
     @Test
