@@ -40,9 +40,10 @@ record LiftedLiteral(Literal literal, int start, int end, boolean isAfterBinaryI
 
     /** Returns a number that is equal for literals that one parameter type can hold. */
     int getTypeCode() {
-        int size = literal.value() instanceof BigDecimal decimal
-                ? (decimal.precision() << Byte.SIZE) | decimal.scale()
-                : 0;
-        return (size << Byte.SIZE) | literal.kind().ordinal();
+        return literal.value() instanceof BigDecimal decimal ? getTypeCode(decimal) : literal.kind().ordinal();
+    }
+
+    static int getTypeCode(BigDecimal decimal) {
+        return (((decimal.precision() << Byte.SIZE) | decimal.scale()) << Byte.SIZE) | LiteralKind.DECIMAL.ordinal();
     }
 }

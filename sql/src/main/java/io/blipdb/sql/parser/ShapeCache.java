@@ -63,7 +63,7 @@ public final class ShapeCache {
         return shape;
     }
 
-    /** Omits single-quoted text, and digits that do not continue a name. */
+    /** Omits single-quoted text, and digits that do not continue a name. The length of a decimal is part of its type. */
     private static int hashOutsideLiterals(byte[] text, int startIndex) {
         long hash = 0;
         int index = startIndex;
@@ -77,10 +77,12 @@ public final class ShapeCache {
             if (mask != 0 && text[index] == '\'') {
                 index = ByteSearch.findStringEnd(text, index, true);
             } else if (mask != 0) {
-                boolean isInName = index > startIndex && text[index - 1] >= 'A';
+int firstIndex = index;
+                byte previous = index > startIndex ? text[index - 1] : 0;
                 for (; index < text.length && Lexer.isDigit((char) text[index]); index++) {
-                    hash = isInName ? 31 * hash + text[index] : hash;
+                    hash = previous >= 'A' ? 31 * hash + text[index] : hash;
                 }
+                hash += previous == '.' || (index < text.length && text[index] == '.') ? index - firstIndex : 0;
             }
         }
         return (int) hash;

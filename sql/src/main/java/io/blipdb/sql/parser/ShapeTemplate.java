@@ -1,5 +1,6 @@
 package io.blipdb.sql.parser;
 
+import java.math.BigDecimal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.blipdb.sql.error.SqlException;
@@ -115,18 +116,13 @@ public final class ShapeTemplate {
 
     /**
      * Stores the literal at {@code start} in {@code values} if it has its slot's type, and returns its end. Small
-     * integers and strings without escapes need no lexer.
+     * numbers and strings without escapes need no lexer.
      */
     private int readLiteral(byte[] text, int start, @Nullable Object[] values, int slotIndex) {
         Slot slot = slots[slotIndex];
-        if (slot.typeCode == INTEGER_TYPE_CODE) {
-            long number = 0;
-            int end = start;
-            for (; end < text.length && Lexer.isDigit((char) text[end]); end++) {
-                number = 10 * number + (text[end] - '0');
-            }
-            if (end - start <= TokenValues.MAX_SAFE_LONG_DIGITS && !continuesNumber(text, end)) {
-                values[slotIndex] = number;
+if (slot.initial == '0') {
+            int end = readSmallNumber(text, start, values, slotIndex);
+            if (end > start) {
                 return end;
             }
         } else if (slot.typeCode == STRING_TYPE_CODE) {
@@ -142,6 +138,33 @@ public final class ShapeTemplate {
         int end = findTokenEnd(text, start);
         if (end > start) {
             values[slotIndex] = scanLiteral(slot, SqlText.decode(text, start, end - start));
+        }
+        return end;
+    }
+
+    /** Like {@link #readLiteral}, but returns {@code start} unless the digits, with at most one point, fit a long. */
+    private int readSmallNumber(byte[] text, int start, @Nullable Object[] values, int slotIndex) {
+        long digits = 0;
+        int pointIndex = -1;
+        int end = start;
+        for (; end < text.length; end++) {
+            if (Lexer.isDigit((char) text[end])) {
+                digits = 10 * digits + (text[end] - '0');
+            } else if (text[end] == '.' && pointIndex < 0) {
+                pointIndex = end;
+            } else {
+                break;
+            }
+        }
+        if (end - start > TokenValues.MAX_SAFE_LONG_DIGITS || continuesNumber(text, end)) {
+            return start;
+        }
+        int typeCode = slots[slotIndex].typeCode;
+        if (pointIndex < 0) {
+            values[slotIndex] = typeCode == INTEGER_TYPE_CODE ? (Object) digits : null;
+        } else {
+            BigDecimal decimal = BigDecimal.valueOf(digits, end - pointIndex - 1);
+            values[slotIndex] = typeCode == LiftedLiteral.getTypeCode(decimal) ? decimal : null;
         }
         return end;
     }
