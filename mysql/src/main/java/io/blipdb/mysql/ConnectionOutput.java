@@ -12,6 +12,7 @@ import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.UpdateResult;
 import io.blipdb.sql.session.plan.ResultDescription;
+import io.blipdb.sql.type.codec.CellSelection;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -81,6 +82,11 @@ final class ConnectionOutput implements Client {
     @Override
     public void addRow(@Nullable Object[] values) {
         responses.writeRow(values);
+    }
+
+    @Override
+    public void addStoredRow(byte[] row, CellSelection cells) {
+        responses.writeStoredRow(row, cells);
     }
 
     @Override

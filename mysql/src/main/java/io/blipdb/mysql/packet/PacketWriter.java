@@ -88,8 +88,20 @@ public final class PacketWriter {
     }
 
     public void writeLengthEncodedBytes(byte[] bytes) {
-        writeLengthEncodedInteger(bytes.length);
-        writeBytes(bytes);
+        writeLengthEncodedBytes(bytes, 0, bytes.length);
+    }
+
+    /** Writes the bytes {@code [from, to)} of {@code source}. */
+    public void writeLengthEncodedBytes(byte[] source, int from, int to) {
+        writeLengthEncodedInteger(to - from);
+        int offset = reserveBytes(to - from);
+        System.arraycopy(source, from, buffer, offset, to - from);
+    }
+
+    /** Sets a bit of the bitmap that starts {@code payloadOffset} bytes into the current packet. */
+    public void setBit(int payloadOffset, int bitIndex) {
+        buffer[packetOffset + HEADER_BYTES + payloadOffset + bitIndex / Byte.SIZE] |=
+                (byte) (1 << (bitIndex % Byte.SIZE));
     }
 
     /**

@@ -16,6 +16,7 @@ import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.session.plan.ResultDescription;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.codec.CellSelection;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +92,10 @@ public final class ResponseWriter {
 
     public void writeRow(@Nullable Object[] values) {
         requireNonNull(rowEncoder).writeRow(values);
+    }
+
+    public void writeStoredRow(byte[] row, CellSelection cells) {
+        requireNonNull(rowEncoder).writeStoredRow(row, cells);
     }
 
     /** Makes the output so far permanent: {@link #discardResultSet} removes only what follows. */

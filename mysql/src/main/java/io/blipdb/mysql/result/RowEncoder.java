@@ -1,9 +1,13 @@
 package io.blipdb.mysql.result;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.blipdb.mysql.packet.FieldType;
 import io.blipdb.mysql.packet.PacketWriter;
+import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.ZeroDates;
+import io.blipdb.sql.type.codec.CellSelection;
 import io.blipdb.sql.type.convert.TextFormat;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -16,28 +20,87 @@ import java.time.temporal.ChronoField;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the rows of one result set. */
-record RowEncoder(PacketWriter writer, RowFormat format, ColumnDefinitions columns, ZoneId timeZone) {
+final class RowEncoder implements CellSelection.CellConsumer {
     private static final int TEXT_NULL = 0xFB;
+    private static final int BINARY_HEADER_BYTES = 1;
     private static final int NULL_BITMAP_OFFSET = 2;
     private static final int MAX_LONG_DIGIT_COUNT = 18;
 
+    private final PacketWriter writer;
+    private final RowFormat format;
+    private final ColumnDefinitions columns;
+    private final ZoneId timeZone;
+    private int @Nullable [] cellOffsets;
+
+    RowEncoder(PacketWriter writer, RowFormat format, ColumnDefinitions columns, ZoneId timeZone) {
+        this.writer = writer;
+        this.format = format;
+        this.columns = columns;
+        this.timeZone = timeZone;
+    }
+
     void writeRow(@Nullable Object[] values) {
-        writer.startPacket();
-        switch (format) {
-            case TEXT -> writeTextRow(values);
-            case BINARY -> writeBinaryRow(values);
+        startRow();
+        for (int index = 0; index < columns.types().length; index++) {
+            acceptValue(index, values[index]);
         }
         writer.endPacket();
     }
 
-    private void writeTextRow(@Nullable Object[] values) {
-        SqlType[] types = columns.types();
-        for (int i = 0; i < types.length; i++) {
-            Object value = values[i];
+    /** All rows of a result set have the same {@code cells}. */
+    void writeStoredRow(byte[] row, CellSelection cells) {
+        if (cellOffsets == null) {
+            cellOffsets = cells.createOffsets();
+        }
+        startRow();
+        cells.readCells(row, cellOffsets, this);
+        writer.endPacket();
+    }
+
+    @Override
+    public void acceptScaledInteger(int index, long value) {
+        SqlType type = columns.types()[index];
+        boolean isInteger = type.isInteger();
+        if (isInteger && format == RowFormat.BINARY) {
+            writer.writeInteger(value, columns.fieldTypes()[index].getIntegerSizeBytes());
+        } else if (value >= 0 && type.zerofillWidth() == null) {
+            writer.writeLengthEncodedDigits(value, isInteger ? 0 : type.scale());
+        } else {
+            writeText(type, isInteger ? (Object) value : BigDecimal.valueOf(value, type.scale()));
+        }
+    }
+
+    @Override
+    public void acceptText(int index, byte[] row, int from, int to) {
+        if (columns.characterSet() == CharacterSet.UTF8MB4) {
+            writer.writeLengthEncodedBytes(row, from, to);
+        } else {
+            writeText(columns.types()[index], new String(row, from, to - from, UTF_8));
+        }
+    }
+
+    @Override
+    public void acceptValue(int index, @Nullable Object value) {
+        if (format == RowFormat.TEXT) {
             if (value == null) {
                 writer.writeByte(TEXT_NULL);
             } else {
-                writeText(types[i], value);
+                writeText(columns.types()[index], value);
+            }
+        } else if (value == null) {
+            writer.setBit(BINARY_HEADER_BYTES, NULL_BITMAP_OFFSET + index);
+        } else {
+            writeBinary(columns.fieldTypes()[index], columns.types()[index], value);
+        }
+    }
+
+    /** A binary row starts with a zero byte and the bitmap of its NULLs. */
+    private void startRow() {
+        writer.startPacket();
+        if (format == RowFormat.BINARY) {
+            int bitmapBytes = Math.ceilDiv(NULL_BITMAP_OFFSET + columns.types().length, Byte.SIZE);
+            for (int index = 0; index < BINARY_HEADER_BYTES + bitmapBytes; index++) {
+                writer.writeByte(0);
             }
         }
     }
@@ -54,24 +117,6 @@ record RowEncoder(PacketWriter writer, RowFormat format, ColumnDefinitions colum
                     decimal.scaleByPowerOfTen(type.scale()).longValue(), type.scale());
         } else {
             writer.writeLengthEncodedBytes(TextFormat.formatBytes(type, value, timeZone, columns.characterSet()));
-        }
-    }
-
-    private void writeBinaryRow(@Nullable Object[] values) {
-        SqlType[] types = columns.types();
-        writer.writeByte(0);
-        for (int first = -NULL_BITMAP_OFFSET; first < types.length; first += Byte.SIZE) {
-            int bits = 0;
-            for (int i = Math.max(first, 0); i < Math.min(first + Byte.SIZE, types.length); i++) {
-                bits |= values[i] == null ? 1 << (i - first) : 0;
-            }
-            writer.writeByte(bits);
-        }
-        for (int i = 0; i < types.length; i++) {
-            Object value = values[i];
-            if (value != null) {
-                writeBinary(columns.fieldTypes()[i], types[i], value);
-            }
         }
     }
 

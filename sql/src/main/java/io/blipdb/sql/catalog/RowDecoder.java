@@ -1,5 +1,6 @@
 package io.blipdb.sql.catalog;
 
+import io.blipdb.sql.type.codec.RowCodec;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes chosen columns of an index entry. Immutable. */
@@ -11,5 +12,10 @@ public interface RowDecoder {
     /** Returns whether {@code valuePrefix}, the start of a longer value, contains all chosen columns. */
     default boolean canDecodePrefix(byte[] valuePrefix) {
         return false;
+    }
+
+    /** Returns the codec of the chosen columns, or null if they come from the entry's key. */
+    default @Nullable RowCodec findRowCodec() {
+        return null;
     }
 }

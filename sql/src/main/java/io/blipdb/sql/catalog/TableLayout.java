@@ -24,6 +24,11 @@ public final class TableLayout {
         public boolean canDecodePrefix(byte[] valuePrefix) {
             return codec.containsAllFields(valuePrefix);
         }
+
+        @Override
+        public RowCodec findRowCodec() {
+            return codec;
+        }
     }
 
     TableLayout(List<Column> columns, List<Index> indexes) {

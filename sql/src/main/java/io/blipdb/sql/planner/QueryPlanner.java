@@ -114,12 +114,12 @@ public final class QueryPlanner {
         if (state.getLargestJoinRowCount() > 1) {
             source = new JoinSizeCheck(source, state.getLargestJoinRowCount());
         }
-        return new QueryStatement(
+        return StoredRowQuery.rewriteQuery(new QueryStatement(
                 state.getStatementKind(),
                 relation.getColumns().stream().map(RelationColumn::description).toList(),
                 source,
                 FrameSlots.ofColumns(relation.getValues()),
-                state.getFrameSize());
+                state.getFrameSize()));
     }
 
     /** Returns a query that reads the same rows as {@code statement}, or null if that reads none. */

@@ -6,6 +6,7 @@ import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.plan.ResultDescription;
+import io.blipdb.sql.type.codec.CellSelection;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Set;
@@ -33,6 +34,11 @@ public interface Client {
 
     /** Buffers a row. The caller reuses {@code values}. */
     void addRow(@Nullable Object[] values);
+
+    /** Buffers a row whose result columns are {@code cells} of the stored {@code row}. */
+    default void addStoredRow(byte[] row, CellSelection cells) {
+        addRow(cells.decodeValues(row));
+    }
 
     /** Returns whether {@link #flushOutput} has to complete before more rows are added. */
     boolean isOutputFull();

@@ -19,6 +19,7 @@ import io.blipdb.sql.session.record.ResponseDigest;
 import io.blipdb.sql.session.record.StatementTrace;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.variable.SystemVariable;
+import io.blipdb.sql.type.codec.CellSelection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -223,21 +224,35 @@ final class StatementAttempt implements ResultSink {
         if (rowDigest != null && session.getRecorder().findRecord() != null) {
             rowDigest.addRow(values, columnCount);
         }
-        if (context.isReplay()) {
-            return;
+        if (!context.isReplay()) {
+            prepareToSendRow();
+            client.addRow(values);
         }
-        if (client.isOutputFull()) {
-            context.preventRepetition();
-            control.awaitCompletion(client.flushOutput());
+    }
+
+    @Override
+    public void addStoredRow(byte[] row, CellSelection cells) {
+        if (rowDigest != null || context.isReplay()) {
+            // Another plan of the statement must give the same digest.
+            addRow(cells.decodeValues(row));
+        } else {
+            prepareToSendRow();
+            client.addStoredRow(row, cells);
         }
-        sentRowCount++;
-        client.addRow(values);
     }
 
     @Override
     public void setUpdateResult(long affectedRowCount, long foundRowCount, long insertId, String information) {
         updateResult = new UpdateResult(
                 affectedRowCount, foundRowCount, insertId != 0 ? insertId : context.getAssignedInsertId(), information);
+    }
+
+    private void prepareToSendRow() {
+        if (client.isOutputFull()) {
+            context.preventRepetition();
+            control.awaitCompletion(client.flushOutput());
+        }
+        sentRowCount++;
     }
 
     private void executePlan(Catalog catalog, @Nullable Transaction transaction) {

@@ -37,6 +37,10 @@ public record IndexScan(
         implements RowSource {
     private static final byte[] EMPTY_VALUE = {};
 
+    public IndexScan withDecoder(RowDecoder newDecoder) {
+        return new IndexScan(layout, ranges, reverse, fetchesRow, newDecoder, frameOffset, columnMask, access);
+    }
+
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         return produceRowsFrom(0, frame, context, consumer);

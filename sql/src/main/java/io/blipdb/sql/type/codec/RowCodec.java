@@ -2,14 +2,17 @@ package io.blipdb.sql.type.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.SqlType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +72,20 @@ public final class RowCodec {
                     ? readCell(encoded, offset, field.type(), packable[i])
                     : field.missingValue();
         }
+    }
+
+    /** Selects the fields with {@code rowIndexes}, in that order. Returns null if one is not a field of this codec. */
+    public @Nullable CellSelection selectCells(int[] rowIndexes) {
+        Map<Integer, RowField> fieldsByRowIndex = Maps.uniqueIndex(Arrays.asList(fields), RowField::rowIndex);
+        List<RowField> selected = new ArrayList<>();
+        for (int rowIndex : rowIndexes) {
+            RowField field = fieldsByRowIndex.get(rowIndex);
+            if (field == null) {
+                return null;
+            }
+            selected.add(new RowField(field.slot(), field.type(), selected.size(), field.missingValue()));
+        }
+        return new CellSelection(selected);
     }
 
     /** Returns whether {@code prefix}, the start of an encoded row, has a complete cell for each field. */
@@ -140,16 +157,27 @@ public final class RowCodec {
         return offset + 1 + (tag < LONG_PAYLOAD_TAG ? tag : 0);
     }
 
-    static @Nullable Object readCell(byte[] encoded, int offset, SqlType type, boolean isPackable) {
+    static boolean isNull(byte[] encoded, int offset) {
+        return (encoded[offset] & 0xFF) == NULL_TAG;
+    }
+
+    static long readPackedValue(byte[] encoded, int offset) {
         int tag = encoded[offset] & 0xFF;
-        if (tag == NULL_TAG) {
+        return tag >= ZERO_TAG ? tag - ZERO_TAG : readInteger(encoded, offset + 1, tag);
+    }
+
+    static int findPayload(byte[] encoded, int offset) {
+        return offset + 1 + ((encoded[offset] & 0xFF) == LONG_PAYLOAD_TAG ? Integer.BYTES : 0);
+    }
+
+    static @Nullable Object readCell(byte[] encoded, int offset, SqlType type, boolean isPackable) {
+        if (isNull(encoded, offset)) {
             return null;
         }
-        if (isPackable || tag >= ZERO_TAG) {
-            return PackedValues.unpackValue(
-                    type, tag >= ZERO_TAG ? tag - ZERO_TAG : readInteger(encoded, offset + 1, tag));
+        if (isPackable || (encoded[offset] & 0xFF) >= ZERO_TAG) {
+            return PackedValues.unpackValue(type, readPackedValue(encoded, offset));
         }
-        int from = offset + 1 + (tag == LONG_PAYLOAD_TAG ? Integer.BYTES : 0);
+        int from = findPayload(encoded, offset);
         return decodePayload(type, encoded, from, findCellEnd(encoded, offset) - from);
     }
 
