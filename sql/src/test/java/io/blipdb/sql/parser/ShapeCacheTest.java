@@ -1,5 +1,6 @@
 package io.blipdb.sql.parser;
 
+import java.util.Iterator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.sql.error.SqlException;
@@ -107,8 +108,9 @@ class ShapeCacheTest {
         int matchCount = 0;
         for (int round = 0; round < 20_000; round++) {
             ParserOptions options = OPTIONS.get(round % OPTIONS.size());
-            String model = fillOperands(pattern, random);
-            String sql = fillOperands(pattern, random);
+            List<String> operands = List.of(drawOperand(random), drawOperand(random));
+            String model = fillOperands(pattern, operands);
+            String sql = fillOperands(pattern, operands.stream().map(operand -> random.nextInt(3) == 0 ? operand : drawOperand(random)).toList());
             if (describeShape(() -> StatementShape.scan(model, 0, options)).startsWith("error")) {
                 continue;
             }
@@ -146,9 +148,13 @@ class ShapeCacheTest {
                 : StatementShape.ofMatch(RequestText.ofBytes(payload, 1), options, template, values);
     }
 
-    private static String fillOperands(String pattern, Random random) {
-        return OPERAND.matcher(pattern)
-                .replaceAll(_ -> Matcher.quoteReplacement(OPERANDS.get(random.nextInt(OPERANDS.size()))));
+    private static String drawOperand(Random random) {
+        return OPERANDS.get(random.nextInt(OPERANDS.size()));
+    }
+
+    private static String fillOperands(String pattern, List<String> operands) {
+        Iterator<String> remaining = operands.iterator();
+        return OPERAND.matcher(pattern).replaceAll(_ -> Matcher.quoteReplacement(remaining.next()));
     }
 
     private static String describeShape(Supplier<StatementShape> scan) {
