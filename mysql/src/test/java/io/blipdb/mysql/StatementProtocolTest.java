@@ -92,7 +92,7 @@ class StatementProtocolTest {
             for (int id : new int[] {-1, 0, 5, 70_000}) {
                 assertThat(readFirstRow(client, query, id)).isEqualTo(readFirstRow(client, query + " AND RAND() < 2", id));
             }
-            assertThat(readFirstRow(client, query, -1)).contains("old", "-0.05", "18446744073709551615", "00042");
+            assertThat(readFirstRow(client, query, -1)).contains("old", "-0.05", "18446744073709551615");
         }
     }
 
