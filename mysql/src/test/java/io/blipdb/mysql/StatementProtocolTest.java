@@ -1,6 +1,5 @@
 package io.blipdb.mysql;
 
-import java.util.ArrayList;
 import static io.blipdb.mysql.JdbcClient.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +17,7 @@ import java.sql.Statement;
 import java.sql.Time;
 import java.sql.Timestamp;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -81,16 +81,19 @@ class StatementProtocolTest {
     @ValueSource(strings = {TEXT_PROTOCOL, BINARY_PROTOCOL, TEXT_PROTOCOL + "&characterSetResults=ISO8859_1"})
     void storedCellsAreSentLikeDecodedValues(String properties) throws Exception {
         try (JdbcClient client = server.connect(properties)) {
-            client.execute("CREATE TABLE t (id INT PRIMARY KEY, dropped INT, padded INT(5) ZEROFILL, huge BIGINT UNSIGNED,"
-                    + " price DECIMAL(8, 2), wide DECIMAL(30, 2), name VARCHAR(300), size ENUM('s', 'm'), day DATE)");
-            client.execute("INSERT INTO t VALUES (-1, 0, 42, 18446744073709551615, -0.05, 1.5, 'é😀', 'm', '2024-02-29'),"
-                    + " (0, 0, 0, 62, 0, 0, REPEAT('long', 70), 's', NULL), (70000, 0, NULL, NULL, NULL, NULL, NULL, NULL, NULL)");
+            client.execute(
+                    "CREATE TABLE t (id INT PRIMARY KEY, dropped INT, padded INT(5) ZEROFILL, huge BIGINT UNSIGNED,"
+                            + " price DECIMAL(8, 2), wide DECIMAL(30, 2), name VARCHAR(300), size ENUM('s', 'm'), day DATE)");
+            client.execute(
+                    "INSERT INTO t VALUES (-1, 0, 42, 18446744073709551615, -0.05, 1.5, 'é😀', 'm', '2024-02-29'),"
+                            + " (0, 0, 0, 62, 0, 0, REPEAT('long', 70), 's', NULL), (70000, 0, NULL, NULL, NULL, NULL, NULL, NULL, NULL)");
             client.execute("ALTER TABLE t DROP COLUMN dropped, ADD COLUMN added VARCHAR(9) DEFAULT 'old'");
             client.execute("INSERT INTO t (id, price, name, added) VALUES (5, 180.5, '', 'new')");
             String query = "SELECT added, day, size, name, wide, price, huge, padded, id, name FROM t WHERE id >= ?";
 
             for (int id : new int[] {-1, 0, 5, 70_000}) {
-                assertThat(readFirstRow(client, query, id)).isEqualTo(readFirstRow(client, query + " AND RAND() < 2", id));
+                assertThat(readFirstRow(client, query, id))
+                        .isEqualTo(readFirstRow(client, query + " AND RAND() < 2", id));
             }
             assertThat(readFirstRow(client, query, -1)).contains("old", "-0.05", "18446744073709551615");
         }

@@ -40,7 +40,9 @@ record LiftedLiteral(Literal literal, int start, int end, boolean isAfterBinaryI
 
     /** Returns a number that is equal for literals that one parameter type can hold. */
     int getTypeCode() {
-        return literal.value() instanceof BigDecimal decimal ? getTypeCode(decimal) : literal.kind().ordinal();
+        return literal.value() instanceof BigDecimal decimal
+                ? getTypeCode(decimal)
+                : literal.kind().ordinal();
     }
 
     static int getTypeCode(BigDecimal decimal) {

@@ -77,7 +77,7 @@ public final class ShapeCache {
             if (mask != 0 && text[index] == '\'') {
                 index = ByteSearch.findStringEnd(text, index, true);
             } else if (mask != 0) {
-int firstIndex = index;
+                int firstIndex = index;
                 byte previous = index > startIndex ? text[index - 1] : 0;
                 for (; index < text.length && Lexer.isDigit((char) text[index]); index++) {
                     hash = previous >= 'A' ? 31 * hash + text[index] : hash;

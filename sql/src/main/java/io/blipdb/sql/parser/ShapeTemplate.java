@@ -1,11 +1,11 @@
 package io.blipdb.sql.parser;
 
-import java.math.BigDecimal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.LiteralKind;
 import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -120,7 +120,7 @@ public final class ShapeTemplate {
      */
     private int readLiteral(byte[] text, int start, @Nullable Object[] values, int slotIndex) {
         Slot slot = slots[slotIndex];
-if (slot.initial == '0') {
+        if (slot.initial == '0') {
             int end = readSmallNumber(text, start, values, slotIndex);
             if (end > start) {
                 return end;

@@ -1,10 +1,10 @@
 package io.blipdb.sql.parser;
 
-import java.util.Iterator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.sql.error.SqlException;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -41,11 +41,11 @@ class ShapeCacheTest {
             ".5",
             "0.5",
             "1.50",
-"0.00",
-"01.50",
-"1.5.5",
-"1234567890123456.7",
-"12345678901234567.8",
+            "0.00",
+            "01.50",
+            "1.5.5",
+            "1234567890123456.7",
+            "12345678901234567.8",
             "18446744073709551615",
             "''",
             "'a'",
@@ -110,7 +110,11 @@ class ShapeCacheTest {
             ParserOptions options = OPTIONS.get(round % OPTIONS.size());
             List<String> operands = List.of(drawOperand(random), drawOperand(random));
             String model = fillOperands(pattern, operands);
-            String sql = fillOperands(pattern, operands.stream().map(operand -> random.nextInt(3) == 0 ? operand : drawOperand(random)).toList());
+            String sql = fillOperands(
+                    pattern,
+                    operands.stream()
+                            .map(operand -> random.nextInt(3) == 0 ? operand : drawOperand(random))
+                            .toList());
             if (describeShape(() -> StatementShape.scan(model, 0, options)).startsWith("error")) {
                 continue;
             }

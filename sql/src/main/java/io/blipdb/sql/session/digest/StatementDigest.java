@@ -2,22 +2,34 @@ package io.blipdb.sql.session.digest;
 
 import io.blipdb.sql.executor.SessionMetadata.DigestSummary;
 import java.time.Instant;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The totals of the statements that differ only in their literals. Thread-safe, and event loops seldom share a write. */
 public final class StatementDigest {
     private static final long LAST_SEEN_RESOLUTION_NANOS = 100_000_000;
+    private static final int STRIPE_COUNT = 8;
+
+    /** Two cache lines, so that no two stripes share one. */
+    private static final int STRIPE_LENGTH = 16;
+
+    private enum Total {
+        EXECUTION_COUNT,
+        ELAPSED_NANOS,
+        MAX_NANOS,
+        SENT_ROW_COUNT,
+        AFFECTED_ROW_COUNT,
+        WARNING_COUNT,
+        ERROR_COUNT
+    }
 
     private final Instant firstSeen = Instant.now();
-    private final LongAdder executionCount = new LongAdder();
-    private final LongAdder totalNanos = new LongAdder();
-    private final LongAdder errorCount = new LongAdder();
-    private final LongAdder warningCount = new LongAdder();
-    private final LongAdder affectedRowCount = new LongAdder();
-    private final LongAdder sentRowCount = new LongAdder();
-    private final AtomicLong maxNanos = new AtomicLong();
+
+    /** Each thread adds to one stripe. A LongAdder for each total would cost a statement up to eight cache lines. */
+    private final AtomicLongArray totals = new AtomicLongArray(STRIPE_COUNT * STRIPE_LENGTH);
+
     private final ConflictHistory conflictHistory = new ConflictHistory();
     private volatile long lastSeenNanos;
 
@@ -27,10 +39,10 @@ public final class StatementDigest {
 
     public void recordExecution(long startNanos, long endNanos) {
         long elapsedNanos = endNanos - startNanos;
-        executionCount.increment();
-        totalNanos.add(elapsedNanos);
-        if (elapsedNanos > maxNanos.get()) {
-            maxNanos.accumulateAndGet(elapsedNanos, Math::max);
+        addValue(Total.EXECUTION_COUNT, 1);
+        addValue(Total.ELAPSED_NANOS, elapsedNanos);
+        if (elapsedNanos > totals.get(getIndex(Total.MAX_NANOS))) {
+            totals.accumulateAndGet(getIndex(Total.MAX_NANOS), elapsedNanos, Math::max);
         }
         if (endNanos - lastSeenNanos > LAST_SEEN_RESOLUTION_NANOS) {
             lastSeenNanos = endNanos;
@@ -42,13 +54,13 @@ public final class StatementDigest {
     }
 
     public void recordError() {
-        errorCount.increment();
+        addValue(Total.ERROR_COUNT, 1);
     }
 
     public void recordResult(long affectedRows, long sentRows, long warnings) {
-        addUnlessZero(affectedRowCount, affectedRows);
-        addUnlessZero(sentRowCount, sentRows);
-        addUnlessZero(warningCount, warnings);
+        addValue(Total.AFFECTED_ROW_COUNT, affectedRows);
+        addValue(Total.SENT_ROW_COUNT, sentRows);
+        addValue(Total.WARNING_COUNT, warnings);
     }
 
     long getLastSeenNanos() {
@@ -59,20 +71,29 @@ public final class StatementDigest {
         return new DigestSummary(
                 database,
                 text,
-                executionCount.sum(),
-                totalNanos.sum(),
-                maxNanos.get(),
-                errorCount.sum(),
-                warningCount.sum(),
-                affectedRowCount.sum(),
-                sentRowCount.sum(),
+                streamStripes(Total.EXECUTION_COUNT).sum(),
+                streamStripes(Total.ELAPSED_NANOS).sum(),
+                streamStripes(Total.MAX_NANOS).max().orElseThrow(),
+                streamStripes(Total.ERROR_COUNT).sum(),
+                streamStripes(Total.WARNING_COUNT).sum(),
+                streamStripes(Total.AFFECTED_ROW_COUNT).sum(),
+                streamStripes(Total.SENT_ROW_COUNT).sum(),
                 firstSeen,
                 Instant.now().minusNanos(System.nanoTime() - lastSeenNanos));
     }
 
-    private static void addUnlessZero(LongAdder total, long value) {
+    private void addValue(Total total, long value) {
         if (value != 0) {
-            total.add(value);
+            totals.addAndGet(getIndex(total), value);
         }
+    }
+
+    private LongStream streamStripes(Total total) {
+        return IntStream.range(0, STRIPE_COUNT)
+                .mapToLong(stripe -> totals.get(stripe * STRIPE_LENGTH + total.ordinal()));
+    }
+
+    private static int getIndex(Total total) {
+        return (int) (Thread.currentThread().threadId() % STRIPE_COUNT) * STRIPE_LENGTH + total.ordinal();
     }
 }
