@@ -6,6 +6,7 @@ import static io.blipdb.testkit.operations.Operator.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import io.blipdb.group.VersionRange;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.MembershipCodec;
@@ -20,6 +21,8 @@ import io.blipdb.storage.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -47,23 +50,21 @@ class DataDirectoryTest {
     void dataDirectoryOfEveryReleaseOpens(Path archive) throws Exception {
         try (LocalCluster cluster = Operator.createCluster(directory, 1)) {
             LocalNode node = cluster.getNode("node1");
-            extractFixture(archive, node);
+            extractFixture(archive, node.getConfig().dataDirectory(), "log", "store");
             cluster.start();
+            assertFixtureIsWhole(archive, node);
+        }
+    }
 
-            assertThat(executeSql(node, "SELECT * FROM shop.seats WHERE buyer = 'ZOE'"))
-                    .containsExactly("1", "Zoë", "49.50", "2027-01-02 03:04:05", "{\"row\": 7}");
-            assertThat(executeSql(node, "SELECT * FROM shop.seats WHERE id = 2"))
-                    .containsExactly("2", "Ada", "0.01", "1999-12-31 23:59:59", "[]");
-
-            waitUntil(
-                    "the collations are migrated",
-                    () -> executeSql(node, "SELECT phase FROM performance_schema.blipdb_schema_changes")
-                            .isEmpty());
-            executeSql(node, "REPLACE INTO shop.seats (id, buyer) VALUES (3, 'O''Brien'), (4, 'O’Brien')");
-            assertThat(executeSql(node, "SELECT id FROM shop.seats WHERE buyer > 'a' ORDER BY buyer"))
-                    .containsExactly("2", "3", "4", "1");
-            assertThat(executeSql(node, "SHOW STATUS LIKE 'blipdb_cluster_version'"))
-                    .containsExactly("blipdb_cluster_version", Integer.toString(VersionRange.SUPPORTED.newest()));
+    @ParameterizedTest
+    @MethodSource("listFixtures")
+    void backupOfEveryReleaseIsRestored(Path archive) throws Exception {
+        try (LocalCluster cluster = Operator.createCluster(directory, 1)) {
+            LocalNode node = cluster.getNode("node1");
+            extractFixture(archive, directory, "backup");
+            Operator.runBlipDb(0, "backup", "restore", Operator.formatConfigOption(node), directory.resolve("backup"));
+            cluster.start();
+            assertFixtureIsWhole(archive, node);
         }
     }
 
@@ -159,9 +160,43 @@ class DataDirectoryTest {
         }
     }
 
-    private static void extractFixture(Path archive, LocalNode node) throws Exception {
-        Path dataDirectory = Files.createDirectory(node.getConfig().dataDirectory());
-        runProcess(0, new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", dataDirectory.toString()));
+    private static void extractFixture(Path archive, Path outputDirectory, String... entryNames) throws Exception {
+        Files.createDirectories(outputDirectory);
+        var builder = new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", outputDirectory.toString());
+        builder.command().addAll(List.of(entryNames));
+        runProcess(0, builder);
+    }
+
+    private void assertFixtureIsWhole(Path archive, LocalNode node) throws Exception {
+        extractFixture(archive, directory, "answers.tsv");
+        assertAnswersOfRelease(node);
+        waitUntil(
+                "the collations are migrated",
+                () -> executeSql(node, "SELECT phase FROM performance_schema.blipdb_schema_changes")
+                        .isEmpty());
+        assertAnswersOfRelease(node);
+
+        assertThat(executeSql(node, "SHOW STATUS LIKE 'blipdb_cluster_version'"))
+                .containsExactly("blipdb_cluster_version", Integer.toString(VersionRange.SUPPORTED.newest()));
+        executeSql(node, "REPLACE INTO shop.seats (id, buyer) VALUES (3, 'O''Brien'), (4, 'O’Brien')");
+        assertThat(executeSql(node, "SELECT id FROM shop.seats WHERE buyer > 'a' ORDER BY buyer"))
+                .containsExactly("2", "3", "4", "1");
+        executeSql(node, "INSERT INTO shop.sale (venue, quantity) VALUES ('musikverein', 9)");
+        executeSql(node, "DELETE FROM shop.venue WHERE name = 'Opéra'");
+        try (Connection clerk = DriverManager.getConnection(
+                "jdbc:mysql://" + node.getMember().getSqlAddress(), "clerk", "clerk-password")) {
+            assertThat(executeSql(clerk, "SELECT quantity FROM shop.sale ORDER BY id"))
+                    .containsExactly("3", "9");
+        }
+    }
+
+    private void assertAnswersOfRelease(LocalNode node) throws Exception {
+        assertThat(Files.readAllLines(directory.resolve("answers.tsv")))
+                .isNotEmpty()
+                .allSatisfy(line -> {
+                    List<String> fields = Splitter.on('\t').splitToList(line);
+                    assertThat(executeSql(node, fields.getFirst())).isEqualTo(fields.subList(1, fields.size()));
+                });
     }
 
     private static void writeLog(LocalNode node, byte[] payload) throws IOException {
