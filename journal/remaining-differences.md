@@ -22,7 +22,7 @@ Results that differ from MySQL's, of 2,000 random arguments from 0 to 50:
 |--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | 0 | 1 | 2 | 2 | 2 | 2 | 0 | 4 | 1 | 154 | 165 |
 
-`LOG2` is a quotient of logarithms, exact for powers of two. `LOG10` stays with `StrictMath` (21 of 2,000), because glibc's is not correctly rounded either.
+`LOG2` was a quotient of logarithms in that table. It is now a series that carries its rounding errors, and 2 of 2,000 results differ. `LOG10` stays with `StrictMath` (21 of 2,000), because glibc's is not correctly rounded either.
 
 ## Stored values that depend on a session
 
@@ -41,8 +41,15 @@ the table, and for good if the new values violate a unique key. Index entries ar
 
 ## Negative zero
 
-Rows keep it, and keys do not, since it must equal zero. A covering index therefore returns zero. Treating FLOAT and DOUBLE keys as not
-decodable would cost every range scan of such an index a row lookup, for a sign.
+Rows keep it, and keys do not, since it must equal zero. A covering index therefore returned zero. Treating FLOAT and DOUBLE keys as not
+decodable would cost every entry of such an index a row lookup, for a sign. The scan instead looks up the row only when it has decoded a zero.
+
+## Left as they are
+
+- `LEFT(COALESCE('é', CAST('x' AS BINARY)), 1)` is two bytes in MySQL, which reports that string as `binary`. With `IFNULL`, or through a derived
+  table, it is one byte, so this is a defect. Refusing it would refuse `COALESCE(blob_column, 'text')`.
+- The last bit of a transcendental function is that of the C library, so MySQL differs from itself across platforms. Calling the local library
+  would make a generated column depend on the node that wrote the row.
 
 ## LOCK=SHARED
 

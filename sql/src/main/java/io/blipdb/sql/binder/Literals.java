@@ -16,6 +16,7 @@ import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.TemporalParser;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -60,6 +61,10 @@ public final class Literals {
 
                     case UNSIGNED_INTEGER -> SqlType.BIGINT_UNSIGNED;
                     case HEXADECIMAL, BIT -> inferred.withUnsigned(true);
+                    case DECIMAL ->
+                        value instanceof BigDecimal number && number.scale() > inferred.scale()
+                                ? inferred.withoutPadding()
+                                : inferred;
                     case TIME, TIMESTAMP ->
                         SqlType.of(inferred.kind(), 0, parseTemporal(literal).scale());
                     default -> inferred;

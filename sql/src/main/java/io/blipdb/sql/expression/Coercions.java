@@ -3,6 +3,7 @@ package io.blipdb.sql.expression;
 import com.google.common.collect.Comparators;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.CommonTypes;
 import io.blipdb.sql.type.SqlType;
@@ -35,6 +36,14 @@ public final class Coercions {
         }
         if (operand instanceof TemporalText temporal && target.isNumeric()) {
             return coerceTo(temporal.removeSeparators(), target);
+        }
+        if (source.isBinaryLiteral()
+                && target.family() == TypeFamily.STRING
+                && target.collation().findBinaryFormat() == null) {
+            CharacterSet characterSet = target.collation().getCharacterSet();
+            return CachedValue.cacheIfFixed(Derivation.of(target)
+                    .withNullable(operand.nullable())
+                    .apply(Operand.asBytes(operand), (bytes, _) -> characterSet.decodeStrictly(bytes)));
         }
         boolean canFail = target.isTemporal() && !source.isTemporal();
         Expression converted = Derivation.of(target)

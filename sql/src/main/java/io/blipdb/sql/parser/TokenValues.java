@@ -88,9 +88,15 @@ final class TokenValues {
 
     private static Literal readDecimal(String text) {
         String significant = CharMatcher.is('0').trimLeadingFrom(text);
-        return significant.length() > MAX_DECIMAL_DIGITS
-                ? readDouble(text)
-                : new Literal(LiteralKind.DECIMAL, new BigDecimal("0" + significant));
+        int pointIndex = significant.indexOf('.');
+        int integerLength = pointIndex < 0 ? significant.length() : pointIndex;
+        if (integerLength > MAX_DECIMAL_DIGITS) {
+            return readDouble(text);
+        }
+        // MySQL stores both parts in groups of nine digits, and truncates the fraction to the remaining groups.
+        int maxScale = MAX_DECIMAL_DIGITS - 9 * Math.ceilDiv(Math.max(integerLength, text.startsWith(".") ? 0 : 1), 9);
+        int end = Math.min(significant.length(), integerLength + 1 + maxScale);
+        return new Literal(LiteralKind.DECIMAL, new BigDecimal("0" + significant.substring(0, end)));
     }
 
     private static Literal readDouble(String text) {

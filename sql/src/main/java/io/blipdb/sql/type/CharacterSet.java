@@ -9,6 +9,7 @@ import io.blipdb.sql.error.SqlException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.Charset;
+import java.util.Arrays;
 
 /** A character set. Values are Java strings in every set; the set bounds their repertoire and defines their bytes. */
 public enum CharacterSet {
@@ -87,6 +88,16 @@ public enum CharacterSet {
             characters[i] = LATIN1_CHARACTERS.charAt(bytes[i] & 0xFF);
         }
         return new String(characters);
+    }
+
+    /** Like {@link #decode}, but throws error 3854 unless {@code bytes} are valid in this character set. */
+    public String decodeStrictly(byte[] bytes) {
+        String text = decode(bytes);
+        if (!Arrays.equals(bytes, encode(text))) {
+            throw new SqlException(
+                    ErrorCode.CANNOT_CONVERT_STRING, Ascii.truncate(text, 64, "..."), "binary", getName());
+        }
+        return text;
     }
 
     /** Returns {@code text} with a question mark for each character outside the set. */

@@ -38,7 +38,9 @@ class SessionDependentAnswersTest {
     @ValueSource(
             strings = {
                 "CREATE TABLE t (flags SET('a', '', 'b')); INSERT INTO t VALUES (2)",
+                "CREATE PROCEDURE list_shows() BEGIN SELECT 1; END",
                 "SELECT 'b' REGEXP '[[a-c]--[b]]'",
+                "SELECT 'ßßßßß' REGEXP '^ssssssssss$'",
                 "SELECT 'ßss' REGEXP '(ß)\\\\1'",
                 "SELECT 1 LIMIT 5, 1; SELECT FOUND_ROWS()",
                 "SELECT ('a', 1) IN (('A', 1), ('b' COLLATE utf8mb4_bin, 2))",

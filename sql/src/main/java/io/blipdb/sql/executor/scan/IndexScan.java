@@ -1,5 +1,7 @@
 package io.blipdb.sql.executor.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Cursor;
 import io.blipdb.replication.IsolationLevel;
@@ -31,6 +33,7 @@ public record IndexScan(
         boolean reverse,
         boolean fetchesRow,
         RowDecoder decoder,
+        @Nullable SignedZeroColumns signedZeros,
         int frameOffset,
         long columnMask,
         RowAccess access)
@@ -180,6 +183,12 @@ public record IndexScan(
         }
         context.chargeStoredRow(value.length);
         decoder.decode(key, value, frame, frameOffset);
+        if (signedZeros != null && signedZeros.containsZero(frame, frameOffset)) {
+            byte[] rowKey = layout.getPrimaryKey(key, value);
+            byte[] row = requireNonNull(context.getTransaction().get(rowKey, columnMask, LockMode.PLAIN));
+            context.chargeStoredRow(row.length);
+            signedZeros.getRowDecoder().decode(rowKey, row, frame, frameOffset);
+        }
         if (access.keySlot() != RowAccess.NO_SLOT) {
             frame[access.keySlot()] = fetchesRow ? key : layout.getPrimaryKey(key, value);
         }

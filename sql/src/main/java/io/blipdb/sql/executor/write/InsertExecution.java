@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One execution of an {@link InsertStatement}: resolves duplicates and counts rows as MySQL does. */
 final class InsertExecution {
+    private static final long MAX_ID_BLOCK_SIZE = 65_535;
+
     private final InsertStatement plan;
     private final TableWriter writer;
     private final @Nullable IdGenerator ids;
@@ -61,13 +63,22 @@ final class InsertExecution {
         sink.setUpdateResult(affectedCount, affectedCount + unchangedCount, insertId, formatInformation(rows));
     }
 
+    /** Without a VALUES list, MySQL takes ids in blocks of 1, 2, 4 and so on, and skips the rest of the last. */
+    private long countIds(long rowCount) {
+        return plan.source() instanceof ValuesSource
+                ? rowCount
+                : Math.min(
+                        2 * Long.highestOneBit(rowCount) - 1,
+                        Math.ceilDiv(rowCount, MAX_ID_BLOCK_SIZE) * MAX_ID_BLOCK_SIZE);
+    }
+
     private void insertNextRow(InsertSource.Rows rows) {
         @Nullable Object[] row = plan.defaults().buildRow(rows.reader(), context);
         if (context.getRowNumber() == 1) {
             plan.defaults().reportMissingDefaults(context.getStatement());
         }
         writer.getRules().completeRow(row, context);
-        long generatedId = ids == null ? 0 : ids.fillRow(row, rows.rowCount() - context.getRowNumber() + 1);
+        long generatedId = ids == null ? 0 : ids.fillRow(row, countIds(rows.rowCount()) - context.getRowNumber() + 1);
         RowUpdate update = plan.duplicateUpdate();
         boolean resolvesDuplicates = update != null || plan.duplicateHandling() == DuplicateHandling.REPLACE;
         while (true) {

@@ -90,7 +90,8 @@ public final class AggregateFunctions {
                         if (!Double.isFinite(sum)) {
                             throw new SqlException(ErrorCode.DATA_OUT_OF_RANGE, "DOUBLE", call.name());
                         }
-                        return isAverage ? sum / count.doubleValue() : sum;
+                        // MySQL's sum starts at zero, so it is never negative zero.
+                        return isAverage ? (sum + 0.0) / count.doubleValue() : sum + 0.0;
                     })
                     .toAggregate(type);
         }

@@ -42,13 +42,7 @@ public final class MathFunctions {
         registry.define("atan, atan2", 1, 2, call -> bindBinary(call.withDefault(1, 1.0), FastMath::atan2));
         registry.define("pow, power", 2, call -> bindBinary(call, FastMath::pow));
         registry.define("ln", 1, call -> bindLogarithm(call, FastMath::log));
-        registry.define(
-                "log2",
-                1,
-                call -> bindLogarithm(
-                        call,
-                        value -> Math.getExponent(value)
-                                + FastMath.log(Math.scalb(value, -Math.getExponent(value))) / FastMath.log(2)));
+        registry.define("log2", 1, call -> bindLogarithm(call, BinaryLogarithm::compute));
         registry.define("log10", 1, call -> bindLogarithm(call, StrictMath::log10));
         registry.define(
                 "log",

@@ -4,8 +4,6 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
-import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
@@ -210,23 +208,12 @@ public final class EncodingFunctions {
     }
 
     private static Operand<String> asValidText(Call call, CharacterSet characterSet) {
-        return call.asBytes(0).map((bytes, _) -> {
-            String text = characterSet.decode(bytes);
-            if (!Arrays.equals(bytes, characterSet.encode(text))) {
-                throw new SqlException(
-                        ErrorCode.CANNOT_CONVERT_STRING,
-                        Ascii.truncate(text, 64, "..."),
-                        "binary",
-                        characterSet.getName());
-            }
-            return text;
-        });
+        return call.asBytes(0).map((bytes, _) -> characterSet.decodeStrictly(bytes));
     }
 
     private static Expression bindFormat(Call call) {
-        RoundingMode rounding = Coercions.getNumericType(call.getType(0)).kind() == TypeKind.DOUBLE
-                ? RoundingMode.HALF_EVEN
-                : RoundingMode.HALF_UP;
+        boolean isDouble = Coercions.getNumericType(call.getType(0)).kind() == TypeKind.DOUBLE;
+        RoundingMode rounding = isDouble ? RoundingMode.HALF_EVEN : RoundingMode.HALF_UP;
         Operand<SqlLocale> locale = call.withDefault(2, "en_US")
                 .asText(2)
                 .mapCached((name, _) -> SqlLocale.forName(name))
@@ -234,7 +221,9 @@ public final class EncodingFunctions {
         return call.deriveText(call.getDisplayLength(0) * 2 + SqlType.MAX_DECIMAL_SCALE)
                 .apply(call.asDecimal(0), call.asLong(1), locale, (number, digits, separators, _) -> {
                     int scale = Math.clamp(digits, 0, SqlType.MAX_DECIMAL_SCALE);
-                    return separators.formatNumber(number.setScale(scale, rounding));
+                    BigDecimal rounded = number.setScale(scale, rounding);
+                    boolean isNegativeZero = isDouble && number.signum() < 0 && rounded.signum() == 0;
+                    return (isNegativeZero ? "-" : "") + separators.formatNumber(rounded);
                 });
     }
 

@@ -24,8 +24,9 @@ final class PatternSearch {
     private final Matcher matcher;
 
     PatternSearch(Pattern pattern, String text) {
-        if (PatternTranslation.needsFoldedBackReference(pattern, text)) {
-            throw SqlException.unsupported("a case-insensitive back reference in text with a letter such as ß");
+        if (PatternTranslation.needsUnsupportedFolding(pattern, text)) {
+            throw SqlException.unsupported(
+                    "a case-insensitive back reference, or run of more than seven s, in text with a letter such as ß");
         }
         this.text = text;
         this.matcher = pattern.matcher(new MeteredText(text));

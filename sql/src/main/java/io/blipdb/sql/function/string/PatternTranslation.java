@@ -30,8 +30,8 @@ final class PatternTranslation {
     /** The alternatives for overlapping foldings, as in {@code ssss}, multiply with their length. */
     private static final int MAX_OVERLAP_LENGTH = 6;
 
-    /** An empty group that precedes each case-insensitive back reference. */
-    private static final String FOLDED_BACK_REFERENCE_MARKER = "(?i:)";
+    /** An empty group that precedes each case-insensitive back reference, and each cut in overlapping foldings. */
+    private static final String INEXACT_FOLDING_MARKER = "(?i:)";
 
     private static final Pattern CODE_POINT_ESCAPE =
             Pattern.compile("\\\\(?:x\\{(\\p{XDigit}{1,5})}|[xu](\\p{XDigit}+))");
@@ -59,9 +59,9 @@ final class PatternTranslation {
         return translation.result.toString();
     }
 
-    /** Returns whether a back reference of {@code pattern} could match by a long case folding, which Java lacks. */
-    static boolean needsFoldedBackReference(Pattern pattern, String text) {
-        return pattern.pattern().contains(FOLDED_BACK_REFERENCE_MARKER)
+    /** Returns whether {@code pattern} could miss a match in {@code text} by a long case folding, which Java lacks. */
+    static boolean needsUnsupportedFolding(Pattern pattern, String text) {
+        return pattern.pattern().contains(INEXACT_FOLDING_MARKER)
                 && text.chars()
                         .anyMatch(unit -> unit > Ascii.MAX
                                 && foldCase(Character.toString(unit)).length() > 1);
@@ -83,7 +83,7 @@ final class PatternTranslation {
                     .codePoints()
                     .forEach(codePoint -> appendCharacter(codePoint, "\\x{" + Integer.toHexString(codePoint) + "}"));
         } else if (foldsCase && text.matches("\\\\([1-9]|k<.*)")) {
-            appendText(FOLDED_BACK_REFERENCE_MARKER + text);
+            appendText(INEXACT_FOLDING_MARKER + text);
         } else if (classDepth == 0 && (text.startsWith("(") || text.equals(")"))) {
             appendGroupToken(text);
         } else if (foldsCase && !text.startsWith("[")) {
@@ -156,6 +156,9 @@ final class PatternTranslation {
                         end = Math.max(end, position + length);
                     }
                 }
+            }
+            if (end - start > MAX_OVERLAP_LENGTH && end < folding.length()) {
+                result.append(INEXACT_FOLDING_MARKER);
             }
             result.append(formatAlternatives(folding.substring(start, end)));
         }

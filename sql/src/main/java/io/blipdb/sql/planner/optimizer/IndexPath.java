@@ -13,7 +13,9 @@ import io.blipdb.sql.executor.scan.KeyFilter;
 import io.blipdb.sql.executor.scan.KeyRanges;
 import io.blipdb.sql.executor.scan.PointCondition;
 import io.blipdb.sql.executor.scan.RowAccess;
+import io.blipdb.sql.executor.scan.SignedZeroColumns;
 import io.blipdb.sql.type.codec.KeyPart;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -29,6 +31,7 @@ final class IndexPath {
     private final KeyRanges ranges;
     private final List<KeyRanges.Pattern> patterns;
     private final List<Plan> subqueries;
+    private final BitSet decodedColumns;
     private final @Nullable RowDecoder coveringDecoder;
     private final double rowCount;
 
@@ -53,10 +56,10 @@ final class IndexPath {
                 .distinct()
                 .toList();
         this.rowCount = estimator.estimateRowCount();
+        this.decodedColumns = relation.findDecodedColumns(conjunct -> omitsFilters && enforcesConjunct(conjunct));
         this.coveringDecoder = index.isPrimary() || relation.getAccess().valueSlot() != RowAccess.NO_SLOT
                 ? null
-                : layout.createCoveringDecoder(
-                        relation.findDecodedColumns(conjunct -> omitsFilters && enforcesConjunct(conjunct)));
+                : layout.createCoveringDecoder(decodedColumns);
     }
 
     IndexKey getKey() {
@@ -216,6 +219,7 @@ final class IndexPath {
                 reverse,
                 fetchesRow(),
                 coveringDecoder != null ? coveringDecoder : tableLayout.createDecoder(relation.getReadColumns()),
+                coveringDecoder == null ? null : SignedZeroColumns.find(relation.getTable(), decodedColumns),
                 relation.getFrameOffset(),
                 tableLayout.getColumnMask(relation.getReadColumns()) | ColumnMask.EXISTENCE,
                 access);

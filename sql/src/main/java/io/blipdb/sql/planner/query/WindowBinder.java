@@ -26,6 +26,7 @@ import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.parser.tree.WindowSpecification;
 import io.blipdb.sql.planner.optimizer.Window;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.TypeKind;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,12 @@ final class WindowBinder {
 
     private record SortSpecification(List<ExpressionNode> partitionBy, List<OrderItem> orderBy) {}
 
-    private record TypedFunction(WindowFunction function, SqlType type, boolean nullable) {}
+    private record TypedFunction(WindowFunction function, SqlType type, boolean nullable) {
+        TypedFunction {
+            // As in MySQL, a window function returns a BIT or YEAR value as a plain integer.
+            type = type.kind() == TypeKind.BIT || type.kind() == TypeKind.YEAR ? SqlType.BIGINT_UNSIGNED : type;
+        }
+    }
 
     private final SelectScope scope;
     private final Map<String, WindowSpecification> namedWindows = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);

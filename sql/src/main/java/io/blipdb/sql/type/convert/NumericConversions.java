@@ -59,6 +59,11 @@ public final class NumericConversions {
         }
         BigDecimal exact =
                 isText(value, source) ? parseText(value, source, "DOUBLE", context) : toDecimal(value, source, context);
+        if (exact.signum() == 0
+                && value instanceof String text
+                && text.stripLeading().matches("(?s)-\\.?0.*")) {
+            return -0.0;
+        }
         return Math.clamp(exact.doubleValue(), -Double.MAX_VALUE, Double.MAX_VALUE);
     }
 

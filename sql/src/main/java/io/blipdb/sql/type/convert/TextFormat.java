@@ -37,12 +37,7 @@ public final class TextFormat {
         return switch (type.family()) {
             case NULL, STRING -> (String) value;
             case INTEGER -> formatInteger(type, (Long) value);
-            case DECIMAL ->
-                ((BigDecimal) value)
-                        .setScale(
-                                type.isUnpadded() ? Math.min(((BigDecimal) value).scale(), type.scale()) : type.scale(),
-                                RoundingMode.HALF_UP)
-                        .toPlainString();
+            case DECIMAL -> formatDecimal(type, (BigDecimal) value);
             case DOUBLE -> formatFloatingPoint(type, (Double) value);
             case BINARY -> new String((byte[]) value, UTF_8);
             case DATE -> formatDate((LocalDate) value).toString();
@@ -67,6 +62,13 @@ public final class TextFormat {
                     Long.BYTES);
         }
         return characterSet.encode(formatValue(type, value, timeZone));
+    }
+
+    /** A literal or a user variable can have more fractional digits than any type. */
+    private static String formatDecimal(SqlType type, BigDecimal value) {
+        boolean keepsScale =
+                type.isUnpadded() && (value.scale() < type.scale() || type.scale() == SqlType.MAX_DECIMAL_SCALE);
+        return (keepsScale ? value : value.setScale(type.scale(), RoundingMode.HALF_UP)).toPlainString();
     }
 
     private static String formatInteger(SqlType type, long value) {
