@@ -46,6 +46,8 @@ public final class Outbox {
 
     private long epoch;
     private long epochStartNanos;
+    private long deliveredCount;
+    private long latencySumNanos;
 
     public Outbox(NodeContext context, GroupListener listener) {
         this.context = context;
@@ -56,6 +58,15 @@ public final class Outbox {
 
     public long getPendingBytes() {
         return waiting.getSizeBytes() + window.getSizeBytes();
+    }
+
+    public long getDeliveredCount() {
+        return deliveredCount;
+    }
+
+    /** Sums the times from submission to delivery. The clock advances in ticks, so only the mean of many is precise. */
+    public long getLatencySumNanos() {
+        return latencySumNanos;
     }
 
     public boolean isThrottled() {
@@ -165,6 +176,8 @@ public final class Outbox {
         probeTimer.reset();
         SendWindow.Fragment delivered = window.removeDelivered(Payloads.getCounter(fragment));
         largeFragments.onDelivered(delivered, seqno);
+        deliveredCount++;
+        latencySumNanos += context.clock().getNowNanos() - delivered.createdNanos();
         return Payloads.getCounter(fragment) == previewEndCounter ? waiting.getPartialMessage() : delivered.broadcast();
     }
 

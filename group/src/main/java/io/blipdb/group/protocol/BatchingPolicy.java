@@ -2,11 +2,10 @@ package io.blipdb.group.protocol;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.blipdb.group.state.NodeContext;
-
 /**
  * Trades a little latency for CPU under load. On a fast network an unpaced event loop sends a packet per message, and
- * its system calls then take most of a core. See journal/group-batching.md.
+ * its system calls then take most of a core. But a pool of a few connections is bound by latency, so the loop is paced
+ * only while the network, the disk or a shortage of CPU makes a broadcast slow anyway. See journal/group-batching.md.
  */
 final class BatchingPolicy {
     private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(100);
@@ -20,32 +19,49 @@ final class BatchingPolicy {
     /** Each iteration costs a packet per peer, so the interval grows in proportion above this number of peers. */
     private static final double BASE_PEER_COUNT = 4;
 
-    private final NodeContext context;
-    private long sampleNanos;
-    private long sampleSeqno;
+    private static final long START_LATENCY_NANOS = MILLISECONDS.toNanos(3);
+
+    /** Pacing adds up to 2.5 intervals to the latency, so with a larger divisor it cannot sustain itself. */
+    private static final long LATENCY_DIVISOR = 4;
+
+    /**
+     * Running totals at {@code nanos}.
+     *
+     * @param deliveredCount the local fragments that were delivered
+     * @param latencySumNanos the sum of their times from submission to delivery
+     */
+    record Totals(long nanos, long committedSeqno, long deliveredCount, long latencySumNanos) {}
+
+    private Totals sampleStart;
+
+    /** The mean of the latest sample in which a local fragment was delivered. */
+    private long latencyNanos;
+
     private long intervalNanos;
 
-    BatchingPolicy(NodeContext context) {
-        this.context = context;
-        this.sampleSeqno = context.replica().getCommitted().seqno();
+    BatchingPolicy(Totals initialTotals) {
+        this.sampleStart = initialTotals;
     }
 
     long getIntervalNanos() {
         return intervalNanos;
     }
 
-    void onTick() {
-        long elapsedNanos = context.clock().getNowNanos() - sampleNanos;
+    void updateInterval(Totals totals, int peerCount) {
+        long elapsedNanos = totals.nanos() - sampleStart.nanos();
         if (elapsedNanos < SAMPLE_NANOS) {
             return;
         }
-        long seqno = context.replica().getCommitted().seqno();
-        double entriesPerSecond = (seqno - sampleSeqno) * 1e9 / elapsedNanos;
+        long deliveredCount = totals.deliveredCount() - sampleStart.deliveredCount();
+        if (deliveredCount > 0) {
+            latencyNanos = (totals.latencySumNanos() - sampleStart.latencySumNanos()) / deliveredCount;
+        }
+        double entriesPerSecond = (totals.committedSeqno() - sampleStart.committedSeqno()) * 1e9 / elapsedNanos;
         double load =
                 (entriesPerSecond - START_ENTRIES_PER_SECOND) / (FULL_ENTRIES_PER_SECOND - START_ENTRIES_PER_SECOND);
-        double peerFactor = Math.clamp(context.peers().getRemotes().size() / BASE_PEER_COUNT, 1, 2);
-        intervalNanos = (long) (Math.clamp(load, 0, 1) * peerFactor * MAX_INTERVAL_NANOS);
-        sampleNanos += elapsedNanos;
-        sampleSeqno = seqno;
+        double peerFactor = Math.clamp(peerCount / BASE_PEER_COUNT, 1, 2);
+        long loadIntervalNanos = (long) (Math.clamp(load, 0, 1) * peerFactor * MAX_INTERVAL_NANOS);
+        intervalNanos = Math.clamp((latencyNanos - START_LATENCY_NANOS) / LATENCY_DIVISOR, 0, loadIntervalNanos);
+        sampleStart = totals;
     }
 }

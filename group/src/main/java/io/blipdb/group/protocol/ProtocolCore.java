@@ -25,7 +25,7 @@ final class ProtocolCore implements HostedProtocol {
         this.heartbeats = new HeartbeatSender(components);
         this.dispatcher = new MessageDispatcher(components, heartbeats);
         this.statusPublisher = new StatusPublisher(components, statusConsumer);
-        this.batchingPolicy = new BatchingPolicy(context);
+        this.batchingPolicy = new BatchingPolicy(readTotals());
         this.housekeepingTimer =
                 new IntervalTimer(context.clock(), context.timeouts().heartbeatNanos());
     }
@@ -60,7 +60,7 @@ final class ProtocolCore implements HostedProtocol {
         if (!housekeepingTimer.tryAcquire()) {
             return;
         }
-        batchingPolicy.onTick();
+        batchingPolicy.updateInterval(readTotals(), context.peers().getRemotes().size());
         components.rollbackGuard.onTick();
         components.failureDetector.onTick();
         components.outbox.onTick();
@@ -89,6 +89,14 @@ final class ProtocolCore implements HostedProtocol {
         // A handover is a dozen serial steps with nothing to batch.
         boolean isHandover = components.election.isSuspecting() || context.findSequencer() == null;
         return isHandover ? 0 : batchingPolicy.getIntervalNanos();
+    }
+
+    private BatchingPolicy.Totals readTotals() {
+        return new BatchingPolicy.Totals(
+                context.clock().getNowNanos(),
+                context.replica().getCommitted().seqno(),
+                components.outbox.getDeliveredCount(),
+                components.outbox.getLatencySumNanos());
     }
 
     /** Each step can use what the earlier ones produced, so nothing waits for another iteration of the event loop. */
