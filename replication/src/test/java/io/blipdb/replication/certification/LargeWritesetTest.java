@@ -1,14 +1,14 @@
 package io.blipdb.replication.certification;
 
-import io.blipdb.storage.StoreSnapshot;
-import com.google.common.primitives.Longs;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.testing.Rows;
 import io.blipdb.replication.testing.TestCluster;
+import io.blipdb.storage.StoreSnapshot;
 import io.blipdb.storage.memory.MemoryStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -58,7 +58,8 @@ class LargeWritesetTest {
 
         assertThat(verdict.outcome()).isEqualTo(expected);
         try (StoreSnapshot snapshot = store.createSnapshot()) {
-            assertThat(snapshot.get(Rows.createKey(ROW_COUNT - 1), false) != null).isEqualTo(hasTrailer);
+            assertThat(snapshot.get(Rows.createKey(ROW_COUNT - 1), false) != null)
+                    .isEqualTo(hasTrailer);
         }
     }
 
