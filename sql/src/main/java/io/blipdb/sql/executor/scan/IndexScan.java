@@ -41,7 +41,8 @@ public record IndexScan(
     private static final byte[] EMPTY_VALUE = {};
 
     public IndexScan withDecoder(RowDecoder newDecoder) {
-        return new IndexScan(layout, ranges, reverse, fetchesRow, newDecoder, frameOffset, columnMask, access);
+        return new IndexScan(
+                layout, ranges, reverse, fetchesRow, newDecoder, signedZeros, frameOffset, columnMask, access);
     }
 
     @Override
