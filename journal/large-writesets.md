@@ -25,7 +25,7 @@ The simulator's seeds stage their fragmented writesets, because the threshold is
 - **Store.** The prepared buffer replaces the empty one that a flush leaves, so reads and drains know no new kind of layer. That flush needs a position
   directly before the trailer, which is why the group starts a batch there. Each staged writeset thus costs an extra table file, and that sets the threshold:
   32 MiB or 65,000 keys. Sealing an oversized buffer waits for the previous drain, so its flush is deferred until that has ended.
-- **Memory.** A member prepares one writeset at a time, and only once an earlier oversized buffer is drained. The wait that used to stop the applier now delays the trailer.
+- **Memory.** A member prepares one writeset at a time, and only once all earlier buffers are drained. The wait that used to stop the applier now delays the trailer.
 - **Certification.** One range for each keyspace and kind was not enough for a table with other writers: any commit between the first and last key forced
   a pass over all keys. Ranges over blocks of 512 limit that to the blocks that are hit. Keys that are not in order make those ranges wide, and the search linear again.
 - **Age.** Holding a writeset back makes it older, and the window holds only 0.7 s at peak load. The trailer therefore carries the seqno of a second validation.

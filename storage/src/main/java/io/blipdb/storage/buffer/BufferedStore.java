@@ -57,7 +57,6 @@ public final class BufferedStore implements Store {
     /** The size that {@link #buffer} had when it became the active one. */
     private long preparedBytes;
 
-    private boolean isLatestDrainOversized;
     private long flushThresholdBytes;
     private DrainPacer latestPacer = new DrainPacer(0);
     private SnapshotRegistry registry;
@@ -96,10 +95,10 @@ public final class BufferedStore implements Store {
         throttleWrite(buffer.getSizeBytes() - initialBytes);
     }
 
-    /** The flush that precedes the write will not wait, and at most one oversized buffer is in the heap. */
+    /** Without a full or sealed buffer now, the flush that precedes the write will not wait even if another comes first. */
     @Override
     public @Nullable PreparedWrite tryPrepareWrite() {
-        if (isOversized(buffer) || !(isLatestDrainOversized ? latestDrain : previousDrain).isDone()) {
+        if (!latestDrain.isDone() || isFlushNeeded()) {
             latestPacer.disablePacing();
             return null;
         }
@@ -146,8 +145,7 @@ public final class BufferedStore implements Store {
         flushThresholdBytes = chooseFlushThresholdBytes();
         WriteBuffer sealed = buffer;
         preparedBytes = 0;
-        isLatestDrainOversized = isOversized(sealed);
-        if (isLatestDrainOversized) {
+        if (isOversized(sealed)) {
             // A large transaction has taken more than the buffer's share of the heap.
             pacer.disablePacing();
             awaitDrain(latestDrain);
