@@ -25,8 +25,10 @@ public final class CatchUp {
     private final Replica replica;
     private final ReorderBuffer buffer;
     private final FetchWindow window;
+    private final LogLag lag;
     private final ConditionTimer streamIdleTimer;
     private final ConditionTimer unavailableTimer;
+    private final ConditionTimer noNeighborTimer;
     private final List<Peer> sources = new ArrayList<>();
     private boolean beyondRetention;
 
@@ -37,13 +39,19 @@ public final class CatchUp {
         this.context = context;
         this.replica = context.replica();
         this.buffer = new ReorderBuffer(replica, context.config().bufferLimits().getReorderBytes());
+        this.lag = new LogLag(context);
         this.window = new FetchWindow(context);
         this.streamIdleTimer = new ConditionTimer(context.clock());
+        this.noNeighborTimer = new ConditionTimer(context.clock());
         this.unavailableTimer = new ConditionTimer(context.clock());
     }
 
+    /**
+     * A member that is behind refuses the stream and the origins' payloads, and fetches within its own window. This
+     * bounds the queue of a relay, which the senders cannot see.
+     */
     public boolean isAcceptingStream() {
-        return replica.getRole() != Role.STARTING && buffer.isAcceptingStream();
+        return replica.getRole() != Role.STARTING && buffer.isAcceptingStream() && !lag.isBehind();
     }
 
     public boolean isCaughtUp() {
@@ -62,6 +70,13 @@ public final class CatchUp {
     void recordStreamActivity() {
         streamIntact = true;
         streamIdleTimer.reset();
+    }
+
+    /** What the sequencer or an origin sends to a member that refuses it was queued before the refusal. */
+    void onPushedData() {
+        if (lag.isBehind()) {
+            window.postponeTimeouts();
+        }
     }
 
     public void onEntries(Peer sender, Message.Entries entries) {
@@ -87,12 +102,14 @@ public final class CatchUp {
 
     public void advanceState() {
         buffer.drainToLog();
+        lag.advanceState();
         selectSources();
         boolean behind = !sources.isEmpty();
         boolean streamIdle = streamIdleTimer.hasHeld(behind, updateStreamTimeoutNanos());
         long nextSeqno = findNextSeqno();
         beyondRetention = unavailableTimer.hasHeld(
                 behind && chooseSource(nextSeqno) == null, context.timeouts().contactNanos());
+        removeRelayedSources(nextSeqno);
         if (!behind && buffer.getSizeBytes() == 0) {
             window.reset();
         } else if (replica.getDurability().hasCapacity()) {
@@ -130,6 +147,23 @@ public final class CatchUp {
         }
     }
 
+    /** A relay that is behind too is fetching the same entries, which should cross the links before it only once. */
+    private void removeRelayedSources(long nextSeqno) {
+        boolean hasNeighbor = sources.isEmpty();
+        for (Peer source : sources) {
+            hasNeighbor |= context.messenger().isDirect(source.getId()) && holdsEntry(source, nextSeqno);
+        }
+        if (!noNeighborTimer.hasHeld(!hasNeighbor, context.timeouts().handoverNanos())
+                && replica.getRole() != Role.CANDIDATE) {
+            sources.removeIf(source -> !context.messenger().isDirect(source.getId()));
+        }
+    }
+
+    private static boolean holdsEntry(Peer peer, long seqno) {
+        return peer.getStatus().firstSeqno() <= seqno
+                && seqno <= peer.getStatus().last().seqno();
+    }
+
     /** A better log may be shorter than the local one; asking for its last entry then reveals the conflict. */
     private long findNextSeqno() {
         long longestSeqno = 0;
@@ -161,9 +195,7 @@ public final class CatchUp {
     private @Nullable Peer chooseSource(long seqno) {
         Peer best = null;
         for (Peer source : sources) {
-            Status status = source.getStatus();
-            if (status.firstSeqno() <= seqno
-                    && seqno <= status.last().seqno()
+            if (holdsEntry(source, seqno)
                     && (best == null || window.computeCost(source) < window.computeCost(best))) {
                 best = source;
             }

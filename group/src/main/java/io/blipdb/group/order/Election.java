@@ -184,7 +184,7 @@ public final class Election {
         boolean failedOwner = peer.getId() == Epochs.getOwnerId(replica.getPromisedEpoch());
         return failedOwner
                 ? -1
-                : Fitness.computeElectionPriority(peer.getStatus().fitness()) * Member.ID_LIMIT + peer.getId();
+                : Fitness.computeScore(peer.getStatus().fitness()) * Member.ID_LIMIT + peer.getId();
     }
 
     private static boolean needsNewEpoch(Peer peer) {

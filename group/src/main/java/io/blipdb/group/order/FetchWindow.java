@@ -1,5 +1,6 @@
 package io.blipdb.group.order;
 
+import java.util.Iterator;
 import io.blipdb.group.Member;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Role;
@@ -10,19 +11,26 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** The outstanding fetches. Timeouts shrink the window and lengthen the next timeout, so a slow link is not flooded. */
+/**
+ * The outstanding fetches. Their number follows the delay of the replies, so that they keep a link busy but leave its
+ * queue short, also at a relay.
+ */
 final class FetchWindow {
     private static final int MAX_REQUEST_COUNT = 24;
+    private static final int MIN_REQUEST_COUNT = 2;
     private static final int MAX_TIMEOUT_SHIFT = 4;
 
     private record Request(int sourceId, long fromSeqno, long toSeqno, long sentNanos) {}
 
     private final NodeContext context;
+    
     private final List<Request> requests = new ArrayList<>();
     private final long[] replyNanos = new long[Member.ID_LIMIT];
     private final long[] timedOutNanos = new long[Member.ID_LIMIT];
     private int limit = MAX_REQUEST_COUNT;
     private int timeoutShift;
+    private long postponedNanos = ProtocolClock.NEVER;
+    private long lowestLatencyNanos = Long.MAX_VALUE;
     private int averageEntryBytes = 1024;
 
     FetchWindow(NodeContext context) {
@@ -42,8 +50,7 @@ final class FetchWindow {
     long sendRequest(Peer source, long fromSeqno, long toSeqno) {
         int entryCount = Math.max(1, Message.Entries.TARGET_SIZE_BYTES * 3 / 4 / averageEntryBytes);
         long lastSeqno = Math.min(toSeqno, fromSeqno + entryCount - 1);
-        requests.add(new Request(
-                source.getId(), fromSeqno, lastSeqno, context.clock().getNowNanos()));
+        requests.add(new Request(source.getId(), fromSeqno, lastSeqno, context.clock().getNowNanos()));
         context.messenger().sendMessage(source.getId(), new Message.Fetch(fromSeqno, lastSeqno));
         return lastSeqno + 1;
     }
@@ -52,11 +59,25 @@ final class FetchWindow {
         replyNanos[source.getId()] = context.clock().getNowNanos();
         averageEntryBytes =
                 (averageEntryBytes + reply.computeSizeBytes() / reply.entries().size()) / 2;
-        if (requests.removeIf(
-                request -> request.sourceId() == source.getId() && request.fromSeqno() == reply.getFirstSeqno())) {
-            limit = Math.min(MAX_REQUEST_COUNT, limit + 1);
-            timeoutShift = limit == MAX_REQUEST_COUNT ? 0 : timeoutShift;
+        for (Iterator<Request> iterator = requests.iterator(); iterator.hasNext(); ) {
+            Request request = iterator.next();
+            if (request.sourceId() == source.getId() && request.fromSeqno() == reply.getFirstSeqno()) {
+                iterator.remove();
+ timeoutShift = Math.max(0, timeoutShift - 1);
+                adjustLimit(context.clock().getNowNanos() - request.sentNanos());
+            }
         }
+    }
+
+    private void adjustLimit(long latencyNanos) {
+        lowestLatencyNanos = Math.min(lowestLatencyNanos, latencyNanos);
+        boolean isQueueing = latencyNanos - lowestLatencyNanos > context.timeouts().handoverNanos() / 2;
+        limit = Math.clamp(limit + (isQueueing ? -1 : 1), MIN_REQUEST_COUNT, MAX_REQUEST_COUNT);
+    }
+
+    /** Restarts the timeouts, because the replies are queued behind data that is still arriving. */
+    void postponeTimeouts() {
+        postponedNanos = context.clock().getNowNanos();
     }
 
     void cancelRequests(int sourceId) {
@@ -67,20 +88,21 @@ final class FetchWindow {
     void reset() {
         requests.clear();
         limit = MAX_REQUEST_COUNT;
-        timeoutShift = 0;
+ timeoutShift = 0;
+ lowestLatencyNanos = Long.MAX_VALUE;
     }
 
     /** Abandons the requests to a source that has stopped answering or has skipped one. */
     void expireRequests() {
         ProtocolClock clock = context.clock();
-        long timeoutNanos = context.timeouts().handoverNanos() << timeoutShift;
+ long timeoutNanos = context.timeouts().handoverNanos() << timeoutShift;
         for (Request request : requests) {
-            long progressNanos = Math.max(request.sentNanos(), replyNanos[request.sourceId()]);
-            if (clock.hasElapsed(progressNanos, timeoutNanos)
-                    || clock.hasElapsed(request.sentNanos(), 4 * timeoutNanos)) {
+            long startNanos = Math.max(request.sentNanos(), postponedNanos);
+            long progressNanos = Math.max(startNanos, replyNanos[request.sourceId()]);
+            if (clock.hasElapsed(progressNanos, timeoutNanos) || clock.hasElapsed(startNanos, 4 * timeoutNanos)) {
                 timedOutNanos[request.sourceId()] = clock.getNowNanos();
-                limit = Math.max(1, limit / 2);
-                timeoutShift = Math.min(MAX_TIMEOUT_SHIFT, timeoutShift + 1);
+                limit = Math.max(MIN_REQUEST_COUNT, limit / 2);
+ timeoutShift = Math.min(MAX_TIMEOUT_SHIFT, timeoutShift + 1);
                 cancelRequests(request.sourceId());
                 return;
             }
@@ -92,8 +114,7 @@ final class FetchWindow {
      */
     int computeCost(Peer source) {
         int cost = source.getStatus().role() == Role.SEQUENCER ? MAX_REQUEST_COUNT : 0;
-        if (!context.clock()
-                .hasElapsed(timedOutNanos[source.getId()], context.timeouts().contactNanos())) {
+ if (!context.clock() .hasElapsed(timedOutNanos[source.getId()], context.timeouts().contactNanos())) {
             cost += 2 * MAX_REQUEST_COUNT;
         }
         for (Request request : requests) {

@@ -1,24 +1,25 @@
 package io.blipdb.group.order;
 
-/** The bits of {@link Status#fitness}. A more important property has a higher bit, so the values compare as numbers. */
+/** The bits of {@link Status#fitness}, and the one score by which elections and resignations compare members. */
 public final class Fitness {
     static final int CENTRAL = 1;
     static final int WELL_CONNECTED = 2;
 
-    /** Primary, and not recently behind or paused. Whatever its position, this bit only breaks ties in an election. */
+    /** Primary, and lately both healthy and caught up. */
     static final int STEADY = 4;
 
     static final int HEALTHY = 8;
     static final int CAUGHT_UP = 16;
     static final int STAYING = 32;
     static final int VOTING = 64;
-    private static final int SENDER_REQUIREMENTS = WELL_CONNECTED | HEALTHY | CAUGHT_UP;
+    private static final int SENDER_REQUIREMENTS = HEALTHY | CAUGHT_UP;
     private static final int SUCCESSOR_REQUIREMENTS = HEALTHY | CAUGHT_UP | STAYING | VOTING;
 
     private Fitness() {}
 
-    static int computeElectionPriority(int fitness) {
-        return 2 * (fitness | STEADY) + ((fitness & STEADY) == 0 ? 0 : 1);
+    /** A more important property has a higher bit, except that {@link #STEADY} only breaks ties. */
+    static int computeScore(int fitness) {
+        return 2 * (fitness & ~STEADY) + ((fitness & STEADY) == 0 ? 0 : 1);
     }
 
     static boolean isReliableSender(int fitness) {
@@ -33,17 +34,17 @@ public final class Fitness {
         return (fitness & HEALTHY) != 0;
     }
 
-    static int assumeHealthy(int fitness) {
-        return fitness | HEALTHY;
-    }
-
     static boolean isLeaving(int fitness) {
         return (fitness & STAYING) == 0;
     }
 
-    /** Returns whether a working sequencer should resign in favor of a member with {@code successorFitness}. */
+    /**
+     * Returns whether a working sequencer should resign in favor of a member with {@code successorFitness}. Health that
+     * is not steady is no advantage: in an overloaded cluster, the successor would soon be starved too.
+     */
     static boolean justifiesResignation(int sequencerFitness, int successorFitness) {
+        int comparedFitness = sequencerFitness | STEADY | ((successorFitness & STEADY) == 0 ? HEALTHY : 0);
         return (successorFitness & SUCCESSOR_REQUIREMENTS) == SUCCESSOR_REQUIREMENTS
-                && (successorFitness | STEADY) > (sequencerFitness | STEADY);
+                && computeScore(successorFitness) > computeScore(comparedFitness);
     }
 }

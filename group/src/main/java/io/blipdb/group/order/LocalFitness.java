@@ -8,11 +8,8 @@ import io.blipdb.group.state.ProtocolClock;
 
 /** Computes this member's {@link Fitness}. */
 public final class LocalFitness {
-    /** About as long as a member needs under load for the requests that its clients queued during a blip. */
-    private static final long RECOVERY_NANOS = SECONDS.toNanos(20);
-
-    /** Short pauses come in series. */
-    private static final long PAUSE_SERIES_NANOS = SECONDS.toNanos(3);
+    /** Impairments come in series, and a member that has just caught up still has its own clients' backlog. */
+    private static final long STEADY_NANOS = SECONDS.toNanos(5);
 
     private final NodeContext context;
     private long impairedNanos = ProtocolClock.NEVER;
@@ -31,9 +28,7 @@ public final class LocalFitness {
         if (!healthy || !caughtUp) {
             impairedNanos = clock.getNowNanos();
         }
-        boolean steady = primary
-                && clock.hasElapsed(impairedNanos, RECOVERY_NANOS)
-                && !clock.hasPausedSince(clock.getNowNanos() - PAUSE_SERIES_NANOS);
+        boolean steady = primary && clock.hasElapsed(impairedNanos, STEADY_NANOS);
         boolean wellConnected = 2 * (context.messenger().countDirectLinks() + 1)
                 > membership.members().size();
         return (context.messenger().isCentral() ? Fitness.CENTRAL : 0)

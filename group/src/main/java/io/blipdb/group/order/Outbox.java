@@ -150,7 +150,10 @@ public final class Outbox {
             epoch = context.replica().getPromisedEpoch();
             epochStartNanos = context.clock().getNowNanos();
             probeTimer.reset();
-            window.rewindAll();
+            window.restartOrdering();
+            if (window.hasSent()) {
+                sendProbe();
+            }
         }
         observeLog();
         while (window.hasUnsent() && context.messenger().isWritable(sequencer.getId())) {
@@ -181,18 +184,24 @@ public final class Outbox {
         return Payloads.getCounter(fragment) == previewEndCounter ? waiting.getPartialMessage() : delivered.broadcast();
     }
 
-    /** An impaired origin sends to the sequencer alone, since everyone would wait for payloads that it sent late. */
+    /**
+     * An impaired origin sends to the sequencer alone, since everyone would wait for payloads that it sent late. So does
+     * one that repeats what the followers already have.
+     */
     private void sendSubmission(Peer sequencer) {
         Messenger messenger = context.messenger();
         Peer local = context.peers().getLocal();
         boolean multicast = !sequencer.isLocal()
-                && Fitness.isReliableSender(local.getStatus().fitness());
-        Message submission = new Message.Submission(
-                epoch, window.getAttempt(), window.getBaseCounter(), multicast, window.takeUnsent());
-        if (multicast) {
+                && Fitness.isReliableSender(local.getStatus().fitness()) && messenger.countDirectLinks() > 0;
+        boolean isRepeat = multicast && window.wasNextMulticast();
+ Message submission = new Message.Submission(
+                epoch, window.getAttempt(), window.getBaseCounter(), multicast, window.takeUnsent(multicast));
+        if (multicast && !isRepeat) {
             messenger.sendToRemotes(submission, peer -> peer.equals(sequencer) || acceptsPayloads(peer));
+            messenger.sendMessage(local.getId(), submission);
+        } else {
+            messenger.sendMessage(sequencer.getId(), submission);
         }
-        messenger.sendMessage(multicast ? local.getId() : sequencer.getId(), submission);
     }
 
     /** A full link is no reason to skip a follower, which would then have to request the payload. */
@@ -244,7 +253,7 @@ public final class Outbox {
     }
 
     private void observeLog() {
-        LogEntry entry = context.replica().getLastLocalFragment();
+        LogEntry entry = context.replica().findLastFragment(context.config().localId());
         if (entry != null && entry.epoch() == epoch && Payloads.getJoinViewId(entry.payload()) == joinViewId) {
             markOrdered(Payloads.getCounter(entry.payload()));
         }

@@ -1,21 +1,15 @@
 package io.blipdb.group.order;
 
 import io.blipdb.group.format.Payloads;
-import io.blipdb.group.log.LogEntry;
 import java.util.LinkedHashMap;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Holds the fragments that origins have sent until the sequencer's references to them arrive. */
-final class PayloadCache {
+/** Holds the fragments that origins have sent until a sequencer orders them, which may be a later one. */
+public final class PayloadCache {
 
-    /** The epoch counts, because around a handover both sequencers may refer to one fragment. */
-    private record FragmentId(long epoch, int originId, long joinViewId, long counter) {
-        FragmentId(long epoch, byte[] fragment) {
-            this(
-                    epoch,
-                    Payloads.getOriginId(fragment),
-                    Payloads.getJoinViewId(fragment),
-                    Payloads.getCounter(fragment));
+    private record FragmentId(int originId, long joinViewId, long counter) {
+        FragmentId(byte[] fragment) {
+            this(Payloads.getOriginId(fragment), Payloads.getJoinViewId(fragment), Payloads.getCounter(fragment));
         }
     }
 
@@ -23,28 +17,32 @@ final class PayloadCache {
     private final long maxSizeBytes;
     private long sizeBytes;
 
-    PayloadCache(long maxSizeBytes) {
+    public PayloadCache(long maxSizeBytes) {
         this.maxSizeBytes = maxSizeBytes;
     }
 
-    void addFragments(long epoch, List<byte[]> newFragments) {
-        for (byte[] fragment : newFragments) {
-            sizeBytes += fragments.put(new FragmentId(epoch, fragment), fragment) == null ? fragment.length : 0;
+    /** Ignores a {@code payload} that is no fragment or only a reference. */
+    void addFragment(byte[] payload) {
+        if (Payloads.isFragment(payload) && !Payloads.isReference(payload)) {
+            sizeBytes += fragments.put(new FragmentId(payload), payload) == null ? payload.length : 0;
         }
         while (sizeBytes > maxSizeBytes) {
             sizeBytes -= fragments.pollFirstEntry().getValue().length;
         }
     }
 
-    /** Returns {@code entry} with the fragment that it refers to, which leaves the cache, or else unchanged. */
-    LogEntry resolveEntry(LogEntry entry) {
-        byte[] fragment = Payloads.isReference(entry.payload())
-                ? fragments.remove(new FragmentId(entry.epoch(), entry.payload()))
-                : null;
-        if (fragment == null) {
-            return entry;
-        }
-        sizeBytes -= fragment.length;
-        return new LogEntry(entry.seqno(), entry.epoch(), fragment);
+    byte @Nullable [] findFragment(byte[] reference) {
+        return fragments.get(new FragmentId(reference));
+    }
+
+    byte @Nullable [] removeFragment(byte[] reference) {
+        return removeFragment(
+                Payloads.getOriginId(reference), Payloads.getJoinViewId(reference), Payloads.getCounter(reference));
+    }
+
+    byte @Nullable [] removeFragment(int originId, long joinViewId, long counter) {
+        byte[] fragment = fragments.remove(new FragmentId(originId, joinViewId, counter));
+        sizeBytes -= fragment == null ? 0 : fragment.length;
+        return fragment;
     }
 }

@@ -1,5 +1,6 @@
 package io.blipdb.group.order;
 
+import io.blipdb.group.state.Replica;
 import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Message;
@@ -36,25 +37,29 @@ public final class PayloadResolver {
     private final Map<Integer, Origin> originsById = new HashMap<>();
     private long queuedBytes;
     private long progressNanos;
+    private long observedEpoch;
 
-    public PayloadResolver(NodeContext context, CatchUp catchUp) {
+    public PayloadResolver(NodeContext context, CatchUp catchUp, PayloadCache cache) {
         this.context = context;
-        this.cache = new PayloadCache(context.config().bufferLimits().getPayloadCacheBytes());
+        this.cache = cache;
         this.clock = context.clock();
         this.heartbeatNanos = context.timeouts().heartbeatNanos();
         this.catchUp = catchUp;
     }
 
     public void onSubmission(Message.Submission submission) {
-        if (submission.multicast() && context.replica().getRole() != Role.SEQUENCER) {
-            cache.addFragments(submission.epoch(), submission.fragments());
+        boolean isOrderedHere = context.replica().getRole() == Role.SEQUENCER
+                && submission.epoch() == context.replica().getPromisedEpoch();
+        if (submission.multicast() && !isOrderedHere) {
+            catchUp.onPushedData();
+ submission.fragments().forEach(cache::addFragment);
             byte[] lastFragment = submission.fragments().getLast();
-            getOrigin(lastFragment).recordReceipt(submission.epoch(), lastFragment);
+            getOrigin(lastFragment).recordReceipt(lastFragment);
         }
     }
 
     public void onPayloadReply(Message.PayloadReply reply) {
-        cache.addFragments(context.replica().getPromisedEpoch(), reply.fragments());
+        reply.fragments().forEach(cache::addFragment);
         getOrigin(reply.fragments().getFirst()).requestTimer.expire();
     }
 
@@ -62,7 +67,8 @@ public final class PayloadResolver {
         if (entries.streamed()) {
             chunks.add(new Chunk(sender, entries, entries.computeSizeBytes(), clock.getNowNanos()));
             queuedBytes += chunks.getLast().sizeBytes();
-            catchUp.recordStreamActivity();
+ catchUp.onPushedData();
+ catchUp.recordStreamActivity();
         } else {
             catchUp.onEntries(sender, entries);
         }
@@ -75,9 +81,13 @@ public final class PayloadResolver {
     }
 
     public void advanceState() {
+        if (observedEpoch != context.replica().getPromisedEpoch()) {
+            observedEpoch = context.replica().getPromisedEpoch();
+            restoreUncommittedPayloads();
+        }
         while (!chunks.isEmpty()) {
             Chunk chunk = chunks.getFirst();
-            chunk.entries().entries().replaceAll(cache::resolveEntry);
+            chunk.entries().entries().replaceAll(this::resolveEntry);
             if (chunk.entries().entries().stream().noneMatch(entry -> Payloads.isReference(entry.payload()))) {
                 progressNanos = clock.getNowNanos();
                 catchUp.onEntries(chunk.sender(), chunk.entries());
@@ -88,6 +98,29 @@ public final class PayloadResolver {
             }
             queuedBytes -= chunks.removeFirst().sizeBytes();
         }
+    }
+
+    /** The next sequencer may lack these entries, and then orders their fragments again. */
+    private void restoreUncommittedPayloads() {
+        Replica replica = context.replica();
+        CachedEntries.readRange(
+                        replica.getLog(),
+                        replica.getCommitted().seqno() + 1,
+                        replica.getLast().seqno(),
+                        Integer.MAX_VALUE)
+                .forEach(entry -> cache.addFragment(entry.payload()));
+        chunks.forEach(chunk -> chunk.entries().entries().forEach(entry -> cache.addFragment(entry.payload())));
+    }
+
+    /** Returns {@code entry} with the fragment that it refers to, or else unchanged. */
+    private LogEntry resolveEntry(LogEntry entry) {
+        if (!Payloads.isReference(entry.payload())) {
+            return entry;
+        }
+        byte[] fragment = entry.epoch() < observedEpoch
+                ? cache.findFragment(entry.payload())
+                : cache.removeFragment(entry.payload());
+        return fragment == null ? entry : new LogEntry(entry.seqno(), entry.epoch(), fragment);
     }
 
     /** The timeouts are long because a fetch repeats every payload of the chunk, which congests a slow link further. */
@@ -124,12 +157,12 @@ public final class PayloadResolver {
     /** What has arrived from one origin, which distinguishes a lost payload from one that is still in a queue. */
     private final class Origin {
         private final IntervalTimer requestTimer = new IntervalTimer(clock, 4 * heartbeatNanos);
-        private long lastEpoch;
+        private long lastJoinViewId;
         private long lastCounter;
         private long receivedNanos = ProtocolClock.NEVER;
 
-        void recordReceipt(long epoch, byte[] fragment) {
-            lastEpoch = epoch;
+        void recordReceipt(byte[] fragment) {
+            lastJoinViewId = Payloads.getJoinViewId(fragment);
             lastCounter = Payloads.getCounter(fragment);
             receivedNanos = clock.getNowNanos();
         }
@@ -139,7 +172,7 @@ public final class PayloadResolver {
 
             // A copy of a large payload that is merely queued would congest the links further.
             long queueingNanos = Payloads.isLarge(reference) ? 3 * heartbeatNanos : 0;
-            boolean isOverdue = (entry.epoch() == lastEpoch && Payloads.getCounter(reference) <= lastCounter)
+            boolean isOverdue = (Payloads.getJoinViewId(reference) == lastJoinViewId && Payloads.getCounter(reference) <= lastCounter)
                     || !context.messenger().isReachable(Payloads.getOriginId(reference))
                     || clock.hasElapsed(Math.max(waitStartNanos, receivedNanos), heartbeatNanos / 2 + queueingNanos)
                     || clock.hasElapsed(waitStartNanos, heartbeatNanos + queueingNanos);

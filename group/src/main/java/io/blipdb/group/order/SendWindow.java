@@ -21,6 +21,7 @@ final class SendWindow {
     private long baseCounter = 1;
     private long nextCounter = 1;
     private long highestSentCounter;
+    private long highestUnicastCounter;
     private long sizeBytes;
     private long attempt;
 
@@ -71,15 +72,30 @@ final class SendWindow {
         sizeBytes += payload.length;
     }
 
-    /** Marks the next unsent fragments, about one frame's worth, as sent and returns their payloads. */
-    List<byte[]> takeUnsent() {
+    /** Returns whether the next unsent fragment has been sent to every member before. */
+    boolean wasNextMulticast() {
+        return wasEverSent(unsent.getFirst()) && unsent.getFirst().counter() > highestUnicastCounter;
+    }
+
+    /**
+     * Marks the next unsent fragments, about one frame's worth, as sent and returns their payloads. All of them have
+     * been multicast before if the first one has.
+     */
+    List<byte[]> takeUnsent(boolean isMulticast) {
+        long limitCounter = wasNextMulticast() ? highestSentCounter : Long.MAX_VALUE;
         List<byte[]> payloads = new ArrayList<>();
-        for (int takenBytes = 0; !unsent.isEmpty() && takenBytes < Message.Entries.TARGET_SIZE_BYTES; ) {
+        int takenBytes = 0;
+        while (!unsent.isEmpty()
+                && unsent.getFirst().counter() <= limitCounter
+                && takenBytes < Message.Entries.TARGET_SIZE_BYTES) {
             Fragment fragment = unsent.removeFirst();
             sent.add(fragment);
             payloads.add(fragment.payload());
             takenBytes += fragment.payload().length;
-            highestSentCounter = Math.max(highestSentCounter, fragment.counter());
+        }
+        highestSentCounter = Math.max(highestSentCounter, sent.getLast().counter());
+        if (!isMulticast) {
+            highestUnicastCounter = Math.max(highestUnicastCounter, sent.getLast().counter());
         }
         return payloads;
     }
@@ -107,18 +123,18 @@ final class SendWindow {
     /** Prepares to resend what the sequencer may not have received. */
     void rewindSent() {
         attempt++;
-        moveToUnsent(sent);
+        moveToFront(sent, unsent);
     }
 
-    /** Prepares to resend everything, since a new sequencer may lack what its predecessor ordered. */
-    void rewindAll() {
-        rewindSent();
-        moveToUnsent(ordered);
+    /** Counts the ordered fragments as merely sent, since a new sequencer may lack what its predecessor ordered. */
+    void restartOrdering() {
+        attempt++;
+        moveToFront(ordered, sent);
     }
 
-    private void moveToUnsent(Deque<Fragment> fragments) {
-        while (!fragments.isEmpty()) {
-            unsent.addFirst(fragments.removeLast());
+    private static void moveToFront(Deque<Fragment> source, Deque<Fragment> target) {
+        while (!source.isEmpty()) {
+            target.addFirst(source.removeLast());
         }
     }
 }

@@ -19,8 +19,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Assigns seqnos to submitted fragments. It drops duplicates only within its own epoch: {@link DeliveryFilter} drops
- * the rest, so a new sequencer needs no state from its predecessor.
+ * Assigns seqnos to submitted fragments. It continues each origin's sequence from its own log, and takes the fragments
+ * that were sent for an earlier epoch from the {@link PayloadCache}, so a handover repeats no data. {@link
+ * DeliveryFilter} drops the duplicates that it cannot recognize.
  */
 public final class Sequencer {
     private static final int MAX_EARLY_SUBMISSION_COUNT = 256;
@@ -30,20 +31,20 @@ public final class Sequencer {
     private final NodeContext context;
     private final Replica replica;
     private final EntryStreamer streamer;
-    private final long[] joinViewIds = new long[Member.ID_LIMIT];
-    private final long[] orderedCounters = new long[Member.ID_LIMIT];
+    private final PayloadCache cache;
 
     /** What arrived while this member was a candidate. */
     private final List<EarlySubmission> earlySubmissions = new ArrayList<>();
 
-    public Sequencer(NodeContext context, EntryStreamer streamer) {
+    public Sequencer(NodeContext context, EntryStreamer streamer, PayloadCache cache) {
+        this.cache = cache;
         this.context = context;
         this.replica = context.replica();
         this.streamer = streamer;
     }
 
     void startEpoch(byte[] firstPayload) {
-        Arrays.fill(joinViewIds, Session.NONE);
+        
         appendPayload(firstPayload, false);
         earlySubmissions.forEach(early -> orderSubmission(early.origin(), early.submission()));
         earlySubmissions.clear();
@@ -72,20 +73,18 @@ public final class Sequencer {
             return;
         }
         int originId = origin.getId();
-        long previousCounter = Math.max(
-                submission.baseCounter() - 1, joinViewIds[originId] == joinViewId ? orderedCounters[originId] : 0);
-        long counter = previousCounter;
+        long counter = Math.max(submission.baseCounter() - 1, findOrderedCounter(originId, joinViewId));
+        int appendedCount = 0;
         for (byte[] fragment : submission.fragments()) {
-            if (Payloads.getCounter(fragment) == counter + 1
-                    && Payloads.getOriginId(fragment) == originId
-                    && !Payloads.isReference(fragment)) {
+            boolean isProbe = Payloads.isReference(fragment);
+            counter = appendCached(originId, joinViewId, counter, Payloads.getCounter(fragment) - (isProbe ? 0 : 1));
+            if (Payloads.getCounter(fragment) == counter + 1 && Payloads.getOriginId(fragment) == originId && !isProbe) {
                 appendPayload(fragment, submission.multicast());
+                appendedCount++;
                 counter++;
             }
         }
-        joinViewIds[originId] = joinViewId;
-        orderedCounters[originId] = counter;
-        if (counter - previousCounter < submission.fragments().size()) {
+        if (appendedCount < submission.fragments().size()) {
             boolean gap = Payloads.getCounter(submission.fragments().getLast()) > counter;
             context.messenger()
                     .sendMessage(
@@ -93,6 +92,27 @@ public final class Sequencer {
                             new Message.SubmissionReply(
                                     submission.epoch(), submission.attempt(), joinViewId, counter, gap));
         }
+    }
+
+    /** Every sequencer appends an origin's fragments without a gap, so the log also holds all before this one. */
+    private long findOrderedCounter(int originId, long joinViewId) {
+        LogEntry entry = replica.findLastFragment(originId);
+        return entry != null && Payloads.getJoinViewId(entry.payload()) == joinViewId
+                ? Payloads.getCounter(entry.payload())
+                : 0;
+    }
+
+    /** Appends the cached fragments after {@code orderedCounter} through {@code toCounter}, and returns the last one's. */
+    private long appendCached(int originId, long joinViewId, long orderedCounter, long toCounter) {
+        long counter = orderedCounter;
+        for (; counter < toCounter; counter++) {
+            byte[] fragment = cache.removeFragment(originId, joinViewId, counter + 1);
+            if (fragment == null) {
+                break;
+            }
+            appendPayload(fragment, true);
+        }
+        return counter;
     }
 
     /** Rejects a frame that was delayed until its origin had given up, even if no view has removed the origin yet. */

@@ -1,5 +1,6 @@
 package io.blipdb.group.order;
 
+import io.blipdb.group.state.ConditionTimer;
 import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.Role;
 import io.blipdb.group.format.Status;
@@ -10,13 +11,16 @@ import io.blipdb.group.state.Peers;
 import io.blipdb.group.state.ProtocolClock;
 import io.blipdb.group.state.Replica;
 
-/** Decides whether this member wants a new epoch. Its threshold backs off when epochs change often. */
+/**
+ * Decides whether this member wants a new epoch: a follower because the sequencer has failed, the sequencer because
+ * another member has a better {@link Fitness}.
+ */
 public final class SequencerMonitor {
     private static final int MAX_BACKOFF_SHIFT = 4;
     /** One recent epoch change is forgotten per this many handover timeouts. */
     private static final int BACKOFF_DECAY_TIMEOUTS = 30;
 
-    /** A sequencer without a route is suspected after this fraction of the timeout, times 4 per recent handover. */
+    /** A sequencer without a route is suspected after this fraction of the timeout, plus the jitter of the links. */
     private static final int UNREACHABLE_TIMEOUT_DIVISOR = 20;
 
     private final NodeContext context;
@@ -25,7 +29,7 @@ public final class SequencerMonitor {
     private final ProtocolClock clock;
     private final Outbox outbox;
     private final IntervalTimer backoffDecay;
-    private final ResignationPolicy resignationPolicy;
+    private final ConditionTimer successorTimer;
     private long observedEpoch;
     private long confirmedNanos;
     private long reachableNanos = ProtocolClock.NEVER;
@@ -39,10 +43,11 @@ public final class SequencerMonitor {
         this.outbox = outbox;
         this.backoffDecay = new IntervalTimer(
                 clock, BACKOFF_DECAY_TIMEOUTS * context.timeouts().handoverNanos());
-        this.resignationPolicy = new ResignationPolicy(context);
+        this.successorTimer = new ConditionTimer(clock);
         this.observedEpoch = replica.getPromisedEpoch();
     }
 
+    /** Doubles with each recent handover after the first, so that slow disks or links can still finish an election. */
     long getTimeoutNanos() {
         return context.timeouts().handoverNanos() << Math.max(0, recentEpochCount - 1);
     }
@@ -52,7 +57,7 @@ public final class SequencerMonitor {
         return switch (replica.getRole()) {
             case STARTING, CANDIDATE -> false;
             case FOLLOWER -> suspectsEpochOwner();
-            case SEQUENCER -> resignationPolicy.shouldResign(getTimeoutNanos());
+            case SEQUENCER -> shouldResign();
         };
     }
 
@@ -71,7 +76,7 @@ public final class SequencerMonitor {
         observedEpoch = epoch;
         confirmedNanos = clock.getNowNanos();
         reachableNanos = ProtocolClock.NEVER;
-        resignationPolicy.onEpochChanged();
+        successorTimer.reset();
     }
 
     private boolean suspectsEpochOwner() {
@@ -88,29 +93,30 @@ public final class SequencerMonitor {
             confirmedNanos = Math.max(confirmedNanos, owner.getEchoNanos());
         }
         return hasLostRoute(owner)
-                || clock.hasElapsed(confirmedNanos, getSilenceTimeoutNanos(status))
+                || clock.hasElapsed(confirmedNanos, getTimeoutNanos())
                 || outbox.getUnorderedAgeNanos() >= 2 * getTimeoutNanos();
     }
 
     /**
      * The transport sees every packet and combines all members' reports, so it finds a failure long before heartbeats
-     * do. An echo after the loss overrules the transport. So does a recent pause of this member: if most members pause,
-     * the cluster is overloaded, and a successor would do no better.
+     * do. An echo after the loss overrules the transport.
      */
     private boolean hasLostRoute(Peer owner) {
         if (context.messenger().isReachable(owner.getId())) {
             reachableNanos = clock.getNowNanos();
+            return false;
         }
-        long delayNanos = (context.timeouts().handoverNanos() / UNREACHABLE_TIMEOUT_DIVISOR) << (2 * recentEpochCount);
-        boolean hasPausedRecently =
-                clock.hasPausedSince(clock.getNowNanos() - context.timeouts().contactNanos());
-        return !hasPausedRecently && confirmedNanos <= reachableNanos && clock.hasElapsed(reachableNanos, delayNanos);
+        long delayNanos = context.timeouts().handoverNanos() / UNREACHABLE_TIMEOUT_DIVISOR
+                + context.messenger().getStallToleranceNanos(owner.getId());
+        return confirmedNanos <= reachableNanos && clock.hasElapsed(reachableNanos, delayNanos);
     }
 
-    /** A needless handover costs milliseconds and a late one its whole delay, so this timeout at most doubles. */
-    private long getSilenceTimeoutNanos(Status ownerStatus) {
-        return ownerStatus.role() == Role.SEQUENCER
-                ? Math.min(getTimeoutNanos(), 2 * context.timeouts().handoverNanos())
-                : getTimeoutNanos();
+    private boolean shouldResign() {
+        int fitness = peers.getLocal().getStatus().fitness();
+        boolean hasSuccessor = false;
+        for (Peer peer : peers.getRemotes()) {
+            hasSuccessor |= peer.isHeard() && Fitness.justifiesResignation(fitness, peer.getStatus().fitness());
+        }
+        return successorTimer.hasHeld(hasSuccessor, Fitness.isLeaving(fitness) ? 0 : getTimeoutNanos());
     }
 }

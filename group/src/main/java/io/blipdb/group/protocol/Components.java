@@ -1,5 +1,6 @@
 package io.blipdb.group.protocol;
 
+import io.blipdb.group.order.PayloadCache;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.GroupListener;
 import io.blipdb.group.membership.ClusterIdGuard;
@@ -55,10 +56,11 @@ final class Components {
         this.listener = listener;
         outbox = new Outbox(context, listener);
         streamer = new EntryStreamer(context);
-        sequencer = new Sequencer(context, streamer);
+        PayloadCache payloadCache = new PayloadCache(context.config().bufferLimits().getPayloadCacheBytes());
+        sequencer = new Sequencer(context, streamer, payloadCache);
         election = new Election(context, new SequencerMonitor(context, outbox), sequencer);
         catchUp = new CatchUp(context);
-        resolver = new PayloadResolver(context, catchUp);
+        resolver = new PayloadResolver(context, catchUp, payloadCache);
         fetchServer = new FetchServer(context);
         commitTracker = new CommitTracker(context);
         deliverer = new Deliverer(context, listener, outbox, storePosition);

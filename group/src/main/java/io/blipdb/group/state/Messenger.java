@@ -61,6 +61,14 @@ public final class Messenger {
         return transport.isReachable(memberId);
     }
 
+    public long getStallToleranceNanos(int memberId) {
+        return transport.getStallToleranceNanos(memberId);
+    }
+
+    public boolean isDirect(int memberId) {
+        return transport.isDirect(memberId);
+    }
+
     public boolean isCentral() {
         return transport.isCentral();
     }

@@ -1,5 +1,6 @@
 package io.blipdb.group.state;
 
+import io.blipdb.group.Member;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.group.DivergenceException;
@@ -29,7 +30,8 @@ public final class Replica {
     /** Membership entries up to this seqno may be missing from the history, until a snapshot covers it. */
     private long unscannedSeqno;
 
-    private @Nullable LogEntry lastLocalFragment;
+    /** By origin id. */
+    private final @Nullable LogEntry[] lastFragments = new LogEntry[Member.ID_LIMIT];
 
     Replica(Log log, Metadata metadata, Durability durability) {
         this.log = log;
@@ -85,9 +87,9 @@ public final class Replica {
         return history.getLatestSeqno() >= unscannedSeqno;
     }
 
-    /** Returns the most recently appended entry that this member originated. */
-    public @Nullable LogEntry getLastLocalFragment() {
-        return lastLocalFragment;
+    /** Returns the origin's last entry in the log, if this process has appended it. */
+    public @Nullable LogEntry findLastFragment(int originId) {
+        return lastFragments[originId];
     }
 
     public boolean containsPosition(LogPosition position) {
@@ -148,8 +150,8 @@ public final class Replica {
         durability.markDirty();
         if (!Payloads.isFragment(entry.payload())) {
             history.onAppended(entry);
-        } else if (Payloads.getOriginId(entry.payload()) == metadata.memberId()) {
-            lastLocalFragment = entry;
+        } else {
+            lastFragments[Payloads.getOriginId(entry.payload())] = entry;
         }
     }
 
@@ -160,6 +162,7 @@ public final class Replica {
                 seqno,
                 committed.seqno());
         log.truncateAfter(seqno);
+        forgetFragmentsAfter(seqno);
         lastEpoch = log.getEpoch(seqno);
         history.truncateAfter(seqno);
         durability.markDirty();
@@ -201,6 +204,7 @@ public final class Replica {
                         .formatted(position, committed));
             }
             log.reset(position.seqno(), position.epoch());
+            forgetFragmentsAfter(0);
             lastEpoch = position.epoch();
             history.resetTo(position.seqno(), point.decodeMembership());
             durability.markDirty();
@@ -223,6 +227,13 @@ public final class Replica {
                         entry.seqno() > gapEndSeqno && containsPosition(new LogPosition(entry.epoch(), entry.seqno())))
                 .forEach(history::onAppended);
         unscannedSeqno = gapEndSeqno;
+    }
+
+    private void forgetFragmentsAfter(long seqno) {
+        for (int originId = 0; originId < lastFragments.length; originId++) {
+            LogEntry entry = lastFragments[originId];
+            lastFragments[originId] = entry != null && entry.seqno() <= seqno ? entry : null;
+        }
     }
 
     private void abandonClaim() {

@@ -1,85 +1,69 @@
 package io.blipdb.group.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * Classifies the link from one neighbor by what its connections deliver. Packet loss shows as a repair or, where
- * datagrams are blocked, as the silence of a retransmission timeout.
+ * Estimates the link from one neighbor by its silences. The longest recent one that ended by itself is the link's
+ * <em>jitter</em>, which lengthens its timeout. One that exceeds the timeout adds to its <em>hold-down</em>, the time for
+ * which it must work before routes prefer it again. See journal/failure-detection.md.
  */
 final class LinkMonitor {
-    /** Just under four ticks of the event loop. See journal/failure-detection.md. */
-    private static final long MIN_LINK_TIMEOUT_NANOS = MILLISECONDS.toNanos(18);
+    /** Just under four ticks of the event loop. */
+    private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(18);
 
     /** Early enough for a relay to carry heartbeats before the handover timeout. */
-    private static final long MAX_LINK_TIMEOUT_NANOS = MILLISECONDS.toNanos(60);
+    private static final long MAX_TIMEOUT_NANOS = MILLISECONDS.toNanos(60);
 
-    /** For one connection while the other delivers. Under overload, either can wait this long behind the other. */
-    private static final long CONNECTION_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
+    /** A longer silence is no jitter. Under overload, one connection can also wait this long behind the other. */
+    private static final long OUTAGE_NANOS = MILLISECONDS.toNanos(150);
 
-    /** How soon after the end of a stall a pause notice must arrive to account for it. */
-    private static final long PAUSE_NOTICE_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
+    /** The time constant with which jitter is forgotten, and the longest hold-down. */
+    private static final long MEMORY_NANOS = SECONDS.toNanos(4);
 
-    /** A silence that ends this soon after its timeout is probably jitter of a host or of the network. */
-    private static final long BRIEF_STALL_NANOS = MILLISECONDS.toNanos(50);
+    /** What one outage or packet loss adds to the hold-down. A shorter silence adds its share. */
+    private static final long OUTAGE_HOLD_DOWN_NANOS = MILLISECONDS.toNanos(500);
 
-    /** After a brief stall. It ends before a sequencer with unstable links resigns. */
-    private static final long BRIEF_HOLD_DOWN_NANOS = MILLISECONDS.toNanos(200);
+    private final Silence controlSilence = new Silence();
+    private final Silence bulkSilence = new Silence();
 
-    private static final long MIN_HOLD_DOWN_NANOS = MILLISECONDS.toNanos(500);
-    private static final long MAX_HOLD_DOWN_NANOS = MILLISECONDS.toNanos(4000);
-
-    private final SilenceTimer linkTimer = new SilenceTimer(MIN_LINK_TIMEOUT_NANOS, MAX_LINK_TIMEOUT_NANOS);
-    private final SilenceTimer controlTimer = new SilenceTimer(CONNECTION_TIMEOUT_NANOS, CONNECTION_TIMEOUT_NANOS);
-    private final SilenceTimer bulkTimer = new SilenceTimer(CONNECTION_TIMEOUT_NANOS, CONNECTION_TIMEOUT_NANOS);
-    private long uptimeNanos;
-    private long stallNanos;
-    private long uptimeBeforeStallNanos;
-    private long holdDownBeforeStallNanos;
-
-    /** The uptime after which the link is stable again. It doubles while stalls repeat. */
+    private long jitterNanos;
     private long holdDownNanos;
+    private long uptimeNanos;
 
-    private boolean wasStableBeforeStall;
+    /** What the latest stall has added to the hold-down, and how much of that a pause notice would cancel. */
+    private long stallPenaltyNanos = OUTAGE_HOLD_DOWN_NANOS;
+
+    private long cancelablePenaltyNanos;
+
+    long getJitterNanos() {
+        return jitterNanos;
+    }
+
+    /** Returns the part of the jitter that the timeout allows for. */
+    long getToleratedJitterNanos() {
+        return Math.min(jitterNanos, MAX_TIMEOUT_NANOS - MIN_TIMEOUT_NANOS);
+    }
 
     void recordReceipt(TrafficClass trafficClass) {
-        linkTimer.recordReceipt();
-        getTimer(trafficClass).recordReceipt();
+        if (getLinkSilenceNanos() < OUTAGE_NANOS) {
+            jitterNanos = Math.max(jitterNanos, getLinkSilenceNanos());
+        }
+        getSilence(trafficClass).recordReceipt();
     }
 
     /** A repaired link is slower and costs more CPU than a relay, so it is the last resort. */
     void recordPacketLoss() {
-        holdDownNanos = Math.max(holdDownNanos, MIN_HOLD_DOWN_NANOS);
-        uptimeNanos = 0;
-        wasStableBeforeStall = false;
+        holdDownNanos = Math.max(holdDownNanos, OUTAGE_HOLD_DOWN_NANOS);
+        cancelablePenaltyNanos = 0;
     }
 
-    /** Records that the neighbor's thread did not run, so the stall that has just ended was not the link's. */
+    /** Records that the neighbor's thread did not run, so a stall that has just ended was not the link's. */
     void recordPauseNotice() {
-        if (wasStableBeforeStall && uptimeNanos < PAUSE_NOTICE_TIMEOUT_NANOS) {
-            clearHoldDown();
+        if (uptimeNanos < MAX_TIMEOUT_NANOS) {
+            holdDownNanos = Math.max(0, holdDownNanos - cancelablePenaltyNanos);
         }
-    }
-
-    void advanceTime(long elapsedNanos) {
-        linkTimer.advanceTime(elapsedNanos);
-        controlTimer.advanceTime(elapsedNanos);
-        bulkTimer.advanceTime(elapsedNanos);
-        if (getState() != LinkState.SILENT) {
-            uptimeNanos += elapsedNanos;
-            return;
-        }
-        if (uptimeNanos > 0) {
-            wasStableBeforeStall = uptimeNanos >= holdDownNanos;
-            uptimeBeforeStallNanos = uptimeNanos;
-            holdDownBeforeStallNanos = holdDownNanos;
-            uptimeNanos = 0;
-            stallNanos = 0;
-            holdDownNanos = computeHoldDownNanos(BRIEF_HOLD_DOWN_NANOS, holdDownNanos + MIN_HOLD_DOWN_NANOS);
-        }
-        if (stallNanos < BRIEF_STALL_NANOS && stallNanos + elapsedNanos >= BRIEF_STALL_NANOS && holdDownNanos > 0) {
-            holdDownNanos = computeHoldDownNanos(MIN_HOLD_DOWN_NANOS, 2 * MAX_HOLD_DOWN_NANOS);
-        }
-        stallNanos += elapsedNanos;
+        cancelablePenaltyNanos = 0;
     }
 
     /** Trusts the link as soon as it is heard, because the stall was the whole member's and not this link's. */
@@ -87,23 +71,68 @@ final class LinkMonitor {
         holdDownNanos = 0;
     }
 
+    void advanceTime(long elapsedNanos) {
+        controlSilence.advanceTime(elapsedNanos);
+        bulkSilence.advanceTime(elapsedNanos);
+        jitterNanos -= Math.ceilDiv(jitterNanos * elapsedNanos, MEMORY_NANOS);
+        if (getState() == LinkState.SILENT) {
+            penalizeStall();
+        } else {
+            uptimeNanos += elapsedNanos;
+            holdDownNanos = Math.max(0, holdDownNanos - elapsedNanos);
+        }
+    }
+
     boolean isSilent(TrafficClass trafficClass) {
-        return getTimer(trafficClass).isExpired() || (trafficClass == TrafficClass.CONTROL && linkTimer.isExpired());
+        return getSilence(trafficClass).nanos >= OUTAGE_NANOS
+                || (trafficClass == TrafficClass.CONTROL && isLinkTimedOut());
     }
 
     LinkState getState() {
         if (isSilent(TrafficClass.CONTROL) || isSilent(TrafficClass.BULK)) {
             return LinkState.SILENT;
         }
-        return uptimeNanos >= holdDownNanos ? LinkState.UP : LinkState.UNSTABLE;
+        return holdDownNanos == 0 ? LinkState.UP : LinkState.UNSTABLE;
     }
 
-    private long computeHoldDownNanos(long minNanos, long repeatIntervalNanos) {
-        boolean isRepeatedStall = uptimeBeforeStallNanos < repeatIntervalNanos;
-        return Math.clamp(isRepeatedStall ? 2 * holdDownBeforeStallNanos : 0, minNanos, MAX_HOLD_DOWN_NANOS);
+    private void penalizeStall() {
+        if (uptimeNanos > 0) {
+            uptimeNanos = 0;
+            stallPenaltyNanos = 0;
+            cancelablePenaltyNanos = 0;
+        }
+        long silenceNanos = isLinkTimedOut() ? Math.min(getLinkSilenceNanos(), OUTAGE_NANOS) : OUTAGE_NANOS;
+        long addedNanos = Math.max(0, OUTAGE_HOLD_DOWN_NANOS * silenceNanos / OUTAGE_NANOS - stallPenaltyNanos);
+        stallPenaltyNanos += addedNanos;
+        cancelablePenaltyNanos += addedNanos;
+        holdDownNanos = Math.min(holdDownNanos + addedNanos, MEMORY_NANOS);
     }
 
-    private SilenceTimer getTimer(TrafficClass trafficClass) {
-        return trafficClass == TrafficClass.CONTROL ? controlTimer : bulkTimer;
+    private boolean isLinkTimedOut() {
+        return getLinkSilenceNanos() >= MIN_TIMEOUT_NANOS + getToleratedJitterNanos();
+    }
+
+    private long getLinkSilenceNanos() {
+        return Math.min(controlSilence.nanos, bulkSilence.nanos);
+    }
+
+    private Silence getSilence(TrafficClass trafficClass) {
+        return trafficClass == TrafficClass.CONTROL ? controlSilence : bulkSilence;
+    }
+
+    /** The whole ticks in which one connection has delivered nothing. */
+    private static final class Silence {
+        private long nanos = OUTAGE_NANOS;
+        private boolean hasReceivedSinceTick;
+
+        void recordReceipt() {
+            nanos = 0;
+            hasReceivedSinceTick = true;
+        }
+
+        void advanceTime(long elapsedNanos) {
+            nanos += hasReceivedSinceTick ? 0 : elapsedNanos;
+            hasReceivedSinceTick = false;
+        }
     }
 }

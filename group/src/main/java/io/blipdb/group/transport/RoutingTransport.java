@@ -138,6 +138,17 @@ public final class RoutingTransport implements Transport, LinkListener {
     }
 
     @Override
+    public long getStallToleranceNanos(int memberId) {
+        return Arrays.stream(monitors).mapToLong(LinkMonitor::getJitterNanos).max().orElseThrow()
+                - monitors[memberId].getToleratedJitterNanos();
+    }
+
+    @Override
+    public boolean isDirect(int memberId) {
+        return topology.isReachable(memberId) && topology.getFirstHopId(memberId) == memberId;
+    }
+
+    @Override
     public boolean isCentral() {
         return topology.isCentral();
     }

@@ -38,6 +38,15 @@ public interface Transport {
     /** Returns whether a route to the member is known to carry packets in both directions. */
     boolean isReachable(int memberId);
 
+    /**
+     * Returns by how much the longest recent silence of any link exceeds what the timeout of the member's link allows.
+     * If the member is unreachable for less than this, it may only have stalled as the others do.
+     */
+    long getStallToleranceNanos(int memberId);
+
+    /** Returns whether frames to the member need no relay. */
+    boolean isDirect(int memberId);
+
     /** Returns false if a route of the local member needs several relays, and another member's longest is shorter. */
     boolean isCentral();
 

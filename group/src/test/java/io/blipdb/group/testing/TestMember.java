@@ -58,6 +58,7 @@ public final class TestMember implements Transport {
     public final Replica replica;
     public final List<SentMessage> sentMessages = new ArrayList<>();
     public final Set<Integer> unreachableIds = new HashSet<>();
+    public final Set<Integer> relayedIds = new HashSet<>();
     public long stallToleranceNanos;
 
     private final List<PeerState> states = new ArrayList<>();
@@ -151,6 +152,16 @@ public final class TestMember implements Transport {
     @Override
     public boolean isWritable(int memberId) {
         return true;
+    }
+
+    @Override
+    public long getStallToleranceNanos(int memberId) {
+        return stallToleranceNanos;
+    }
+
+    @Override
+    public boolean isDirect(int memberId) {
+        return !relayedIds.contains(memberId);
     }
 
     @Override

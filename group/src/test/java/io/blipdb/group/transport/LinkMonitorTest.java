@@ -42,7 +42,7 @@ class LinkMonitorTest {
 
     @Test
     void laterPauseDoesNotEndAHoldDown() {
-        assertThat(getStateAfterSilence(40)).isEqualTo(LinkState.SILENT);
+        assertThat(getStateAfterSilence(60)).isEqualTo(LinkState.SILENT);
         receiveForMillis(100);
         assertThat(getStateAfterSilence(80)).isEqualTo(LinkState.SILENT);
         monitor.recordPauseNotice();

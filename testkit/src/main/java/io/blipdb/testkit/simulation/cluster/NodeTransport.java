@@ -94,6 +94,16 @@ final class NodeTransport implements Transport, Links {
     }
 
     @Override
+    public long getStallToleranceNanos(int memberId) {
+        return 0;
+    }
+
+    @Override
+    public boolean isDirect(int memberId) {
+        return true;
+    }
+
+    @Override
     public boolean isCentral() {
         return true;
     }
