@@ -1,0 +1,94 @@
+package io.blipdb.group.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.blipdb.group.Member;
+import io.blipdb.group.format.Message;
+import io.blipdb.group.format.Voter;
+import io.blipdb.group.order.EntryStreamer;
+import io.blipdb.group.order.PayloadCache;
+import io.blipdb.group.order.Sequencer;
+import io.blipdb.group.testing.TestMember;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MembershipPlannerTest {
+    private final TestMember member = new TestMember(5, 0);
+    private final MembershipPlanner planner = new MembershipPlanner(
+            member.context, new Sequencer(member.context, new EntryStreamer(member.context), new PayloadCache(0)));
+
+    @Test
+    void minorityOfAccusersEvictsNobody() {
+        accuseMembers(2, 1 << 4);
+        member.runForMillis(1000, planner::onTick);
+
+        assertThat(member.replica.getLast().seqno()).isOne();
+    }
+
+    @Test
+    void accusationsThatFollowEachOtherShareOneView() {
+        accuseMembers(3, 1 << 4);
+        member.runForMillis(200, planner::onTick);
+        accuseMembers(3, (1 << 4) | (1 << 3));
+        member.runForMillis(300, planner::onTick);
+
+        assertThat(member.replica.getLast().seqno()).isEqualTo(2);
+        assertThat(member.replica.getMembership().getView().memberIds()).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void removalPassesThroughAJointMembershipOneCommitAtATime() {
+        planner.onReconfiguration(new Message.Reconfiguration(0, listMembers().subList(0, 4)));
+        member.runForMillis(100, planner::onTick);
+        assertThat(listVoterIds()).containsExactly(List.of(0, 1, 2, 3, 4));
+
+        commitAndPlan();
+        assertThat(listVoterIds()).containsExactly(List.of(0, 1, 2, 3, 4), List.of(0, 1, 2, 3));
+
+        commitAndPlan();
+        assertThat(listVoterIds()).containsExactly(List.of(0, 1, 2, 3));
+    }
+
+    @Test
+    void replacedMemberKeepsItsVoteWhileTheNewcomerIsAbsent() {
+        List<Member> members = new ArrayList<>(listMembers().subList(0, 4));
+        members.add(new Member(5, "node5", "test", 6, "", 1));
+        planner.onReconfiguration(new Message.Reconfiguration(0, members));
+
+        commitAndPlan();
+
+        assertThat(member.replica.getMembership().members()).isEqualTo(members);
+        assertThat(listVoterIds()).containsExactly(List.of(0, 1, 2, 3, 4));
+    }
+
+    @Test
+    void requestForAnEarlierConfigurationIsIgnored() {
+        planner.onReconfiguration(new Message.Reconfiguration(0, listMembers()));
+        commitAndPlan();
+
+        planner.onReconfiguration(new Message.Reconfiguration(0, listMembers().subList(0, 4)));
+
+        assertThat(listMembers()).hasSize(5);
+    }
+
+    private void accuseMembers(int accuserCount, long memberMask) {
+        IntStream.range(0, accuserCount).forEach(id -> member.getState(id).unreachableMask = memberMask);
+    }
+
+    private void commitAndPlan() {
+        member.replica.commitThrough(member.replica.getLast().seqno());
+        member.runForMillis(100, planner::onTick);
+    }
+
+    private List<Member> listMembers() {
+        return member.replica.getMembership().members();
+    }
+
+    private List<List<Integer>> listVoterIds() {
+        return member.replica.getMembership().voterSets().stream()
+                .map(set -> set.voters().stream().map(Voter::memberId).toList())
+                .toList();
+    }
+}
