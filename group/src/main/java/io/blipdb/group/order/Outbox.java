@@ -1,5 +1,6 @@
 package io.blipdb.group.order;
 
+import io.blipdb.group.Member;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.GroupListener;
 import io.blipdb.group.format.Epochs;
@@ -35,6 +36,7 @@ public final class Outbox {
     private final NodeContext context;
     private final GroupListener listener;
     private final ConditionTimer probeTimer;
+    private final long[] pathChangeNanos = new long[Member.ID_LIMIT];
     private WaitingMessages waiting = new WaitingMessages();
     private SendWindow window = new SendWindow();
     private LargeFragmentWindow largeFragments;
@@ -122,6 +124,7 @@ public final class Outbox {
     }
 
     public void onPathChanged(int memberId) {
+        pathChangeNanos[memberId] = context.clock().getNowNanos();
         if (memberId == Epochs.getOwnerId(epoch) && window.hasSent()) {
             sendProbe();
         }
@@ -185,23 +188,24 @@ public final class Outbox {
     }
 
     /**
-     * An impaired origin sends to the sequencer alone, since everyone would wait for payloads that it sent late. So does
-     * one that repeats what the followers already have.
+     * An impaired origin sends to the sequencer alone, since everyone would wait for payloads that it sent late. A
+     * repetition skips the followers whose path has not changed, which already have the payloads.
      */
     private void sendSubmission(Peer sequencer) {
         Messenger messenger = context.messenger();
         Peer local = context.peers().getLocal();
         boolean multicast = !sequencer.isLocal()
                 && Fitness.isReliableSender(local.getStatus().fitness()) && messenger.countDirectLinks() > 0;
-        boolean isRepeat = multicast && window.wasNextMulticast();
+        long multicastNanos = window.findMulticastNanos();
  Message submission = new Message.Submission(
                 epoch, window.getAttempt(), window.getBaseCounter(), multicast, window.takeUnsent(multicast));
-        if (multicast && !isRepeat) {
-            messenger.sendToRemotes(submission, peer -> peer.equals(sequencer) || acceptsPayloads(peer));
-            messenger.sendMessage(local.getId(), submission);
-        } else {
-            messenger.sendMessage(sequencer.getId(), submission);
+        if (multicast) {
+            messenger.sendToRemotes(
+                    submission,
+                    peer -> peer.equals(sequencer)
+                            || (acceptsPayloads(peer) && pathChangeNanos[peer.getId()] >= multicastNanos));
         }
+        messenger.sendMessage(multicast ? local.getId() : sequencer.getId(), submission);
     }
 
     /** A full link is no reason to skip a follower, which would then have to request the payload. */

@@ -1,5 +1,6 @@
 package io.blipdb.group.order;
 
+import io.blipdb.group.state.ProtocolClock;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.group.format.Message;
@@ -72,8 +73,12 @@ final class SendWindow {
         sizeBytes += payload.length;
     }
 
-    /** Returns whether the next unsent fragment has been sent to every member before. */
-    boolean wasNextMulticast() {
+    /** Returns a time at or before the earlier multicast of the next unsent fragment, or {@link ProtocolClock#NEVER}. */
+    long findMulticastNanos() {
+        return wasNextMulticast() ? unsent.getFirst().createdNanos() : ProtocolClock.NEVER;
+    }
+
+    private boolean wasNextMulticast() {
         return wasEverSent(unsent.getFirst()) && unsent.getFirst().counter() > highestUnicastCounter;
     }
 

@@ -117,6 +117,6 @@ public final class SequencerMonitor {
         for (Peer peer : peers.getRemotes()) {
             hasSuccessor |= peer.isHeard() && Fitness.justifiesResignation(fitness, peer.getStatus().fitness());
         }
-        return successorTimer.hasHeld(hasSuccessor, Fitness.isLeaving(fitness) ? 0 : getTimeoutNanos());
+        return successorTimer.hasHeld(hasSuccessor, Fitness.isLeaving(fitness) ? 0 : getTimeoutNanos() );
     }
 }

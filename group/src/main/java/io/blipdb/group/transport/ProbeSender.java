@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 /** Keeps every connection from being idle, so that silence means a fault. Some probes also carry the link reports. */
 final class ProbeSender {
     /** Just under two ticks of the event loop. */
-    private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(9);
+    static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(9);
 
     /** The interval at which unchanged reports are repeated and bulk connections are probed. */
     private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(49);
