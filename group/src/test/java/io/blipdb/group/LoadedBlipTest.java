@@ -46,8 +46,9 @@ class LoadedBlipTest {
         assertThat(group.getMaxQueuedBytes()).isLessThan(6 << 20);
         assertThat(group.computeLatencyMillis(0.99, List.of(memberId))).isLessThanOrEqualTo(250);
 
-        group.runForMillis(3000);
-        assertThat(group.getStatus().committedSeqno() - group.getStatus(memberId).appliedSeqno())
-                .isLessThan(5000);
+        long committedSeqno = group.getStatus().committedSeqno();
+        group.runForMillis(1000);
+        assertThat(group.getStatus(memberId).members().get(memberId).durableSeqno())
+                .isGreaterThan(committedSeqno);
     }
 }

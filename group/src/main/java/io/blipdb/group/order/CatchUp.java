@@ -4,7 +4,6 @@ import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Role;
-import io.blipdb.group.format.Status;
 import io.blipdb.group.state.ConditionTimer;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
@@ -195,8 +194,7 @@ public final class CatchUp {
     private @Nullable Peer chooseSource(long seqno) {
         Peer best = null;
         for (Peer source : sources) {
-            if (holdsEntry(source, seqno)
-                    && (best == null || window.computeCost(source) < window.computeCost(best))) {
+            if (holdsEntry(source, seqno) && (best == null || window.computeCost(source) < window.computeCost(best))) {
                 best = source;
             }
         }

@@ -182,9 +182,7 @@ public final class Election {
     /** The owner of the failed epoch goes last. Ties go to the higher id, which also wins between concurrent epochs. */
     private int getPriority(Peer peer) {
         boolean failedOwner = peer.getId() == Epochs.getOwnerId(replica.getPromisedEpoch());
-        return failedOwner
-                ? -1
-                : Fitness.computeScore(peer.getStatus().fitness()) * Member.ID_LIMIT + peer.getId();
+        return failedOwner ? -1 : Fitness.computeScore(peer.getStatus().fitness()) * Member.ID_LIMIT + peer.getId();
     }
 
     private static boolean needsNewEpoch(Peer peer) {

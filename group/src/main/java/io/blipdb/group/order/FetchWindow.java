@@ -1,6 +1,5 @@
 package io.blipdb.group.order;
 
-import java.util.Iterator;
 import io.blipdb.group.Member;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Role;
@@ -9,6 +8,7 @@ import io.blipdb.group.state.Peer;
 import io.blipdb.group.state.ProtocolClock;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -23,7 +23,7 @@ final class FetchWindow {
     private record Request(int sourceId, long fromSeqno, long toSeqno, long sentNanos) {}
 
     private final NodeContext context;
-    
+
     private final List<Request> requests = new ArrayList<>();
     private final long[] replyNanos = new long[Member.ID_LIMIT];
     private final long[] timedOutNanos = new long[Member.ID_LIMIT];
@@ -50,7 +50,8 @@ final class FetchWindow {
     long sendRequest(Peer source, long fromSeqno, long toSeqno) {
         int entryCount = Math.max(1, Message.Entries.TARGET_SIZE_BYTES * 3 / 4 / averageEntryBytes);
         long lastSeqno = Math.min(toSeqno, fromSeqno + entryCount - 1);
-        requests.add(new Request(source.getId(), fromSeqno, lastSeqno, context.clock().getNowNanos()));
+        requests.add(new Request(
+                source.getId(), fromSeqno, lastSeqno, context.clock().getNowNanos()));
         context.messenger().sendMessage(source.getId(), new Message.Fetch(fromSeqno, lastSeqno));
         return lastSeqno + 1;
     }
@@ -63,7 +64,7 @@ final class FetchWindow {
             Request request = iterator.next();
             if (request.sourceId() == source.getId() && request.fromSeqno() == reply.getFirstSeqno()) {
                 iterator.remove();
- timeoutShift = Math.max(0, timeoutShift - 1);
+                timeoutShift = Math.max(0, timeoutShift - 1);
                 adjustLimit(context.clock().getNowNanos() - request.sentNanos());
             }
         }
@@ -71,7 +72,8 @@ final class FetchWindow {
 
     private void adjustLimit(long latencyNanos) {
         lowestLatencyNanos = Math.min(lowestLatencyNanos, latencyNanos);
-        boolean isQueueing = latencyNanos - lowestLatencyNanos > context.timeouts().handoverNanos() / 2;
+        boolean isQueueing =
+                latencyNanos - lowestLatencyNanos > context.timeouts().handoverNanos() / 2;
         limit = Math.clamp(limit + (isQueueing ? -1 : 1), MIN_REQUEST_COUNT, MAX_REQUEST_COUNT);
     }
 
@@ -88,21 +90,21 @@ final class FetchWindow {
     void reset() {
         requests.clear();
         limit = MAX_REQUEST_COUNT;
- timeoutShift = 0;
- lowestLatencyNanos = Long.MAX_VALUE;
+        timeoutShift = 0;
+        lowestLatencyNanos = Long.MAX_VALUE;
     }
 
     /** Abandons the requests to a source that has stopped answering or has skipped one. */
     void expireRequests() {
         ProtocolClock clock = context.clock();
- long timeoutNanos = context.timeouts().handoverNanos() << timeoutShift;
+        long timeoutNanos = context.timeouts().handoverNanos() << timeoutShift;
         for (Request request : requests) {
             long startNanos = Math.max(request.sentNanos(), postponedNanos);
             long progressNanos = Math.max(startNanos, replyNanos[request.sourceId()]);
             if (clock.hasElapsed(progressNanos, timeoutNanos) || clock.hasElapsed(startNanos, 4 * timeoutNanos)) {
                 timedOutNanos[request.sourceId()] = clock.getNowNanos();
                 limit = Math.max(MIN_REQUEST_COUNT, limit / 2);
- timeoutShift = Math.min(MAX_TIMEOUT_SHIFT, timeoutShift + 1);
+                timeoutShift = Math.min(MAX_TIMEOUT_SHIFT, timeoutShift + 1);
                 cancelRequests(request.sourceId());
                 return;
             }
@@ -114,7 +116,8 @@ final class FetchWindow {
      */
     int computeCost(Peer source) {
         int cost = source.getStatus().role() == Role.SEQUENCER ? MAX_REQUEST_COUNT : 0;
- if (!context.clock() .hasElapsed(timedOutNanos[source.getId()], context.timeouts().contactNanos())) {
+        if (!context.clock()
+                .hasElapsed(timedOutNanos[source.getId()], context.timeouts().contactNanos())) {
             cost += 2 * MAX_REQUEST_COUNT;
         }
         for (Request request : requests) {

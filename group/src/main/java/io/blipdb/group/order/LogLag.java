@@ -26,7 +26,7 @@ final class LogLag {
     }
 
     void advanceState() {
-        long limitNanos = context.timeouts().handoverNanos() ;
+        long limitNanos = context.timeouts().handoverNanos();
         if (context.replica().getLast().seqno() >= targetSeqno) {
             isBehind &= clock.hasElapsed(targetNanos, limitNanos / 2);
             targetSeqno = context.peers().findHighestCommittedSeqno();

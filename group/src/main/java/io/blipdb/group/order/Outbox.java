@@ -1,8 +1,8 @@
 package io.blipdb.group.order;
 
-import io.blipdb.group.Member;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.GroupListener;
+import io.blipdb.group.Member;
 import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.Message;
 import io.blipdb.group.format.Payloads;
@@ -195,9 +195,10 @@ public final class Outbox {
         Messenger messenger = context.messenger();
         Peer local = context.peers().getLocal();
         boolean multicast = !sequencer.isLocal()
-                && Fitness.isReliableSender(local.getStatus().fitness()) && messenger.countDirectLinks() > 0;
+                && Fitness.isReliableSender(local.getStatus().fitness())
+                && messenger.countDirectLinks() > 0;
         long multicastNanos = window.findMulticastNanos();
- Message submission = new Message.Submission(
+        Message submission = new Message.Submission(
                 epoch, window.getAttempt(), window.getBaseCounter(), multicast, window.takeUnsent(multicast));
         if (multicast) {
             messenger.sendToRemotes(

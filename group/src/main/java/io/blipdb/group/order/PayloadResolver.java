@@ -1,6 +1,5 @@
 package io.blipdb.group.order;
 
-import io.blipdb.group.state.Replica;
 import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Message;
@@ -11,6 +10,7 @@ import io.blipdb.group.state.IntervalTimer;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
 import io.blipdb.group.state.ProtocolClock;
+import io.blipdb.group.state.Replica;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -52,7 +52,7 @@ public final class PayloadResolver {
                 && submission.epoch() == context.replica().getPromisedEpoch();
         if (submission.multicast() && !isOrderedHere) {
             catchUp.onPushedData();
- submission.fragments().forEach(cache::addFragment);
+            submission.fragments().forEach(cache::addFragment);
             byte[] lastFragment = submission.fragments().getLast();
             getOrigin(lastFragment).recordReceipt(lastFragment);
         }
@@ -67,8 +67,8 @@ public final class PayloadResolver {
         if (entries.streamed()) {
             chunks.add(new Chunk(sender, entries, entries.computeSizeBytes(), clock.getNowNanos()));
             queuedBytes += chunks.getLast().sizeBytes();
- catchUp.onPushedData();
- catchUp.recordStreamActivity();
+            catchUp.onPushedData();
+            catchUp.recordStreamActivity();
         } else {
             catchUp.onEntries(sender, entries);
         }
@@ -172,7 +172,8 @@ public final class PayloadResolver {
 
             // A copy of a large payload that is merely queued would congest the links further.
             long queueingNanos = Payloads.isLarge(reference) ? 3 * heartbeatNanos : 0;
-            boolean isOverdue = (Payloads.getJoinViewId(reference) == lastJoinViewId && Payloads.getCounter(reference) <= lastCounter)
+            boolean isOverdue = (Payloads.getJoinViewId(reference) == lastJoinViewId
+                            && Payloads.getCounter(reference) <= lastCounter)
                     || !context.messenger().isReachable(Payloads.getOriginId(reference))
                     || clock.hasElapsed(Math.max(waitStartNanos, receivedNanos), heartbeatNanos / 2 + queueingNanos)
                     || clock.hasElapsed(waitStartNanos, heartbeatNanos + queueingNanos);

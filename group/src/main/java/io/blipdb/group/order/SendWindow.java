@@ -1,9 +1,9 @@
 package io.blipdb.group.order;
 
-import io.blipdb.group.state.ProtocolClock;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.group.format.Message;
+import io.blipdb.group.state.ProtocolClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -100,7 +100,8 @@ final class SendWindow {
         }
         highestSentCounter = Math.max(highestSentCounter, sent.getLast().counter());
         if (!isMulticast) {
-            highestUnicastCounter = Math.max(highestUnicastCounter, sent.getLast().counter());
+            highestUnicastCounter =
+                    Math.max(highestUnicastCounter, sent.getLast().counter());
         }
         return payloads;
     }

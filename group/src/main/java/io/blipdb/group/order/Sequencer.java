@@ -2,7 +2,6 @@ package io.blipdb.group.order;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.blipdb.group.Member;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.MembershipCodec;
 import io.blipdb.group.format.Message;
@@ -15,7 +14,6 @@ import io.blipdb.group.state.Peer;
 import io.blipdb.group.state.Replica;
 import io.blipdb.group.state.Timeouts;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -44,7 +42,7 @@ public final class Sequencer {
     }
 
     void startEpoch(byte[] firstPayload) {
-        
+
         appendPayload(firstPayload, false);
         earlySubmissions.forEach(early -> orderSubmission(early.origin(), early.submission()));
         earlySubmissions.clear();
@@ -78,7 +76,9 @@ public final class Sequencer {
         for (byte[] fragment : submission.fragments()) {
             boolean isProbe = Payloads.isReference(fragment);
             counter = appendCached(originId, joinViewId, counter, Payloads.getCounter(fragment) - (isProbe ? 0 : 1));
-            if (Payloads.getCounter(fragment) == counter + 1 && Payloads.getOriginId(fragment) == originId && !isProbe) {
+            if (Payloads.getCounter(fragment) == counter + 1
+                    && Payloads.getOriginId(fragment) == originId
+                    && !isProbe) {
                 appendPayload(fragment, submission.multicast());
                 appendedCount++;
                 counter++;

@@ -1,9 +1,8 @@
 package io.blipdb.group.order;
 
-import io.blipdb.group.state.ConditionTimer;
 import io.blipdb.group.format.Epochs;
-import io.blipdb.group.format.Role;
 import io.blipdb.group.format.Status;
+import io.blipdb.group.state.ConditionTimer;
 import io.blipdb.group.state.IntervalTimer;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
@@ -115,8 +114,9 @@ public final class SequencerMonitor {
         int fitness = peers.getLocal().getStatus().fitness();
         boolean hasSuccessor = false;
         for (Peer peer : peers.getRemotes()) {
-            hasSuccessor |= peer.isHeard() && Fitness.justifiesResignation(fitness, peer.getStatus().fitness());
+            hasSuccessor |= peer.isHeard()
+                    && Fitness.justifiesResignation(fitness, peer.getStatus().fitness());
         }
-        return successorTimer.hasHeld(hasSuccessor, Fitness.isLeaving(fitness) ? 0 : getTimeoutNanos() );
+        return successorTimer.hasHeld(hasSuccessor, Fitness.isLeaving(fitness) ? 0 : getTimeoutNanos());
     }
 }

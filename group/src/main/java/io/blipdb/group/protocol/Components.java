@@ -1,6 +1,5 @@
 package io.blipdb.group.protocol;
 
-import io.blipdb.group.order.PayloadCache;
 import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.GroupListener;
 import io.blipdb.group.membership.ClusterIdGuard;
@@ -19,6 +18,7 @@ import io.blipdb.group.order.EntryStreamer;
 import io.blipdb.group.order.FetchServer;
 import io.blipdb.group.order.LogRetention;
 import io.blipdb.group.order.Outbox;
+import io.blipdb.group.order.PayloadCache;
 import io.blipdb.group.order.PayloadResolver;
 import io.blipdb.group.order.ReadBarrier;
 import io.blipdb.group.order.Sequencer;
@@ -56,7 +56,8 @@ final class Components {
         this.listener = listener;
         outbox = new Outbox(context, listener);
         streamer = new EntryStreamer(context);
-        PayloadCache payloadCache = new PayloadCache(context.config().bufferLimits().getPayloadCacheBytes());
+        PayloadCache payloadCache =
+                new PayloadCache(context.config().bufferLimits().getPayloadCacheBytes());
         sequencer = new Sequencer(context, streamer, payloadCache);
         election = new Election(context, new SequencerMonitor(context, outbox), sequencer);
         catchUp = new CatchUp(context);

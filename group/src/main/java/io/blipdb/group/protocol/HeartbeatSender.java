@@ -51,7 +51,7 @@ final class HeartbeatSender {
 
     private boolean hasUrgentChange(Status sent) {
         return sent.role() != replica.getRole()
- || sent.acceptingStream() != components.catchUp.isAcceptingStream()
+                || sent.acceptingStream() != components.catchUp.isAcceptingStream()
                 || sent.suspecting() != components.election.isSuspecting()
                 || sent.promisedEpoch() != replica.getPromisedEpoch()
                 || sent.durablePromisedEpoch() != replica.getDurability().getPromisedEpoch();

@@ -1,9 +1,9 @@
 package io.blipdb.group.state;
 
-import io.blipdb.group.Member;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.blipdb.group.DivergenceException;
+import io.blipdb.group.Member;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Metadata;

@@ -140,7 +140,10 @@ public final class RoutingTransport implements Transport, LinkListener {
     @Override
     public long getStallToleranceNanos(int memberId) {
         // An idle link is silent between its probes.
-        long stallNanos = Arrays.stream(monitors).mapToLong(LinkMonitor::getJitterNanos).max().orElseThrow()
+        long stallNanos = Arrays.stream(monitors)
+                        .mapToLong(LinkMonitor::getJitterNanos)
+                        .max()
+                        .orElseThrow()
                 - ProbeSender.PROBE_INTERVAL_NANOS;
         return Math.max(0, stallNanos - monitors[memberId].getToleratedJitterNanos());
     }
