@@ -88,3 +88,28 @@ Every node pays about 19 µs a writeset for certification and locks, 8 for the w
 **That cost did not fall**; the locks added to it. In the apply thread, 36% is the lock table, 31% searches of the window and their prefetch, and 10% additions to it. Nearly all of it is
 CPU cache misses, at 300 to 500 ns each on these VMs. The event loops wait for a core for as long as they run, with 1.6 to 1.9 cores idle.
 **Saturation was 22,300 to 27,900 transactions/s in the last two runs, against a target of 45,000.**
+
+## After the lock table, the window and the write buffer were rebuilt
+
+At `288747e9` the apply thread took 0.37 to 0.44 cores at 30,000 transactions/s, and no longer bound. Temporary timers on five machines, with 15,000 connections:
+
+| Mean in ms | Range over the nodes | Roofline |
+|---|--:|--:|
+| Lock entry, until its delivery | 12 to 20 | 7 |
+| Barrier round | 8 to 11 | 4.3 |
+| Queue of the apply thread | 1.3 to 4.4 | 0 |
+| Certification of a batch | 3.5 to 5.2 | 1 |
+| Write and publication | 1.2 to 1.8 | 0.5 |
+| Until the event loop continues | 3.6 to 5.8 | 0 |
+
+No stage stands out. The machines were 84% busy, and the event loops waited for a core for 2.0 to 2.9 cores' worth of time. So scheduling was tried again, switching every 4 s within one run.
+
+| Variant | At 16,000/s: write p50 and p99 of the median second, ms | At 30,000/s, or saturated |
+|---|---|---|
+| Unchanged | 58 to 89; 102 to 138 | 113 to 152; 209 to 294 |
+| Compaction, drain, collector and compiler at `SCHED_IDLE` | 62 to 91; 102 to 138 | |
+| Group thread and log writer at nice -10, and slices of 0.1 ms for the serial threads | 66 to 95; 133 to 162 | 120 to 167; 249 to 314 |
+| The same, with the background threads at nice 10 | | 121 to 157; 246 to 303 |
+| Event loops on three or four cores of their own, one core each, or at `SCHED_BATCH` | | Within 2% of the rate |
+
+None gained, and precedence for the group thread made the p99 worse. What is left is less CPU time in every thread.

@@ -70,6 +70,32 @@ length of the failure. The two changes were not measured apart.
   suspicions take the remaining slack; no run separated them. A saturated run has 2,400 to 3,900 failover moves per router without any fault.
 - The comparison with a pool behind HAProxy has no figure: HAProxy did not start on the client machines, and the run was not repeated.
 
+### Larger batches
+
+At 12,000 transactions/s a node received 25,000 packets a second from routers, nearly one for each statement: batches grow only once queues form. Two cores of each
+machine were outside the node's process, so the guess was 65 µs a packet. Two ways to enlarge the batches were tried at 20,000/s, one after another on a growing database.
+*Pacing* lets a channel write at most once in an interval. *Slicing* lays the nodes' weights on a line and gives each router thread a quarter of it, so that it uses two channels instead of five.
+
+| Variant | Packets a second from routers, one node | Cores outside the node, mean of five | Event loops, cores | Write p50 by client, ms |
+|---|--:|--:|--:|--:|
+| Unchanged | 17,000 | 1.84 | 1.83 | 47 to 69 |
+| Pacing at 1 ms | 9,800 | 1.85 | 1.94 | 73 to 111 |
+| Also slicing | 6,600 | 1.70 | 2.01 | 84 to 107 |
+| Slicing, and pacing at 2 ms | 4,600 | 1.77 | 2.10 | 113 to 128 |
+
+The guess was wrong. The machines' network tunnel batches by itself and takes about 1.8 cores at any load, and the event loops' cost is per statement. Neither was kept.
+
+### Logins
+
+A login in progress could not move, so a client that connected in the first 60 ms of a blip waited for all of it, and a crash closed it. Exporting the
+authenticator's state after each step would have needed a format for TLS, plugin switches and key requests. The router instead keeps the login's bytes and
+repeats them. Only the nonce and the connection id are random, and the node signs those. If the second node's output differs from what the client has received, the client is closed.
+
+### Memory
+
+With 10,000 connections over TLS the router reached 573 MiB, of which 321 were native. Most of that was freed memory of the compiler and of handshakes.
+Trimming the native heap every 5 s gave a peak of 480 MiB, and 434 without TLS. A soft heap limit of 128 MiB added nothing (497 MiB). One run each, on a loaded machine.
+
 ## What the independent checks found
 
 | Fault | Fix |
