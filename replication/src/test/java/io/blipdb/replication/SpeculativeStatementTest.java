@@ -1,5 +1,9 @@
 package io.blipdb.replication;
 
+import io.blipdb.replication.testing.TestCluster;
+import io.blipdb.replication.testing.Rows;
+import java.util.ArrayList;
+import java.util.List;
 import static io.blipdb.replication.testing.Rows.createKey;
 import static io.blipdb.replication.testing.Rows.readValue;
 import static io.blipdb.replication.testing.Rows.writeRow;
@@ -70,6 +74,26 @@ class SpeculativeStatementTest extends ClusterFixture {
         setConnected(true);
 
         assertThat(cluster.awaitFailure(confirmation)).isEqualTo(expectedFailure);
+    }
+
+    @Test
+    void waitForAHolderReplacesTheBarrierOfAStatementThatThenWritesNothing() {
+        setConnected(true);
+        Transaction holder = executeOn(1, transaction -> transaction.get(createKey(1), 0, LockMode.EXCLUSIVE));
+        cluster.getScheduler().runUntilIdle();
+        int barrierCount = cluster.getNode(0).getGroup().getBarrierCount();
+        Transaction loser = beginSpeculativeStatement(IsolationLevel.SERIALIZABLE);
+        loser.setStatementKind(StatementKind.AUTOCOMMIT);
+        List<Long> values = new ArrayList<>();
+        CompletableFuture<Void> statement = TestCluster.executeBody(
+                loser, _ -> values.add(Rows.getColumn(loser.get(createKey(1), ColumnMask.ALL, LockMode.EXCLUSIVE), 0)));
+
+        cluster.executeStatement(holder, transaction -> writeRow(transaction, 1, 99));
+        assertCommits(holder);
+
+        cluster.awaitSuccess(statement);
+        assertThat(values).containsExactly(10L, 99L);
+        assertThat(cluster.getNode(0).getGroup().getBarrierCount()).isEqualTo(barrierCount);
     }
 
     @Test

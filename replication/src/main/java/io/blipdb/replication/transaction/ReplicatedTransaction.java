@@ -187,7 +187,7 @@ public final class ReplicatedTransaction implements Transaction {
             snapshot.closeCursors();
             CompletableFuture<@Nullable Void> confirmation =
                     getData().getLocks().confirmStatement();
-            return speculative && !hasWrites()
+            return speculative && !hasWrites() && !getData().getLocks().followsLogRound()
                     ? snapshot.continueAfter(confirmation, this::confirmSpeculativeReads)
                     : confirmation;
         } catch (RestartStatementException | TransactionException failure) {

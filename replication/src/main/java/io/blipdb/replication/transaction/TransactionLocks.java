@@ -70,6 +70,7 @@ final class TransactionLocks {
     private boolean hasExplicitRead;
 
     private boolean hasDelta;
+    private boolean followsLogRound;
     private int staleExecutionCount;
     private long statementStartSeqno;
 
@@ -90,6 +91,7 @@ final class TransactionLocks {
         deniedLocks = null;
         restartAllowed = true;
         hasAwaitedHolders = false;
+        followsLogRound = false;
         staleExecutionCount = 0;
         statementStartSeqno = services.appliedState().getAppliedSeqno();
     }
@@ -219,6 +221,11 @@ final class TransactionLocks {
         return (kind == StatementKind.WRITE || kind == StatementKind.CONTENDED_WRITE)
                 && excludesReaders()
                 && !services.contention().isHotCounter(key);
+    }
+
+    /** Returns whether the statement was restarted after a request through the log, which served as its read barrier. */
+    boolean followsLogRound() {
+        return followsLogRound;
     }
 
     boolean isContendedQuery() {
@@ -365,7 +372,9 @@ final class TransactionLocks {
             }
             // Most such statements find nothing to do after the wait, as for a sold seat, and need not take turns.
             hasAwaitedHolders = true;
+            boolean isLogRound = manager.isReplicated() && !locks.isEmpty() && !owner.hasSentCommand();
             return acquireLocks(locks, keys, LockPurpose.INSTANT, () -> {
+                followsLogRound = isLogRound;
                 throw statement.restartOnLatestSnapshot();
             });
         }
