@@ -290,7 +290,7 @@ public final class Applier {
 
     private long certifyDeliveries(List<Delivery> deliveries, Listener listener) {
         long sizeBytes = 0;
-        Iterator<Writeset> writesets = decoder.decodeWritesets(deliveries, certifier);
+        Iterator<Writeset> writesets = decoder.decodeWritesets(deliveries, certifier, locks);
         for (Delivery delivery : deliveries) {
             if (delivery instanceof Delivery.Message message) {
                 checkState(

@@ -1,5 +1,6 @@
 package io.blipdb.replication.apply;
 
+import io.blipdb.replication.lock.LockManager;
 import io.blipdb.group.Delivery;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.certification.Certifier;
@@ -24,7 +25,7 @@ final class WritesetDecoder {
     private final int[] prefetchResults = new int[GROUP_SIZE];
 
     /** Returns the writesets among at most GROUP_SIZE {@code deliveries}, which {@code certifier} is about to certify. */
-    Iterator<Writeset> decodeWritesets(List<Delivery> deliveries, Certifier certifier) {
+    Iterator<Writeset> decodeWritesets(List<Delivery> deliveries, Certifier certifier, LockManager locks) {
         List<byte[]> payloads = new ArrayList<>(deliveries.size());
         for (Delivery delivery : deliveries) {
             if (delivery instanceof Delivery.Message message) {
@@ -45,6 +46,7 @@ final class WritesetDecoder {
             prefetchResults[index] = tag == null ? 0 : certifier.getChannels().prefetchStream(tag);
         }
         certifier.getWindow().prefetchSearches(writesets);
+        locks.prefetchCommits(writesets);
         return writesets.iterator();
     }
 

@@ -80,7 +80,11 @@ final class HashedLocks {
         }
     }
 
-    private int computeBucketIndex(byte[] key) {
+    int getBucketSize(int bucketIndex) {
+        return buckets[bucketIndex].length;
+    }
+
+    int computeBucketIndex(byte[] key) {
         return (Keys.hashKey(key) * HASH_MULTIPLIER) >>> hashShift;
     }
 

@@ -214,9 +214,8 @@ public final class LockManager {
     public void applyEntry(Delivery.Message message, ConflictWindow window) {
         LockOutbox.Entry entry = (LockOutbox.Entry) message.context();
         List<LockCommand> commands = entry == null ? LockEntryFormat.decodeEntry(message.payload()) : entry.commands;
-        BiPredicate<Access, Long> changedSince = window::hasConflict;
+        table.applyCommands(commands, message.originId(), message.seqno(), window::hasConflict);
         for (LockCommand command : commands) {
-            table.applyCommand(command, message.originId(), message.seqno(), changedSince);
             if (command instanceof LockCommand.TakeOver) {
                 recordMove();
             }
@@ -230,6 +229,13 @@ public final class LockManager {
     /** Records that the log shows a router moving sessions, whose takeovers must not lose to a timeout. */
     public void recordMove() {
         moveTimer.recordMove();
+    }
+
+    /** Loads the locks of {@code writesets}, which the applier is about to certify, into the CPU cache. */
+    public void prefetchCommits(List<Writeset> writesets) {
+        if (isReplicated) {
+            table.prefetchCommits(writesets);
+        }
     }
 
     /** Returns an access for which {@code writeset} must be rejected, or null. */
@@ -410,7 +416,7 @@ public final class LockManager {
 
     private void applyLocalCommands(CompletionBatch completions) {
         for (LockCommand command = localCommands.poll(); command != null; command = localCommands.poll()) {
-            table.applyCommand(command, memberId, 0, (_, _) -> false);
+            table.applyCommands(List.of(command), memberId, 0, (_, _) -> false);
             appliedCommands.add(command);
             takeEvents().accept(completions);
         }

@@ -91,6 +91,15 @@ final class LockQueues {
         });
     }
 
+    /** Loads a bucket into the CPU cache. The result has no meaning. */
+    int prefetchBucket(int bucketIndex) {
+        return hashedLocks.getBucketSize(bucketIndex);
+    }
+
+    int prefetchKey(byte[] key) {
+        return prefetchBucket(hashedLocks.computeBucketIndex(key));
+    }
+
     void addLock(Lock lock) {
         prepareSearch(lock.access);
         int group = getGroup(lock.access);

@@ -71,6 +71,11 @@ final class LockTable {
         return holders.findHolder(transactionId);
     }
 
+    @Nullable
+    LockHolder findLatestAttempt(OwnerIdentity identity) {
+        return identity.ownerId() == 0 ? null : holdersByOwnerId.findHolder(identity.ownerId());
+    }
+
     /** Returns whether one lock of the transaction covers {@code access}. */
     boolean isHeld(long transactionId, Access access) {
         Access firstKey =
@@ -199,7 +204,7 @@ final class LockTable {
 
     private LockHolder addHolder(LockCommand request, int memberId, OwnerIdentity identity) {
         var holder = new LockHolder(request.transactionId(), memberId, identity);
-        LockHolder latest = identity.ownerId() == 0 ? null : holdersByOwnerId.findHolder(identity.ownerId());
+        LockHolder latest = findLatestAttempt(identity);
         if (latest != null && tryTakeOverLocks(request.transactionId(), memberId, identity)) {
             return latest;
         }
@@ -389,9 +394,8 @@ final class LockTable {
 
     private void removeHolder(LockHolder holder) {
         holders.removeHolder(holder.transactionId);
-        long ownerId = holder.identity.ownerId();
-        if (ownerId != 0 && holder.equals(holdersByOwnerId.findHolder(ownerId))) {
-            holdersByOwnerId.removeHolder(ownerId);
+        if (holder.equals(findLatestAttempt(holder.identity))) {
+            holdersByOwnerId.removeHolder(holder.identity.ownerId());
         }
         removeLocks(holder);
     }

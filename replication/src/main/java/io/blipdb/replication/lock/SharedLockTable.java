@@ -18,6 +18,7 @@ final class SharedLockTable {
     private static final int MAX_OPTIMISTIC_READ_COUNT = 256;
 
     private final StampedLock guard = new StampedLock();
+    private final LockPrefetcher prefetcher = new LockPrefetcher();
     private volatile LockTable table;
 
     SharedLockTable(LockTable table) {
@@ -75,7 +76,7 @@ final class SharedLockTable {
     /** Returns whether a commit of {@code access} would fail the holder of a lock. */
     private boolean isLocked(long transactionId, Access access) {
         LockQueues queues = table.getQueues();
-        if (!access.kind().needsLock() || !queues.mayHaveLockInKeyspace(access)) {
+        if (!access.kind().needsLock() || !queues.mayHaveLockInKeyspace(access) || !queues.mayHaveLock(access)) {
             return false;
         }
         if (queues.needsPreparation(access)) {
@@ -84,8 +85,20 @@ final class SharedLockTable {
         return table.hasConflict(transactionId, access, false);
     }
 
-    void applyCommand(LockCommand command, int memberId, long seqno, BiPredicate<Access, Long> changedSince) {
-        changeTable(current -> current.applyCommand(command, memberId, seqno, changedSince));
+    /** Only the writer may call it. */
+    void prefetchCommits(List<Writeset> writesets) {
+        if (!table.isEmpty()) {
+            prefetcher.prefetchCommits(table, writesets);
+        }
+    }
+
+    void applyCommands(List<LockCommand> commands, int memberId, long seqno, BiPredicate<Access, Long> changedSince) {
+        prefetcher.prefetchRequests(table, commands);
+        changeTable(current -> {
+            for (int index = 0; index < commands.size(); index++) {
+                current.applyCommand(commands.get(index), memberId, seqno, changedSince);
+            }
+        });
     }
 
     void releaseCommitted(long transactionId, long seqno) {

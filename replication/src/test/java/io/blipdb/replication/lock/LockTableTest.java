@@ -82,8 +82,8 @@ class LockTableTest {
     void concurrentReaderAlwaysSeesALockThatStaysHeld() {
         var table = new SharedLockTable(new LockTable(BUCKET_COUNT, NO_LISTENER));
         IntFunction<Access> createLock = id -> Access.ofKey(AccessKind.EXCLUSIVE, createKey(id), ColumnMask.ALL);
-        table.applyCommand(
-                new LockCommand.Acquire(-1, 1, OwnerIdentity.NONE, false, List.of(createLock.apply(500))),
+        table.applyCommands(
+                List.of(new LockCommand.Acquire(-1, 1, OwnerIdentity.NONE, false, List.of(createLock.apply(500)))),
                 0,
                 1,
                 (_, _) -> false);
@@ -91,15 +91,15 @@ class LockTableTest {
         CompletableFuture<?> writer = CompletableFuture.runAsync(() -> {
             for (int step = 0; step < 300_000; step++) {
                 long id = random.nextInt(400);
-                table.applyCommand(
-                        random.nextBoolean()
+                table.applyCommands(
+                        List.of(random.nextBoolean()
                                 ? new LockCommand.Release(id, step)
                                 : new LockCommand.Acquire(
                                         id,
                                         step,
                                         OwnerIdentity.NONE,
                                         false,
-                                        List.of(createLock.apply(2 * random.nextInt(500) + 1))),
+                                        List.of(createLock.apply(2 * random.nextInt(500) + 1)))),
                         0,
                         1,
                         (_, _) -> false);
