@@ -1,9 +1,5 @@
 package io.blipdb.replication;
 
-import io.blipdb.replication.testing.TestCluster;
-import io.blipdb.replication.testing.Rows;
-import java.util.ArrayList;
-import java.util.List;
 import static io.blipdb.replication.testing.Rows.createKey;
 import static io.blipdb.replication.testing.Rows.readValue;
 import static io.blipdb.replication.testing.Rows.writeRow;
@@ -12,7 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.testing.ClusterFixture;
+import io.blipdb.replication.testing.Rows;
+import io.blipdb.replication.testing.TestCluster;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

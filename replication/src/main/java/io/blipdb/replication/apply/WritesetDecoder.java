@@ -1,10 +1,10 @@
 package io.blipdb.replication.apply;
 
-import io.blipdb.replication.lock.LockManager;
 import io.blipdb.group.Delivery;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.certification.Certifier;
 import io.blipdb.replication.certification.Writeset;
+import io.blipdb.replication.lock.LockManager;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

@@ -92,14 +92,15 @@ class LockTableTest {
             for (int step = 0; step < 300_000; step++) {
                 long id = random.nextInt(400);
                 table.applyCommands(
-                        List.of(random.nextBoolean()
-                                ? new LockCommand.Release(id, step)
-                                : new LockCommand.Acquire(
-                                        id,
-                                        step,
-                                        OwnerIdentity.NONE,
-                                        false,
-                                        List.of(createLock.apply(2 * random.nextInt(500) + 1)))),
+                        List.of(
+                                random.nextBoolean()
+                                        ? new LockCommand.Release(id, step)
+                                        : new LockCommand.Acquire(
+                                                id,
+                                                step,
+                                                OwnerIdentity.NONE,
+                                                false,
+                                                List.of(createLock.apply(2 * random.nextInt(500) + 1)))),
                         0,
                         1,
                         (_, _) -> false);
