@@ -44,3 +44,6 @@ a dump stops no writes. With real locks, a nightly dump would have stopped the w
 `LOCK TABLES` first takes a row lock on the whole table, and drops it once the catalog edit has committed. So it waits for the holders of row
 locks, who may have called a payment gateway and must not get 1213. Other open writers have their commits failed: waiting for them would need
 every transaction to announce its tables to all nodes, which is a cost for applications that never lock a table.
+
+Waiters used to poll, so `READ` locks could starve a `WRITE` lock. Each now first queues for a row lock that stands for its table, and holds that until it has the table lock.
+That reuses the queues of the lock table, and losing such a lock loses only the order. Ordinary statements still poll.

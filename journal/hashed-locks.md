@@ -1,0 +1,36 @@
+# Locks on single keys in a hash table
+
+## Problem
+
+With [locks in the log](locks-in-the-log.md), the lock table was 36% of the serial apply stage on every node. By count, a sale took about 45 cache misses in it: boxed and
+linked maps of holders, the B-tree's search and shifts, and the chain from a holder to its key.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Hash only keyspaces without range locks | Half of the on-sale's transactions lock `seat_number BETWEEN`, so its seats would have stayed in the tree. |
+| Hash short ranges by their common prefix | Numbers have a variable length in keys, so the table cannot tell which longer keys a range contains, and a range across a multiple of 256 is not short. Not built. |
+| **The scan reads up to 8 integers of a unique key as single keys** | Chosen. The table needs no knowledge of the encoding, and certification gets keys instead of a range. |
+| Arrays of primitives instead of objects | A holder and its locks are allocated together, so they share a page. Not built. |
+| A grant before the fsync | A handover could then lose a lock on which a client has acted. Certification protects only the data. Not built. |
+
+A keyspace is either hashed or in the tree. It moves to the tree when a range is locked or searched, and back after 10,000 locks without one. Results do not depend on
+that, so nodes need not agree. One bit for each of 131,072 buckets, 16 KiB, answers for nearly all unlocked keys, and event loops read it without touching the table's guard.
+
+## Measurements
+
+Five 8-core VMs through routers, one flight recording of one node each. The builds also differ in the rest of the apply stage, which became cheaper at the same time.
+
+| Build | Transactions/s | Apply thread, cores | Its samples in the lock table |
+|---|--:|--:|--:|
+| Tree | 22,500 | 0.41 to 0.55 | 35% of 332 |
+| Hash table | 27,200 | 0.32 to 0.39 | 41% of 202 |
+
+That is about 7.5 and 5.3 µs a transaction. The guess had been a fifth of the misses. What remained was the commit's walk to its own locks, and the holder maps. They are now
+prefetched for 16 writesets, or all commands of an entry, at a time.
+
+## What failed
+
+A new mix of random commands, with fewer ranges, left a cycle in 14 of 100,000 rounds. The cause was older than the hash table: a waiter without locks skips the search for a
+deadlock, but could take its node's turn ahead of a waiter that held some, and so close a cycle. It no longer passes such a waiter, and no round is stuck.
