@@ -1,5 +1,6 @@
 package io.blipdb.mysql;
 
+import io.blipdb.sql.session.Prefetcher;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.mysql.packet.InputBudget;
@@ -49,6 +50,7 @@ final class Connection implements LoginQueue.PendingLogin {
 
     private @Nullable LocalFileReceiver fileReceiver;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
+
     /** Receives the next payload; null while a request is in progress. */
     private @Nullable Consumer<byte[]> payloadHandler;
 
@@ -94,6 +96,10 @@ final class Connection implements LoginQueue.PendingLogin {
         return dispatcher;
     }
 
+    List<Object> listFrequentObjects() {
+        return List.of(this, timeouts, assembler, inputBudget, authenticator, commandHandler, dispatcher, dispatcher.getStatements());
+    }
+
     /** Asks for the next payload of the current exchange, and passes it to {@code handler}. */
     void requestPayload(Consumer<byte[]> handler) {
         transport.requestInput(false);
@@ -115,6 +121,7 @@ final class Connection implements LoginQueue.PendingLogin {
         inputBudget.releaseAll();
         fileReceiver = null;
         isIdle = true;
+
         closeIfDrained();
         expectPayload(commandHandler);
     }
@@ -209,6 +216,7 @@ final class Connection implements LoginQueue.PendingLogin {
 
     /** Takes over the caller's reference to {@code bytes}. */
     void receiveInput(ByteBuf bytes) {
+
         if (isClosing) {
             bytes.release();
             return;
@@ -219,6 +227,8 @@ final class Connection implements LoginQueue.PendingLogin {
 
     /** Like a guarded {@link #receiveInput}, but the caller keeps {@code body}. One whole request needs no buffer. */
     void receiveFrame(ByteBuf body) {
+        
+        recordInputActivity();
         try {
             if (!isProcessingInput && !input.isReadable() && canReadPayload()) {
                 readPayload(body);
@@ -322,11 +332,18 @@ final class Connection implements LoginQueue.PendingLogin {
         if (hasPriority || requestQueue.tryStartRequest()) {
             dispatcher.dispatchCommand(payload);
         } else {
-            requestQueue.addRequest(() -> dispatchQueuedCommand(payload));
+            Object[] frequentObjects = session.getFrequentObjects();
+requestQueue.addRequest(() -> {
+Prefetcher.loadObject(payload);
+Prefetcher.loadObjects(frequentObjects);
+dispatchQueuedCommand(payload);
+});
         }
     }
 
     private void dispatchQueuedCommand(byte[] payload) {
+
+
         try {
             if (!isClosing) {
                 dispatcher.dispatchCommand(payload);

@@ -1,5 +1,6 @@
 package io.blipdb.mysql;
 
+import com.google.common.collect.ImmutableList;
 import io.blipdb.mysql.packet.Capabilities;
 import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.mysql.result.ResponseWriter;
@@ -72,6 +73,15 @@ final class ConnectionOutput implements Client {
     @Override
     public InetSocketAddress getAddress() {
         return transport.getAddress();
+    }
+
+    @Override
+    public List<Object> listFrequentObjects() {
+        return ImmutableList.builder()
+                .addAll(connection.listFrequentObjects())
+                .addAll(transport.listFrequentObjects())
+                .add(this, packets, responses, responses.getCapabilities())
+                .build();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.blipdb.mysql;
 
+import io.blipdb.sql.session.Prefetcher;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.mysql.packet.PacketWriter;
@@ -34,6 +35,9 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
     private final ServerResources resources;
     private final Connection connection;
     private @Nullable DirectSocketWriter directWriter;
+
+/** A copy of the session's reference, so that the prefetch need not wait for the session. */
+    private Object[] frequentObjects = {};
 
     /** The latest write through the pipeline, which a direct write must not overtake. */
     private @Nullable ChannelFuture queuedWrite;
@@ -98,6 +102,7 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
 
     @Override
     public void finishRequest(PacketWriter packets, boolean isRefused) {
+frequentObjects = connection.getOutput().getSession().getFrequentObjects();
         sendPackets(packets);
     }
 
@@ -144,6 +149,7 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+Prefetcher.loadObjects(frequentObjects);
         connection.receiveInput((ByteBuf) message);
     }
 

@@ -1,5 +1,7 @@
 package io.blipdb.mysql;
 
+import io.blipdb.sql.session.Prefetcher;
+import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -41,6 +43,9 @@ final class StreamTransport implements Transport {
     private final Connection connection;
     private final Session session;
     private final SessionExporter exporter;
+
+/** A copy of the session's reference, so that the prefetch need not wait for the session. */
+    private Object[] frequentObjects = {};
 
     private @Nullable SessionResumer resumer;
 
@@ -141,6 +146,11 @@ final class StreamTransport implements Transport {
         return address;
     }
 
+@Override
+public List<Object> listFrequentObjects() {
+return List.of(this, output, exporter);
+}
+
     @Override
     public boolean isWritable() {
         return output.isEmpty();
@@ -188,6 +198,7 @@ final class StreamTransport implements Transport {
             return;
         }
         Progress progress = exporter.finishRequest(isRefused);
+frequentObjects = session.getFrequentObjects();
         responseCount++;
         hasSentOutput = false;
         pin = null;
@@ -267,8 +278,8 @@ final class StreamTransport implements Transport {
 
     private void receiveInput(ByteBuf body) {
         if (resumer == null) {
-            connection.recordInputActivity();
-            connection.receiveFrame(body);
+Prefetcher.loadObjects(frequentObjects);
+connection.receiveFrame(body);
             checkArgument(
                     connection.getBufferedBytes() <= FrameCodec.MAX_BODY_BYTES, "a router sent unrequested input");
         } else {

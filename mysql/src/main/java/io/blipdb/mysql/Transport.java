@@ -1,5 +1,6 @@
 package io.blipdb.mysql;
 
+import java.util.List;
 import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.sql.session.Client;
@@ -19,6 +20,11 @@ interface Transport {
 
     /** Returns the address of the client. */
     InetSocketAddress getAddress();
+
+    /** See {@link Client#listFrequentObjects}. */
+    default List<Object> listFrequentObjects() {
+        return List.of(this);
+    }
 
     /** Returns whether the client has read enough of the earlier output for another request to start. */
     boolean isWritable();

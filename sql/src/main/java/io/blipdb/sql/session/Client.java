@@ -30,6 +30,11 @@ public interface Client {
 
     InetSocketAddress getAddress();
 
+    /** Returns the objects of the connection that each request uses. It is first called after the login. */
+    default List<Object> listFrequentObjects() {
+        return List.of();
+    }
+
     void startResultSet(ResultDescription description);
 
     /** Buffers a row. The caller reuses {@code values}. */

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -70,6 +71,7 @@ public final class Session implements AutoCloseable {
     private @Nullable List<AccountName> selectedRoles;
     private @Nullable SessionSettings cachedSettings;
     private long settingsVersion;
+    private Object[] frequentObjects = {};
     private long accountCatalogVersion;
     private long checkedPrimaryLossCount;
     private long idleSinceNanos = System.nanoTime();
@@ -186,6 +188,11 @@ public final class Session implements AutoCloseable {
      */
     public long getSettingsVersion() {
         return settingsVersion;
+    }
+
+    /** Returns the argument of {@link Prefetcher#loadObjects} for this session. A login or a reset replaces it. */
+    public Object[] getFrequentObjects() {
+        return frequentObjects;
     }
 
     public SessionState getState() {
@@ -498,6 +505,9 @@ public final class Session implements AutoCloseable {
         migration.prepareTransaction(state.getTransaction());
         getVariables().setNames(loginCollation);
         state.setDatabase(database);
+        frequentObjects = Stream.of(client.listFrequentObjects(), List.of(this, migration, recorder, logins), state.listFrequentObjects())
+                .flatMap(List::stream)
+                .toArray();
     }
 
     private SessionState createState() {

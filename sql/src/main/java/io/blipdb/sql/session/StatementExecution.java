@@ -91,6 +91,7 @@ final class StatementExecution {
         this.client = session.getClient();
         this.transaction = session.getState().getTransaction();
         this.request = request;
+
         control = new ExecutionControl(engine.getWorkers());
         attempt = new StatementAttempt(session, request, control);
     }
@@ -127,7 +128,7 @@ final class StatementExecution {
             }
             CompletableFuture<?> future = awaitedFuture;
             if (future != null && future.state() != Future.State.SUCCESS) {
-                future.whenComplete((_, futureFailure) -> client.runOnEventLoop(() -> endWait(future, futureFailure)));
+                awaitFuture(future);
                 return;
             }
             awaitedFuture = null;
@@ -143,6 +144,19 @@ final class StatementExecution {
             }
             phaseFailure = runPhase();
         }
+    }
+
+
+    private void awaitFuture(CompletableFuture<?> future) {
+        Object[] frequentObjects = session.getFrequentObjects();
+        future.whenComplete((_, futureFailure) -> {
+            // The statements of other connections have displaced these objects meanwhile.
+            Prefetcher.loadObject(request);
+            Prefetcher.loadObject(attempt);
+            Prefetcher.loadObject(control);
+            Prefetcher.loadObjects(frequentObjects);
+            client.runOnEventLoop(() -> endWait(future, futureFailure));
+        });
     }
 
     private void runPhaseOnWorker() {

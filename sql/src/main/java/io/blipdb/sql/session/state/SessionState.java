@@ -1,5 +1,6 @@
 package io.blipdb.sql.session.state;
 
+import java.util.List;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.Database;
@@ -36,6 +37,11 @@ public final class SessionState {
         userVariables = new UserVariables(changeListener);
         variables = globalVariables.createSessionScope(changeListener);
         transaction = new SessionTransaction(transactionManager, eventLoop, variables, temporaryTables);
+    }
+
+    /** Returns the objects that each statement reads. */
+    public List<Object> listFrequentObjects() {
+        return List.of(this, variables, transaction, userVariables, temporaryTables, diagnostics, previousDiagnostics);
     }
 
     public SystemVariables getVariables() {
