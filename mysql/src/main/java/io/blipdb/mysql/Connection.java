@@ -1,6 +1,5 @@
 package io.blipdb.mysql;
 
-import io.blipdb.sql.session.Prefetcher;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.mysql.packet.InputBudget;
@@ -9,6 +8,7 @@ import io.blipdb.mysql.statement.StatementHandles;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.RedactedFailure;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.Prefetcher;
 import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.variable.SystemVariable;
 import io.netty.buffer.ByteBuf;
@@ -97,7 +97,15 @@ final class Connection implements LoginQueue.PendingLogin {
     }
 
     List<Object> listFrequentObjects() {
-        return List.of(this, timeouts, assembler, inputBudget, authenticator, commandHandler, dispatcher, dispatcher.getStatements());
+        return List.of(
+                this,
+                timeouts,
+                assembler,
+                inputBudget,
+                authenticator,
+                commandHandler,
+                dispatcher,
+                dispatcher.getStatements());
     }
 
     /** Asks for the next payload of the current exchange, and passes it to {@code handler}. */
@@ -227,7 +235,7 @@ final class Connection implements LoginQueue.PendingLogin {
 
     /** Like a guarded {@link #receiveInput}, but the caller keeps {@code body}. One whole request needs no buffer. */
     void receiveFrame(ByteBuf body) {
-        
+
         recordInputActivity();
         try {
             if (!isProcessingInput && !input.isReadable() && canReadPayload()) {
@@ -333,16 +341,15 @@ final class Connection implements LoginQueue.PendingLogin {
             dispatcher.dispatchCommand(payload);
         } else {
             Object[] frequentObjects = session.getFrequentObjects();
-requestQueue.addRequest(() -> {
-Prefetcher.loadObject(payload);
-Prefetcher.loadObjects(frequentObjects);
-dispatchQueuedCommand(payload);
-});
+            requestQueue.addRequest(() -> {
+                Prefetcher.loadObject(payload);
+                Prefetcher.loadObjects(frequentObjects);
+                dispatchQueuedCommand(payload);
+            });
         }
     }
 
     private void dispatchQueuedCommand(byte[] payload) {
-
 
         try {
             if (!isClosing) {

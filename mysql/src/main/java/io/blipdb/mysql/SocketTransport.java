@@ -1,12 +1,12 @@
 package io.blipdb.mysql;
 
-import io.blipdb.sql.session.Prefetcher;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.router.net.SqlSockets;
 import io.blipdb.router.protocol.ChannelHandshake;
 import io.blipdb.router.protocol.FrameHandler;
+import io.blipdb.sql.session.Prefetcher;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -36,7 +36,7 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
     private final Connection connection;
     private @Nullable DirectSocketWriter directWriter;
 
-/** A copy of the session's reference, so that the prefetch need not wait for the session. */
+    /** A copy of the session's reference, so that the prefetch need not wait for the session. */
     private Object[] frequentObjects = {};
 
     /** The latest write through the pipeline, which a direct write must not overtake. */
@@ -102,7 +102,7 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
 
     @Override
     public void finishRequest(PacketWriter packets, boolean isRefused) {
-frequentObjects = connection.getOutput().getSession().getFrequentObjects();
+        frequentObjects = connection.getOutput().getSession().getFrequentObjects();
         sendPackets(packets);
     }
 
@@ -149,7 +149,7 @@ frequentObjects = connection.getOutput().getSession().getFrequentObjects();
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-Prefetcher.loadObjects(frequentObjects);
+        Prefetcher.loadObjects(frequentObjects);
         connection.receiveInput((ByteBuf) message);
     }
 

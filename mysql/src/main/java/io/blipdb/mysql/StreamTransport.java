@@ -1,7 +1,5 @@
 package io.blipdb.mysql;
 
-import io.blipdb.sql.session.Prefetcher;
-import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -18,12 +16,14 @@ import io.blipdb.router.protocol.Progress;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.PendingCommit;
+import io.blipdb.sql.session.Prefetcher;
 import io.blipdb.sql.session.Session;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,7 @@ final class StreamTransport implements Transport {
     private final Session session;
     private final SessionExporter exporter;
 
-/** A copy of the session's reference, so that the prefetch need not wait for the session. */
+    /** A copy of the session's reference, so that the prefetch need not wait for the session. */
     private Object[] frequentObjects = {};
 
     private @Nullable SessionResumer resumer;
@@ -146,10 +146,10 @@ final class StreamTransport implements Transport {
         return address;
     }
 
-@Override
-public List<Object> listFrequentObjects() {
-return List.of(this, output, exporter);
-}
+    @Override
+    public List<Object> listFrequentObjects() {
+        return List.of(this, output, exporter);
+    }
 
     @Override
     public boolean isWritable() {
@@ -198,7 +198,7 @@ return List.of(this, output, exporter);
             return;
         }
         Progress progress = exporter.finishRequest(isRefused);
-frequentObjects = session.getFrequentObjects();
+        frequentObjects = session.getFrequentObjects();
         responseCount++;
         hasSentOutput = false;
         pin = null;
@@ -278,8 +278,8 @@ frequentObjects = session.getFrequentObjects();
 
     private void receiveInput(ByteBuf body) {
         if (resumer == null) {
-Prefetcher.loadObjects(frequentObjects);
-connection.receiveFrame(body);
+            Prefetcher.loadObjects(frequentObjects);
+            connection.receiveFrame(body);
             checkArgument(
                     connection.getBufferedBytes() <= FrameCodec.MAX_BODY_BYTES, "a router sent unrequested input");
         } else {

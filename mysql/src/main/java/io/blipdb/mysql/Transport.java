@@ -1,6 +1,5 @@
 package io.blipdb.mysql;
 
-import java.util.List;
 import io.blipdb.mysql.packet.PacketWriter;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.sql.session.Client;
@@ -8,6 +7,7 @@ import io.blipdb.sql.session.PendingCommit;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.blipdb.sql.session;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -34,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -505,7 +505,10 @@ public final class Session implements AutoCloseable {
         migration.prepareTransaction(state.getTransaction());
         getVariables().setNames(loginCollation);
         state.setDatabase(database);
-        frequentObjects = Stream.of(client.listFrequentObjects(), List.of(this, migration, recorder, logins), state.listFrequentObjects())
+        frequentObjects = Stream.of(
+                        client.listFrequentObjects(),
+                        List.of(this, migration, recorder, logins),
+                        state.listFrequentObjects())
                 .flatMap(List::stream)
                 .toArray();
     }

@@ -146,7 +146,6 @@ final class StatementExecution {
         }
     }
 
-
     private void awaitFuture(CompletableFuture<?> future) {
         Object[] frequentObjects = session.getFrequentObjects();
         future.whenComplete((_, futureFailure) -> {

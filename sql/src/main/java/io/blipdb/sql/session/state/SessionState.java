@@ -1,6 +1,5 @@
 package io.blipdb.sql.session.state;
 
-import java.util.List;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.Database;
@@ -9,6 +8,7 @@ import io.blipdb.sql.session.variable.SystemVariable;
 import io.blipdb.sql.session.variable.SystemVariables;
 import io.blipdb.sql.session.variable.UserVariables;
 import io.blipdb.sql.type.Collation;
+import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
