@@ -24,6 +24,8 @@ whatever is saved turns into more, smaller rounds. Only a timer helps. It costs 
 The interval therefore follows the commit rate: none up to 4,000 entries/s, so that a few sequential clients and read-only loads pay
 nothing, and 1 ms from 30,000/s. Between five machines at 30,000/s, with payloads sent from the origin, the thread uses 28 to 37%.
 
+The interval is now also limited by the latency of a broadcast; see [ordinary-pools.md](ordinary-pools.md).
+
 ## Route changes under load
 
 On those machines a link misses the 45 ms silence timeout a few times per 20 s run. Tolerating 60 ms of further silence before a
