@@ -75,9 +75,10 @@ final class PeerSessions implements AutoCloseable {
                 new Message(requestId, request, null, List.of()),
                 Sets.newConcurrentHashSet(messenger.getPeerIds()),
                 new CompletableFuture<>());
+        // The timer would report NOT_FOUND for a pending kill without peers, so the local outcome comes first.
+        recordOutcome(kill, sessions.killSession(request));
         pendingKills.put(requestId, kill);
         kill.outcome().whenComplete((_, _) -> pendingKills.remove(requestId));
-        recordOutcome(kill, sessions.killSession(request));
         sendRequests(kill);
         return kill.outcome();
     }
