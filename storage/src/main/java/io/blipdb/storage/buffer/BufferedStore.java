@@ -1,5 +1,7 @@
 package io.blipdb.storage.buffer;
 
+import com.google.common.base.Ticker;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -44,13 +46,13 @@ public final class BufferedStore implements Store {
     private static final int MAX_RANGE_TOMBSTONE_COUNT = 64;
 
     private static final int EXACT_KEY_COUNT = 2048;
-    private static final long MAX_WRITE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Store backingStore;
     private final long bufferCapacityBytes;
     private final long cacheCapacityBytes;
     private final ExecutorService drainExecutor = createExecutor("store-drain");
     private final ExecutorService cacheExecutor = createExecutor("store-cache");
+    private final WriteThrottle throttle = new WriteThrottle(Ticker.systemTicker());
 
     private WriteBuffer buffer;
 
@@ -244,8 +246,7 @@ public final class BufferedStore implements Store {
     private void throttleWrite(long sizeBytes) {
         long bytesPerSecond = backingStore.getMaxWriteBytesPerSecond();
         if (bytesPerSecond != Long.MAX_VALUE) {
-            long delayNanos = Math.min(TimeUnit.SECONDS.toNanos(sizeBytes) / bytesPerSecond, MAX_WRITE_DELAY_NANOS);
-            LockSupport.parkNanos(delayNanos);
+            LockSupport.parkNanos(throttle.computeDelayNanos(sizeBytes, bytesPerSecond));
         }
     }
 

@@ -161,7 +161,7 @@ public final class RocksStore implements Store {
     public long getMaxWriteBytesPerSecond() {
         long bytesPerSecond = rateLimit.getMaxWriteBytesPerSecond(database);
         return spaceGovernor.isBacklogTooLarge()
-                ? Math.min(bytesPerSecond, WriteRateLimit.LOW_SPACE_BYTES_PER_SECOND)
+                ? Math.min(bytesPerSecond, WriteRateLimit.computeLowSpaceBytesPerSecond(getDiskSpace().getHeadroomBytes()))
                 : bytesPerSecond;
     }
 
