@@ -25,13 +25,16 @@ final class SpaceReclaimer {
     /** Covers a flush that is still running, and the rounding of its file's time. */
     private static final Duration FLUSH_DURATION = Duration.ofSeconds(3);
 
+    /** Reclaiming does not empty a level of this many files during one flush. Under load, it may never end. */
+    private static final int MIN_LASTING_FILE_COUNT = 8;
+
     /** Initially true, because an earlier process may have left deletions. */
     private final AtomicBoolean hasPendingDeletions = new AtomicBoolean(true);
 
     private final Stopwatch sinceAdjustment = Stopwatch.createStarted();
     private @Nullable Stopwatch sinceStart;
     private boolean wasFull;
-    private boolean isIngesting;
+    private boolean isPausedForIngestion;
 
     // Only the store's writer uses these.
     private long deletionSurplus;
@@ -39,15 +42,18 @@ final class SpaceReclaimer {
 
     /**
      * Returns whether the next flush may be ingested. RocksDB puts an ingested file into the lowest empty level. From
-     * there one compaction would rewrite the whole level below, because the file spans all keys.
+     * there one compaction would rewrite the whole level below, because the file spans all keys. A file in level 0 or
+     * in the base level prevents that, unless it is about to be reclaimed.
      */
     synchronized boolean tryBeginIngestion(RocksDB rocks) throws RocksDBException {
         long baseLevel = rocks.getLongProperty("rocksdb.base-level");
-        isIngesting = sinceStart == null
-                && (baseLevel == rocks.numberLevels() - 1
-                        || !rocks.getProperty("rocksdb.num-files-at-level" + baseLevel)
-                                .equals("0"));
-        return isIngesting;
+        int baseFileCount = countFiles(rocks, baseLevel);
+        if (baseFileCount >= MIN_LASTING_FILE_COUNT) {
+            return true;
+        }
+        isPausedForIngestion = sinceStart == null
+                && (baseLevel == rocks.numberLevels() - 1 || baseFileCount > 0 || countFiles(rocks, 0) > 0);
+        return isPausedForIngestion;
     }
 
     void countMutations(List<Mutation> mutations) {
@@ -59,7 +65,7 @@ final class SpaceReclaimer {
 
     /** Ignores the deletions of an ordinary load, which would keep the whole store in compaction. */
     synchronized void recordFlush() {
-        isIngesting = false;
+        isPausedForIngestion = false;
         if (hasRangeDeletion || deletionSurplus > 0) {
             hasPendingDeletions.set(true);
         }
@@ -73,7 +79,7 @@ final class SpaceReclaimer {
             sinceStart = Stopwatch.createStarted();
         }
         wasFull = space.isFull();
-        if (sinceStart == null || isIngesting || sinceAdjustment.elapsed().compareTo(ADJUSTMENT_INTERVAL) < 0) {
+        if (sinceStart == null || isPausedForIngestion || sinceAdjustment.elapsed().compareTo(ADJUSTMENT_INTERVAL) < 0) {
             return;
         }
         sinceAdjustment.reset().start();
@@ -83,6 +89,10 @@ final class SpaceReclaimer {
         }
         long ttlSeconds = sinceStart == null ? DEFAULT_TTL.toSeconds() : Math.max(1, age.toSeconds());
         rocks.setOptions(MutableColumnFamilyOptions.builder().setTtl(ttlSeconds).build());
+    }
+
+    private static int countFiles(RocksDB rocks, long level) throws RocksDBException {
+        return Integer.parseInt(rocks.getProperty("rocksdb.num-files-at-level" + level));
     }
 
     private static boolean isCompacting(RocksDB rocks) throws RocksDBException {
