@@ -1,9 +1,5 @@
 package io.blipdb.storage.buffer;
 
-import java.util.concurrent.atomic.AtomicReference;
-
-import static java.util.Objects.requireNonNullElseGet;
-
 import com.google.common.base.Ticker;
 
 import static com.google.common.base.Preconditions.checkArgument;
@@ -58,10 +54,6 @@ public final class BufferedStore implements Store {
     private final ExecutorService cacheExecutor = createExecutor("store-cache");
     private final WriteThrottle throttle = new WriteThrottle(Ticker.systemTicker());
 
-
-    /** Allocated by the drain's thread, because clearing its hash table would stop the writer for milliseconds. */
-    private final AtomicReference<@Nullable WriteBuffer> spareBuffer = new AtomicReference<>();
-
     private WriteBuffer buffer;
 
     /** The size that {@link #buffer} had when it became the active one. */
@@ -87,7 +79,7 @@ public final class BufferedStore implements Store {
                 MAX_BUFFER_BYTES);
         this.cacheCapacityBytes = heapBytes / 4;
         this.flushThresholdBytes = chooseFlushThresholdBytes();
-        this.buffer = createBuffer();
+        this.buffer = new WriteBuffer();
         this.registry = createRegistry();
     }
 
@@ -160,13 +152,12 @@ public final class BufferedStore implements Store {
             pacer.disablePacing();
             awaitDrain(latestDrain);
         }
-        buffer = requireNonNullElseGet(spareBuffer.getAndSet(null), this::createBuffer);
+        buffer = new WriteBuffer();
         registry.addBuffer(buffer);
         previousDrain = latestDrain;
         // After a failed drain no later one runs, because its recovery point would cover the lost writes.
         latestDrain = previousDrain.thenRunAsync(
                 () -> {
-                    spareBuffer.set(createBuffer());
                     pacer.inheritCost(previousPacer);
                     drainBuffer(sealed, recoveryPoint.get(), pacer);
                 },
@@ -226,7 +217,7 @@ public final class BufferedStore implements Store {
         backingStore.installCheckpoint(directory);
         SnapshotRegistry previous = registry;
         preparedBytes = 0;
-        buffer = createBuffer();
+        buffer = new WriteBuffer();
         synchronized (this) {
             registry = createRegistry();
         }
@@ -265,16 +256,7 @@ public final class BufferedStore implements Store {
 
     /** All members apply the same writes, so with a fixed threshold they would all flush at the same moment. */
     private long chooseFlushThresholdBytes() {
-        return ThreadLocalRandom.current().nextLong(bufferCapacityBytes / 4 * 3, bufferCapacityBytes - getHashTableBytes() + 1);
-    }
-
-    private WriteBuffer createBuffer() {
-        return new WriteBuffer(getHashTableBytes());
-    }
-
-    /** The table is half full if the buffer has a key for every 256 bytes. */
-    private long getHashTableBytes() {
-        return bufferCapacityBytes / 16;
+        return ThreadLocalRandom.current().nextLong(bufferCapacityBytes / 4 * 3, bufferCapacityBytes + 1);
     }
 
     private SnapshotRegistry createRegistry() {
@@ -307,7 +289,7 @@ public final class BufferedStore implements Store {
 
     /** A buffer that takes the place of the empty active one. */
     private final class PreparedBuffer implements PreparedWrite {
-        private final WriteBuffer prepared = createBuffer();
+        private final WriteBuffer prepared = new WriteBuffer();
 
         @Override
         public void addMutations(List<Mutation> mutations) {

@@ -39,13 +39,11 @@ final class KeyTrie {
     private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
 
     private final EntryArena arena;
-    private final LeafTable leaves;
     private volatile long[][] chunks = {new long[WORDS_PER_CHUNK]};
     private int wordCount = SLOT_COUNT;
 
     // The state of the searches of one group, by the key's index in it. Only the writer uses them.
     private final byte[][] groupKeys = new byte[GROUP_SIZE][];
-    private final long[] groupHashes = new long[GROUP_SIZE];
     private final long[] groupPointers = new long[GROUP_SIZE];
 
     // The same for the searches that have not reached a leaf.
@@ -53,8 +51,7 @@ final class KeyTrie {
     private final int[] activeSlots = new int[GROUP_SIZE];
     private final long[] loadedWords = new long[GROUP_SIZE];
 
-    KeyTrie(EntryArena arena, LeafTable leaves) {
-        this.leaves = leaves;
+    KeyTrie(EntryArena arena) {
         this.arena = arena;
     }
 
@@ -71,10 +68,6 @@ final class KeyTrie {
     static int findMismatchPosition(byte[] first, byte[] second) {
         int index = Arrays.mismatch(first, second);
         return toPosition(index, index < first.length ? first[index] & 0xFF : -1, second);
-    }
-
-    static long hashKey(byte[] key) {
-        return SearchKey.hashPrefix(key, key.length);
     }
 
     static boolean isNode(long pointer) {
@@ -105,21 +98,16 @@ final class KeyTrie {
         return arena.getEntry(getAddress(leaf));
     }
 
-    /** Returns the address of the latest entry of {@code key}, whose {@link #hashKey} is {@code hash}, or NO_ADDRESS. */
-    long findAddress(byte[] key, long hash) {
-        for (int probeIndex = 0; probeIndex < LeafTable.PROBE_COUNT; probeIndex++) {
-            long leaf = leaves.getLeaf(hash, probeIndex);
-            if (leaf == EMPTY) {
-                return NO_ADDRESS;
-            } else if (hasKey(leaf, key, hash)) {
-                return getAddress(leaf);
-            }
-        }
+    /** Returns the address of the latest entry of {@code key}, or {@code NO_ADDRESS}. */
+    long findAddress(byte[] key) {
         long pointer = getRoot();
         while (isNode(pointer)) {
             pointer = readSlot(selectSlot(pointer, key));
         }
-        return hasKey(pointer, key, hash) ? getAddress(pointer) : NO_ADDRESS;
+        return (pointer & ~ADDRESS_MASK) == createLeaf(key, 0)
+                        && getEntry(pointer).findMismatchIndex(key) < 0
+                ? getAddress(pointer)
+                : NO_ADDRESS;
     }
 
     /** Returns a leaf at or below {@code pointer} whose key has the longest common prefix with {@code key}. */
@@ -167,14 +155,10 @@ final class KeyTrie {
             int keyCount = Math.min(GROUP_SIZE, mutations.size() - startIndex);
             for (int index = 0; index < keyCount; index++) {
                 groupKeys[index] = mutations.get(startIndex + index).key();
-                groupHashes[index] = hashKey(groupKeys[index]);
-            }
-            for (int index = 0; index < keyCount; index++) {
-                loadedWords[index] = leaves.getLeaf(groupHashes[index], 0);
             }
             findClosestLeaves(keyCount);
             for (int index = 0; index < keyCount; index++) {
-                addEntry(mutations.get(startIndex + index), groupKeys[index], groupHashes[index], groupPointers[index]);
+                addEntry(mutations.get(startIndex + index), groupKeys[index], groupPointers[index]);
             }
         }
     }
@@ -218,7 +202,7 @@ final class KeyTrie {
     }
 
     /** {@code candidate} was the closest leaf before the earlier keys of the group were added. */
-    private void addEntry(Mutation mutation, byte[] key, long hash, long candidate) {
+    private void addEntry(Mutation mutation, byte[] key, long candidate) {
         int slot = ROOT_SLOT;
         long pointer = readSlot(slot);
         long closest = candidate;
@@ -232,13 +216,13 @@ final class KeyTrie {
                 pointer = readSlot(slot);
             }
             if (position == NO_MISMATCH) {
-                writeSlot(slot, appendEntry(mutation, hash, pointer));
+                writeSlot(slot, (pointer & ~ADDRESS_MASK) | appendEntry(mutation, getAddress(pointer)));
                 return;
             }
             if (!isNode(pointer) || getPosition(pointer) > position) {
                 long node = createNode(position, getSymbol(key, position));
                 writeSlot(getFirstSlot(node) + getSymbol(closest, position), pointer);
-                writeSlot((int) node, appendEntry(mutation, hash, EMPTY));
+                writeSlot((int) node, createLeaf(key, appendEntry(mutation, NO_ADDRESS)));
                 writeSlot(slot, node);
                 return;
             }
@@ -246,20 +230,13 @@ final class KeyTrie {
             pointer = readSlot(slot);
             closest = EMPTY;
         }
-        writeSlot(slot, appendEntry(mutation, hash, EMPTY));
+        writeSlot(slot, createLeaf(key, appendEntry(mutation, NO_ADDRESS)));
     }
 
-    /** Returns the leaf that replaces {@code previousLeaf}, which is EMPTY for a new key. */
-    private long appendEntry(Mutation mutation, long hash, long previousLeaf) {
+    private long appendEntry(Mutation mutation, long previousAddress) {
         long address = arena.allocateEntry(Entry.computeSizeBytes(mutation));
-        arena.getEntry(address).writeMutation(mutation, previousLeaf == EMPTY ? NO_ADDRESS : getAddress(previousLeaf));
-        long leaf = createLeaf(hash, address);
-        leaves.replaceLeaf(hash, previousLeaf, leaf);
-        return leaf;
-    }
-
-    private boolean hasKey(long leaf, byte[] key, long hash) {
-        return (leaf & ~ADDRESS_MASK) == createLeaf(hash, 0) && getEntry(leaf).findMismatchIndex(key) < 0;
+        arena.getEntry(address).writeMutation(mutation, previousAddress);
+        return address;
     }
 
     private long createNode(int position, int occupiedSymbol) {
@@ -293,8 +270,8 @@ final class KeyTrie {
     }
 
     /** The fingerprint saves most searches for an absent key the load of an entry. */
-    private static long createLeaf(long hash, long address) {
-        long fingerprint = (hash >>> (ADDRESS_BITS + 1)) | 1;
+    private static long createLeaf(byte[] key, long address) {
+        long fingerprint = (SearchKey.hashPrefix(key, key.length) >>> (ADDRESS_BITS + 1)) | 1;
         return (fingerprint << ADDRESS_BITS) | address;
     }
 

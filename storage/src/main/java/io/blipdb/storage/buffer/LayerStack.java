@@ -10,10 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** The immutable contents of the store at one instant: write buffers, newest first, over a backing snapshot. */
 record LayerStack(Layer[] layers, CachedSnapshot base) {
     byte @Nullable [] findValue(SearchKey key, boolean cacheOnly) {
-        long hash = KeyTrie.hashKey(key.bytes());
         for (Layer layer : layers) {
             WriteBuffer buffer = layer.buffer();
-            long address = buffer.findAddress(key.bytes(), hash, layer.version());
+            long address = buffer.findAddress(key.bytes(), layer.version());
             if (buffer.isRangeDeleted(key.bytes(), address, layer.version())) {
                 return null;
             }

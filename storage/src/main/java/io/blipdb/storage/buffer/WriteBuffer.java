@@ -27,14 +27,9 @@ final class WriteBuffer {
     }
 
     private final EntryArena arena = new EntryArena();
-    private final KeyTrie latestAddresses;
+    private final KeyTrie latestAddresses = new KeyTrie(arena);
     private final RangeCountCache rangeCounts = new RangeCountCache();
     private volatile ImmutableList<RangeTombstone> rangeTombstones = ImmutableList.of();
-
-    /** {@link #getSizeBytes} leaves out {@code hashTableBytes}, which are allocated at once. */
-    WriteBuffer(long hashTableBytes) {
-        latestAddresses = new KeyTrie(arena, new LeafTable(hashTableBytes));
-    }
 
     RangeCountCache getRangeCounts() {
         return rangeCounts;
@@ -75,8 +70,8 @@ final class WriteBuffer {
     }
 
     /** Returns the address of the entry of {@code key} at {@code version}, or {@code NO_ADDRESS}. */
-    long findAddress(byte[] key, long hash, long version) {
-        return findVisibleAddress(latestAddresses.findAddress(key, hash), version);
+    long findAddress(byte[] key, long version) {
+        return findVisibleAddress(latestAddresses.findAddress(key), version);
     }
 
     /** Returns the address of the entry of the next key that exists at {@code version}, or {@code NO_ADDRESS}. */

@@ -28,10 +28,7 @@ class KeyTrieTest {
     private static final int INITIAL_ID_STEP = 100;
 
     private final EntryArena arena = new EntryArena();
-
-    /** Most tests add more keys than the table holds. */
-    private final KeyTrie trie = new KeyTrie(arena, new LeafTable(4096));
-
+    private final KeyTrie trie = new KeyTrie(arena);
     private volatile int lastWrittenId;
 
     @ParameterizedTest(name = "{0} bytes of common prefix, {1} different bytes, batches of up to {2}")
@@ -43,7 +40,7 @@ class KeyTrieTest {
             for (int round = 0; round < 5; round++) {
                 byte[] from = createKey(random, paddingBytes, alphabetSize);
                 byte[] to = createKey(random, paddingBytes, alphabetSize);
-                long address = findAddress(from);
+                long address = trie.findAddress(from);
                 assertThat(address == NO_ADDRESS ? null : readValue(address)).isEqualTo(expected.get(from));
                 Collection<Integer> range = Arrays.compareUnsigned(from, to) < 0
                         ? expected.subMap(from, to).values()
@@ -88,7 +85,7 @@ class KeyTrieTest {
         do {
             int firstId = lastWrittenId / INITIAL_ID_STEP * INITIAL_ID_STEP % CONCURRENT_KEY_COUNT;
             int lastId = firstId + INITIAL_ID_STEP;
-            assertThat(readValue(findAddress(Ints.toByteArray(firstId)))).isEqualTo(firstId);
+            assertThat(readValue(trie.findAddress(Ints.toByteArray(firstId)))).isEqualTo(firstId);
             for (boolean reverse : List.of(false, true)) {
                 List<Integer> found = scanValues(Ints.toByteArray(firstId), Ints.toByteArray(lastId + 1), reverse);
                 assertThat(reverse ? found.reversed() : found)
@@ -107,10 +104,6 @@ class KeyTrieTest {
     private void putId(int id) {
         lastWrittenId = id;
         trie.addEntries(List.of(new Mutation.Put(Ints.toByteArray(id), Ints.toByteArray(id))));
-    }
-
-    private long findAddress(byte[] key) {
-        return trie.findAddress(key, KeyTrie.hashKey(key));
     }
 
     private List<Integer> listValues() {
