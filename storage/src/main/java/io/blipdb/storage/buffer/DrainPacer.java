@@ -27,7 +27,11 @@ final class DrainPacer {
     private static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-    private static final long MAX_START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final long MIN_START_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final long MAX_START_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A drain that starts when the next buffer has reached this share of its size still ends in time. */
+    private static final double MAX_START_FILL_RATIO = 0.25;
 
     private final Ticker ticker;
     private final Runnable pause;
@@ -90,10 +94,16 @@ final class DrainPacer {
 
     /** Pauses until {@code condition} holds, but only at the start of the drain and only while it is paced. */
     void delayStartUntil(BooleanSupplier condition) {
-        while (!disabled && ticker.read() - startNanos < MAX_START_DELAY_NANOS && !condition.getAsBoolean()) {
+        while (!disabled && ticker.read() - startNanos < getStartTimeoutNanos() && !condition.getAsBoolean()) {
             pause.run();
         }
         addCredit();
+    }
+
+    private long getStartTimeoutNanos() {
+        return bufferBytes >= MIN_MEASURED_BYTES && nextBufferBytes < MAX_START_FILL_RATIO * bufferBytes
+                ? MAX_START_TIMEOUT_NANOS
+                : MIN_START_TIMEOUT_NANOS;
     }
 
     private void addCredit() {

@@ -1,5 +1,9 @@
 package io.blipdb.storage.buffer;
 
+import org.junit.jupiter.params.provider.CsvSource;
+
+import org.junit.jupiter.params.ParameterizedTest;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
@@ -53,6 +57,16 @@ class DrainPacerTest {
 
         assertThat(nowMillis).isZero();
         assertThat(runSteps(500)).isEqualTo(500);
+    }
+
+    @ParameterizedTest(name = "{0} bytes a millisecond")
+    @CsvSource({"0, 1000", "50000, 500", "500000, 300"})
+    void startWaitsForOldReadersUntilTheNextBufferIsAQuarterFull(long writeRate, long expectedMillis) {
+        writeBytesPerMillisecond = writeRate;
+
+        pacer.delayStartUntil(() -> false);
+
+        assertThat(nowMillis).isEqualTo(expectedMillis);
     }
 
     private DrainPacer createPacer() {
