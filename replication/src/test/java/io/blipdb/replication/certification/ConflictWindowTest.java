@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class ConflictWindowTest {
     private static final byte[] KEY_ALPHABET = {0, 1, 2, (byte) 0x7F, (byte) 0x80, (byte) 0xFF};
@@ -37,6 +38,31 @@ class ConflictWindowTest {
         }
         assertThat(window.coversAllKeyspaces(0)).isFalse();
         assertThat(window.coversAllKeyspaces(1500)).isTrue();
+    }
+
+    /** An index outlives its first segments, and a conflict found in those would turn a TOO_OLD verdict into another. */
+    @Test
+    void purgedAccessCausesNoConflict() {
+        var window = new ConflictWindow(CAPACITY_BYTES);
+        var first = Access.ofKey(AccessKind.WRITE, Rows.createKey(1), 1);
+        for (int seqno = 1; seqno <= 2000; seqno++) {
+            window.addWriteset(seqno, List.of(Access.ofKey(AccessKind.WRITE, Rows.createKey(seqno), 1)));
+            assertThat(window.hasConflict(first, 0)).isEqualTo(window.coversAccess(first, 0));
+        }
+        assertThat(window.coversAccess(first, 0)).isFalse();
+    }
+
+    @Test
+    void conflictIsFoundAfterAnyNumberOfEntriesWithoutWrites() {
+        var window = new ConflictWindow(CAPACITY_BYTES);
+        var write = Access.ofKey(AccessKind.WRITE, Rows.createKey(1), 1);
+        long previousSeqno = 0;
+        for (long seqno : List.of(5L, 1L << 38, 1L << 39, (1L << 39) + 5, 1L << 50)) {
+            assertThat(window.hasConflict(write, seqno - 1)).isFalse();
+            window.addWriteset(seqno, List.of(write));
+            assertThat(window.findConflict(write, previousSeqno)).isEqualTo(seqno);
+            previousSeqno = seqno;
+        }
     }
 
     @Property(tries = 10)

@@ -161,7 +161,10 @@ public final class RocksStore implements Store {
     public long getMaxWriteBytesPerSecond() {
         long bytesPerSecond = rateLimit.getMaxWriteBytesPerSecond(database);
         return spaceGovernor.isBacklogTooLarge()
-                ? Math.min(bytesPerSecond, WriteRateLimit.computeLowSpaceBytesPerSecond(getDiskSpace().getHeadroomBytes()))
+                ? Math.min(
+                        bytesPerSecond,
+                        WriteRateLimit.computeLowSpaceBytesPerSecond(
+                                getDiskSpace().getHeadroomBytes()))
                 : bytesPerSecond;
     }
 

@@ -79,7 +79,9 @@ final class SpaceReclaimer {
             sinceStart = Stopwatch.createStarted();
         }
         wasFull = space.isFull();
-        if (sinceStart == null || isPausedForIngestion || sinceAdjustment.elapsed().compareTo(ADJUSTMENT_INTERVAL) < 0) {
+        if (sinceStart == null
+                || isPausedForIngestion
+                || sinceAdjustment.elapsed().compareTo(ADJUSTMENT_INTERVAL) < 0) {
             return;
         }
         sinceAdjustment.reset().start();
