@@ -47,12 +47,12 @@ A first pair on overloaded cores showed no difference in CPU time for the write:
 
 The on-sale ran on three nodes of different builds at once, with 32 connections each. Figures are of the event loops, per write transaction with its reads.
 
-| One run | Allocated, KB | User time, µs | Kernel time, µs |
+| Nodes; a semicolon separates the two runs | Allocated, KB | User time, µs | Kernel time, µs |
 |---|--:|--:|--:|
-| Two nodes before | 72.6, 72.2 | 653, 586 | 364, 334 |
-| One node after | 64.2 | 527 | 321 |
+| Before | 72.6, 72.2; 73.1 | 653, 586; 503 | 364, 334; 309 |
+| After | 64.2; 64.4, 64.4 | 527; 502, 471 | 321; 321, 310 |
 
-The allocation is a clear gain. The CPU time is not: the node with the table also committed more, and so had cheaper group and apply threads, which the change does not touch.
+The 8 KB are a clear gain. The CPU time is within the noise: in the first run the node with the table also had cheaper group and apply threads, which the change does not touch.
 The benchmark above predicts about 15 µs.
 
 ## What remains
