@@ -73,3 +73,22 @@ traffic on each link. [Pacing the catch-up](overload.md) gained nothing.
   older promise.
 - **Suspecting a sequencer that a majority cannot hear directly.** It would not wait for the slowest member's report, but in a star it
   races with rerouting and can elect a leaf first.
+
+## One estimator and one score
+
+The rules above had piled up: five constants for hold-downs, a wait for a lost route that quadrupled with each handover, an exemption after a member's own pause, a separate cap
+for silence, three delays for resigning, and three memories of bad health (20 s, 3 s and 3 s).
+
+| Before | Now |
+|---|---|
+| Brief, minimal and doubling hold-downs | A stall adds 3.3 times its length, at most 500 ms, and uptime subtracts. |
+| The quadrupled wait and the pause exemption | The wait is 5 ms plus the longest recent jitter of any link, less what the link's own timeout has allowed for. |
+| A doubling timeout, capped for silence | One doubling timeout. A lost route does not depend on it. |
+| Resigning after 50 or 300 ms, unless half of the others were unhealthy | One timeout, and a successor's health counts once it has lasted 5 s. |
+
+The bits of the score are unchanged on the wire, so members of 0.1.0 rank the same way. The [table of partial cuts](partial-cuts.md#duplicates-on-a-full-link) compares both versions, together with other
+changes. Without a fault, stalls with a mean of 10 ms caused no handover in 60 s, against one or two before; with 15 ms, whose longest exceed 100 ms, both had three or four.
+Counting an idle link's 10 ms between probes as jitter delayed every handover by as much, and failed `SimulatedBlipTest`.
+
+A smoothed cost for each member, kept by every other one, was considered and not built: members would rank each other differently, and an election in which nobody ranks first waits 40 ms.
+The module still has 51 named time constants, against 55; most belong to dialing and the repair of lossy links, and were not touched.

@@ -101,3 +101,64 @@ So a stall until the fault ends appears whenever the one remaining link is slowe
 reach the position of any barrier. That fits the slow machine in the real runs, but was not confirmed on one. Back-pressure made a link that can just carry the load
 worse, probably because a skipped payload has to be requested, and the reply then waits too. It was removed. A full queue now logs a warning.
 Each figure is one deterministic run.
+
+## Duplicates on a full link
+
+Through routers on five machines at 20,000/s, cuts aimed at the sequencer had a blip p99 of 569 to 1,221 ms, against 283 for a pause. `LoadedGroup` models that in
+virtual time: 25 MB/s of writesets, a 3 ms round trip, TCP's window and the real queue limits, CPU time per byte, an applier at 60%, and four exponential stalls of each group
+thread a second. New requests avoid a member whose barriers are late, but running ones do not move. The group before and after is `68cca46a` and `5ce2c67d`.
+
+With links of 50 MB/s the old code met the target in all but a star. With 30 MB/s, a one-way cut reached 1,360 ms and a chain 735. **The outbound, inbound and zone figures did not
+reproduce**: in the model they cost little more than a pause, as they did on the machines at 12,000/s, the zone excepted. The guess that detection or the election is slow was wrong: commit gaps
+averaged 37 to 70 ms. A link with 5 MB/s to spare needs half a second for each 100 ms of data that crosses it twice, and a trace of bytes by message type showed four such sources.
+
+| Duplicate | Change |
+|---|---|
+| After a handover, each origin sent its whole window to everyone again: 2.8 MB at once on one link | The sequencer orders from its log and its cache. A repetition goes only to followers whose path has changed. |
+| An origin behind relays sent to the sequencer, which sent the data back along the same links | Any healthy origin with a stable link multicasts. |
+| Members of a chain each fetched the same entries across the same link | They ask their neighbors first. |
+| Fetches timed out behind the stream in a relay's queue, and were repeated | A member 100 ms behind refuses the stream. Its window follows the delay, and its timeouts wait for older data to drain. |
+
+Blip p99 in ms of a 1.5 s fault on the sequencer and the 1.5 s after it, as the mean and the worst of 20 seeds. That window is shorter than the target's.
+
+| Fault | 50 MB/s, stalls of 10 ms: before | After | 30 MB/s, stalls of 15 ms: before | After |
+|---|--:|--:|--:|--:|
+| None | 70; 110 | 59; 77 | 110; 198 | 106; 145 |
+| Pause | 96; 152 | 91; 124 | 134; 174 | 125; 237 |
+| Zone isolation | 119; 199 | 114; 157 | 164; 201 | 152; 264 |
+| Outbound cut | 99; 147 | 95; 134 | 153; 269 | 120; 192 |
+| Inbound cut | 107; 156 | 95; 133 | 145; 203 | 127; 149 |
+| One-way cut | 97; 161 | 94; 165 | 260; 1,360 | 140; 229 |
+| Star | 195; 292 | 111; 211 | 296; 557 | 173; 581 |
+| Chain | 114; 145 | 112; 159 | 312; 735 | 303; 1,231 |
+| Bridge | 76; 118 | 77; 108 | 126; 261 | 120; 182 |
+| Star around a follower | 315; 768 | 149; 388 | 462; 1,048 | 248; 746 |
+| Chain from a follower | 110; 148 | 102; 139 | 219; 424 | 232; 669 |
+
+The steps, with links of 30 MB/s and 12 seeds, whose means vary by about 50 ms; and alone, on a chain of nine with 39 MB/s and no stalls.
+
+| Cumulative | One-way cut | Chain | | Alone | Chain of nine |
+|---|--:|--:|---|---|--:|
+| Before | 233 | 350 | | Before | 150 |
+| Relayed origins multicast | 286 | 346 | | Relayed origins multicast | 128 |
+| Order from the cache | 245 | 396 | | Order from the cache, repeat to the sequencer only | 146 |
+| Repeat to the sequencer only | 167 | 582 | | Neighbors first | 192 |
+| Refuse the stream; neighbors first | 186 | 303 | | Refuse the stream | 147 |
+| Delay window; resign after 100 ms, not 300 | 157 | 231 | | Resign after 100 ms | 171 |
+
+What failed:
+
+- **Refusing the stream without asking neighbors first** made the chain worse, 471 to 650 ms, because fetches are not multicast. A mere preference for neighbors was not enough.
+- **Repeating to the sequencer only** looked good on five members, but with the rest it took the chain of nine to 294 ms and `SimulatedRelayLoadTest` to 1 s. The cut had lost the payloads for
+  the followers too, and each asked for its own copy. With the final rule that chain takes 158 ms.
+- **Neighbors first only when behind** gave 131 ms on the chain of nine and 479 on the chain of five.
+- **Fetch timeouts that grow with the lag** starved members on a network with 3% loss; the random simulation's seed 719 found it.
+- A delay target of 20 ms for fetches instead of 50 gained nothing after a 3 s pause: 68 against 62 ms, and 87 before any change.
+
+The chain of five with little spare bandwidth is no better than before, and its worst seed is worse. That seed was not traced.
+
+### The relay's queue
+
+Flow control by the receiver replaces the back-pressure of the previous section, and needs no new message: 0.1.0 already honors `acceptingStream`. With one link of 12 MB/s left, the relay's
+queue reached its limit of 16 MiB in all four seeds, and in 3 s the member fell 42,000 to 51,000 entries behind, of 60,000. The queue now peaks at 3.0 to 3.5 MB. `LoadedBlipTest` requires
+80% of the link's speed. The switch wastes the payloads that were in flight, about 4,000 entries once.
