@@ -91,4 +91,4 @@ changes. Without a fault, stalls with a mean of 10 ms caused no handover in 60 s
 Counting an idle link's 10 ms between probes as jitter delayed every handover by as much, and failed `SimulatedBlipTest`.
 
 A smoothed cost for each member, kept by every other one, was considered and not built: members would rank each other differently, and an election in which nobody ranks first waits 40 ms.
-The module still has 51 named time constants, against 55; most belong to dialing and the repair of lossy links, and were not touched.
+The module still has 52 named time constants, against 55; most belong to dialing and the repair of lossy links, and were not touched.

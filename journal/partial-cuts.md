@@ -155,7 +155,8 @@ What failed:
 - **Fetch timeouts that grow with the lag** starved members on a network with 3% loss; the random simulation's seed 719 found it.
 - A delay target of 20 ms for fetches instead of 50 gained nothing after a 3 s pause: 68 against 62 ms, and 87 before any change.
 
-The chain of five with little spare bandwidth is no better than before, and its worst seed is worse. That seed was not traced.
+In the table's worst chain, a member waited only 100 ms for its relay to catch up, then fetched through it and starved it of the link. A wait of 300 ms takes that row to 275; 719, and the chain
+from a follower to 225; 639. A wait of 1 s gains no more. **So a chain with little spare bandwidth still misses the target, and is hardly better than before.**
 
 ### The relay's queue
 

@@ -20,6 +20,9 @@ public final class CatchUp {
     private static final long CAUGHT_UP_ENTRY_COUNT = 2048;
     private static final long CAUGHT_UP_BUFFERED_BYTES = 4 << 20;
 
+    /** How many handover timeouts a relay gets to catch up, before members behind it fetch through it. */
+    private static final int NEIGHBOR_WAIT_TIMEOUTS = 3;
+
     private final NodeContext context;
     private final Replica replica;
     private final ReorderBuffer buffer;
@@ -152,7 +155,9 @@ public final class CatchUp {
         for (Peer source : sources) {
             hasNeighbor |= context.messenger().isDirect(source.getId()) && holdsEntry(source, nextSeqno);
         }
-        if (!noNeighborTimer.hasHeld(!hasNeighbor, context.timeouts().handoverNanos())
+        if (!noNeighborTimer.hasHeld(
+                        !hasNeighbor,
+                        NEIGHBOR_WAIT_TIMEOUTS * context.timeouts().handoverNanos())
                 && replica.getRole() != Role.CANDIDATE) {
             sources.removeIf(source -> !context.messenger().isDirect(source.getId()));
         }

@@ -47,7 +47,7 @@ class CatchUpTest {
         commitAtPeers(100);
         member.getState(2).last = start;
 
-        assertThat(listSourceIdsWithin(95)).isEmpty();
+        assertThat(listSourceIdsWithin(295)).isEmpty();
         assertThat(listSourceIdsWithin(20)).containsExactly(SEQUENCER_ID);
     }
 
