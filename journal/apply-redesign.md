@@ -4,7 +4,7 @@
 
 On five 8-core machines every node paid about 47 µs for each writeset: 19 in the serial stage, 8 for the write buffer, 10 for the drain and 10 for
 compaction. A flush stopped the serial stage for 10 to 20 ms. The targets were 6 µs in the serial stage and 25 in all. **Both are missed.**
-The write buffer costs half as much, and the serial stage a tenth to a third less. The drain and compaction cost the same.
+The write buffer costs half as much, and the serial stage 5 to 35% less. The drain and compaction cost the same.
 
 ## Method
 
@@ -42,6 +42,7 @@ Four builds at the same time, each with the changes above it. Paced figures are 
 | Before, after | Paced: serial | Paced: buffer | Backlog: serial | Backlogs, thousands a second |
 |---|---|---|---|---|
 | Second run, at the same time | 18.2, 14.4 | 10.1, 4.9 | 11.6 to 14.5, 9.0 to 10.0 | 48 to 61, 59 to 74 |
+| Third run | 14.6, 13.4 | 8.4, 4.6 | 10.0 to 12.1, 9.2 to 9.9 | 75 to 83, 96 to 99 |
 | In turn, on 12 reserved cores | 11.8, 11.2 | 6.4, 3.8 | 8.8 to 11.1, 6.8 to 8.3 | 85 to 114, 121 to 147 |
 
 In the last row the host was a third slower for the new build, going by the time of the sweep.
@@ -73,7 +74,7 @@ A drain also waits up to 1 s for old readers instead of 0.3, because profiles of
 
 | Attempt | Result |
 |---|---|
-| A hash table of the trie's leaves, for point reads. It is the commit "Find a buffered key by its hash", which the next one removes. | Their share in the buffers fell from 9.9 to 4.8% of the reads, about 1.1 µs, and writes rose from 5.2 to 6.2. It also took 6% of the buffer. |
+| A hash table of the trie's leaves, for point reads. It is `6a88c4d6`, which the next commit removes. | Their share in the buffers fell from 9.9 to 4.8% of the reads, about 1.1 µs, and writes rose from 5.2 to 6.2. It also took 6% of the buffer. |
 | Prefetching entries and nodes in the drain, which is kept | The entries' share of the drain fell from 27 to about 16%, but the trie's traversal is dearer than the tree's. The total stayed at 7 to 8. |
 | Prefetching lock holders before a flush encodes them | 4 to 15 ms for 1,500 holders, with and without it. **That encoding is now most of the pause**; the rest takes 1 to 2 ms. |
 | Ending a reclaiming pass once no upper level holds an earlier write | It never ended either: each compaction into the base level inherits the oldest sequence number. |
