@@ -7,7 +7,7 @@ was 350. [The profile](request-path.md) is flat.
 
 On the test VMs a dependent load from a random page of 1 GiB takes 450 to 520 ns, or about 300 with huge pages, against 6 to 14 ns within 1 MiB
 (one run, on a busy host). One such miss in each statement is 1.3% of the loop.
-The user time of a statement equals about 50 of them.
+The user time of a statement equals about 50 of them. [statement-path.md](statement-path.md) continues from here.
 
 ## Method
 

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Loads objects into the CPU's cache. With thousands of connections, each request finds the objects of its own out of the
  * cache, and reaches them through one another, so that their misses follow each other. Read from one array, they
- * overlap. See {@code journal/event-loop-cache-misses.md}.
+ * overlap. See {@code journal/statement-path.md}.
  */
 public final class Prefetcher {
     private Prefetcher() {}
