@@ -47,3 +47,19 @@ One machine with 32 cores and a load average of 170 from other work; three nodes
 | The steps of `docs/migrating-from-galera.md`: three Galera nodes, six writers at about 1,000 transactions a second, an `ALTER TABLE` on another node | 0.09 s from stopping the writers to `read_only = OFF` |
 
 One applier thread is close to the target of 20,000 a second even there, so parallel apply was not built.
+
+## The password, TLS and memory
+
+The first version kept the password in clear in the replicated record, so it was in the log, the store, backups and archives. It trusted any
+certificate, and limited a transaction only by its size in the log, at 1/64 of the heap.
+
+| Question | Option | Verdict |
+|---|---|---|
+| The key | Derive it from `root-password` | Rejected. That may be weak, so a backup would permit guessing both passwords. |
+| | Derive it from `node.key` | Rejected. It differs between members, and is rotated. |
+| | A random file beside each configuration | Chosen. It is read at each use, so an upgraded cluster adds it without a restart. Losing it costs one statement. |
+| A change of host | Keep the password, as MySQL does | Rejected. The library answers `mysql_clear_password`, so `SUPER` could have it sent anywhere. |
+| The TLS default | Verify if TLS is offered | Rejected. Whoever can present a wrong certificate can also withhold the offer. |
+| The host name | The library's `VERIFY_IDENTITY` | Rejected. It checks the name of the socket's address, which for an IP address comes from reverse DNS. The handshake checks `SOURCE_HOST` instead. |
+| Memory | Check each event's header | Rejected. The library copies an event above 16 MiB into the heap before it shows the header, and a row of 1 byte in the log takes about 100 when decoded. |
+| | Charge each read of the socket and each decoded row to a pool | Chosen. With a heap of 320 MiB, an event of 170 MB and a million NULL rows both stop replication with error 1197. |

@@ -24,3 +24,15 @@ None of the rejected options was built, so they have no numbers.
 A restore requires a target. "As far as the archive goes" cannot tell a complete archive from one whose last file is lost.
 
 The log is imported before the backup is copied, so a gap is reported before a copy of hundreds of gigabytes.
+
+## Pruning
+
+The archive was never pruned, and the advice to delete files by age could remove what a backup needs after a long stall.
+
+| Option | Verdict |
+|---|---|
+| A retention time or size | Rejected. The node does not know which backups exist, so it could delete what the only one needs. |
+| A command that names the oldest backup | Chosen. A file goes if its member's next file has a valid first record at or before the backup's resume position. |
+
+Review found two ways to a silent gap. A node that started while the volume was not mounted took the archive for empty, and so did not report
+what the log had discarded meanwhile. A file that was deleted while it was written still accepted writes and fsyncs. Both are errors now.

@@ -1,5 +1,7 @@
 package io.blipdb.server.archive;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.blipdb.group.log.LogEntry;
 import io.blipdb.storage.Directories;
 import java.io.IOException;
@@ -27,12 +29,25 @@ final class ArchiveLayout {
         return archive.resolve("%016x".formatted(clusterId));
     }
 
-    /** Does not create {@code archive} itself, which may be a volume that is not mounted. */
-    static RecordWriter createFile(Path archive, long clusterId, long number, int memberId, String suffix)
-            throws IOException {
+    static void checkClusterDirectory(Path archive, long clusterId) {
+        Path directory = resolveClusterDirectory(archive, clusterId);
+        checkArgument(
+                Files.isDirectory(directory),
+                "%s holds no archive of the backup's cluster: %s is missing",
+                archive,
+                directory);
+    }
+
+    static void checkArchiveDirectory(Path archive) throws IOException {
         if (!Files.isDirectory(archive)) {
             throw new IOException("archive_dir " + archive + " is not a directory");
         }
+    }
+
+    /** Does not create {@code archive} itself, which may be a volume that is not mounted. */
+    static RecordWriter createFile(Path archive, long clusterId, long number, int memberId, String suffix)
+            throws IOException {
+        checkArchiveDirectory(archive);
         Path directory = resolveClusterDirectory(archive, clusterId);
         Files.createDirectories(
                 directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
@@ -54,6 +69,11 @@ final class ArchiveLayout {
 
     static long parseNumber(Path file) {
         return Long.parseLong(file.getFileName().toString(), 0, NUMBER_LENGTH, 10);
+    }
+
+    /** Returns the part of the name that the files of one member and kind share. */
+    static String getMemberSuffix(Path file) {
+        return file.getFileName().toString().substring(NUMBER_LENGTH);
     }
 
     static byte[] encodeEntry(LogEntry entry) {

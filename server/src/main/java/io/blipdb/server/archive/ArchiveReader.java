@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.blipdb.group.log.LogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -25,14 +24,7 @@ public final class ArchiveReader {
     private final long clusterId;
 
     public ArchiveReader(List<Path> archives, long clusterId) {
-        for (Path archive : archives) {
-            Path directory = ArchiveLayout.resolveClusterDirectory(archive, clusterId);
-            checkArgument(
-                    Files.isDirectory(directory),
-                    "%s holds no archive of the backup's cluster: %s is missing",
-                    archive,
-                    directory);
-        }
+        archives.forEach(archive -> ArchiveLayout.checkClusterDirectory(archive, clusterId));
         this.archives = archives;
         this.clusterId = clusterId;
     }

@@ -20,6 +20,7 @@ final class EntryArchiver extends ArchiveTask {
     private long clusterId;
     private long nextSeqno;
     private volatile long archivedSeqno;
+    private volatile long lastMissingSeqno;
 
     EntryArchiver(Path archive, ProtocolGroup group) {
         super(MAX_FILE_BYTES);
@@ -31,12 +32,18 @@ final class EntryArchiver extends ArchiveTask {
         return archivedSeqno;
     }
 
+    long getLastMissingSeqno() {
+        return lastMissingSeqno;
+    }
+
     @Override
     boolean appendRecords() throws IOException {
         if (nextSeqno == 0) {
             if (!group.getStatus().primary()) {
                 return false;
             }
+            // A volume that is not mounted must not pass for an empty archive, which would hide a gap.
+            ArchiveLayout.checkArchiveDirectory(archive);
             clusterId = group.getStatus().clusterId();
             archivedSeqno = findLastArchivedSeqno();
             nextSeqno = archivedSeqno + 1;
@@ -51,7 +58,12 @@ final class EntryArchiver extends ArchiveTask {
                         "The log discarded seqnos {} to {} before they were archived; take a new backup",
                         nextSeqno,
                         entries.getFirst().seqno() - 1);
+            } else {
+                LOGGER.warn(
+                        "The archive starts at seqno {}, so it extends no earlier backup",
+                        entries.getFirst().seqno());
             }
+            lastMissingSeqno = entries.getFirst().seqno() - 1;
             nextSeqno = entries.getFirst().seqno();
             closeFile();
         }

@@ -29,6 +29,11 @@ public final class LogArchiver implements Closeable {
         return entries.getArchivedSeqno();
     }
 
+    /** Returns the end of the latest gap that this process has left in the archive, or 0. */
+    public long getLastMissingSeqno() {
+        return entries.getLastMissingSeqno();
+    }
+
     /** Does not wait for a stalled archive; the next start continues where it ends. */
     @Override
     public void close() {

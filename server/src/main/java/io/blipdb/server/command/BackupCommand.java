@@ -1,5 +1,7 @@
 package io.blipdb.server.command;
 
+import io.blipdb.group.format.ResumePoint;
+import io.blipdb.server.archive.ArchivePruner;
 import io.blipdb.server.archive.ArchiveReader;
 import io.blipdb.server.archive.ArchiveReader.TimedSeqno;
 import io.blipdb.server.config.NodeConfig;
@@ -52,6 +54,25 @@ public final class BackupCommand {
             restoreFromArchive(config, directory, options);
         }
         NodeCommand.printStartInstructions(config);
+    }
+
+    @Command(
+            name = "prune-archive",
+            description = "Delete the part of a node's archive_dir that precedes a backup. The node may be running.")
+    void pruneArchive(
+            @Mixin ConfigOption configOption,
+            @Parameters(paramLabel = "DIR", description = "The oldest backup that the archive must extend.")
+                    Path directory)
+            throws IOException {
+        NodeConfig config = configOption.readConfig();
+        Path archive = config.archiveDirectory()
+                .orElseThrow(() -> new IllegalArgumentException(config.file() + " sets no archive_dir"));
+        ResumePoint point = OfflineRecovery.readResumePoint(config, directory);
+        long seqno = point.position().seqno();
+        long deletedBytes =
+                ArchivePruner.pruneArchive(archive, point.decodeMembership().clusterId(), seqno);
+        System.out.printf(
+                "Deleted %d bytes from %s, and kept everything after seqno %d.%n", deletedBytes, archive, seqno);
     }
 
     private static void restoreFromArchive(NodeConfig config, Path directory, ArchiveOptions options)

@@ -41,6 +41,8 @@ public final class ConfigGenerator {
         members.forEach(member -> checkAbsent(outputDirectory, member));
         Files.createDirectories(outputDirectory);
         SecretFiles.writeSecret(new CredentialFiles(outputDirectory).getRootPasswordFile(), rootPassword);
+        SecretFiles.writeSecret(
+                new CredentialFiles(outputDirectory).getEncryptionKeyFile(), SecretFiles.generateSecret());
         CertificateAuthority authority = CertificateAuthority.create(outputDirectory);
         Files.writeString(outputDirectory.resolve(MEMBERS_FILE_NAME), formatMembers(members));
         for (MemberConfig member : members) {
@@ -117,7 +119,11 @@ public final class ConfigGenerator {
         PemFiles.writeCertificates(
                 files.getAuthorityFile(),
                 PemFiles.readCertificates(new CredentialFiles(outputDirectory).getAuthorityFile()));
-        SecretFiles.writeSecret(files.getRootPasswordFile(), new CredentialFiles(outputDirectory).readRootPassword());
+        CredentialFiles clusterFiles = new CredentialFiles(outputDirectory);
+        SecretFiles.writeSecret(files.getRootPasswordFile(), clusterFiles.readRootPassword());
+        if (Files.exists(clusterFiles.getEncryptionKeyFile())) {
+            SecretFiles.writeSecret(files.getEncryptionKeyFile(), clusterFiles.readEncryptionKey());
+        }
         Files.writeString(
                 getConfigFile(outputDirectory, member.name()),
                 config,

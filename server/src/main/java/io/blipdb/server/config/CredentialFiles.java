@@ -4,10 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.group.transport.tcp.PeerTls;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The credentials that lie beside a configuration file. {@code baseName} is that of the certificate and the key. */
 public record CredentialFiles(Path directory, String baseName) {
+    private static final int MIN_ENCRYPTION_KEY_LENGTH = 32;
+
     /** Names the files of a node. */
     public CredentialFiles(Path directory) {
         this(directory, "node");
@@ -31,6 +34,21 @@ public record CredentialFiles(Path directory, String baseName) {
 
     public Path getRootPasswordFile() {
         return directory.resolve("root-password");
+    }
+
+    public Path getEncryptionKeyFile() {
+        return directory.resolve("encryption.key");
+    }
+
+    /** Returns the secret that all members share. A configuration of release 0.1.0 has none. */
+    public String readEncryptionKey() throws IOException {
+        Path file = getEncryptionKeyFile();
+        String key = Files.exists(file) ? SecretFiles.readSecret(file) : "";
+        if (key.length() < MIN_ENCRYPTION_KEY_LENGTH) {
+            throw new IOException("%s must hold at least %d random characters, the same on every member"
+                    .formatted(file, MIN_ENCRYPTION_KEY_LENGTH));
+        }
+        return key;
     }
 
     /** Loads the contexts for connections on which both ends have a certificate of the cluster's authority. */

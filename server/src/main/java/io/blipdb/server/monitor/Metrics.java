@@ -89,6 +89,10 @@ final class Metrics {
                 "Space for new data in the cluster; at 0, writes that add data fail.",
                 node -> node.getCounter("cluster_disk_headroom_bytes"));
         addGauge("archived_seqno", "The last seqno that is durable in archive_dir.", Observation::archivedSeqno);
+        addGauge(
+                "archive_gap_seqno",
+                "The last seqno that left the log before it was archived, or 0.",
+                Observation::archiveGapSeqno);
         addGauge("log_size_bytes", "Disk space of the log.", Observation::logSizeBytes);
         addLabeledGauge(
                 "member_lag_entries",

@@ -17,6 +17,7 @@ public record Observation(
         Topology topology,
         long logSizeBytes,
         long archivedSeqno,
+        long archiveGapSeqno,
         boolean isDraining) {
 
     boolean isReady() {

@@ -25,6 +25,7 @@ public final class StatusVariables {
         variables.put("blipdb_snapshot_transfers", Long.toString(replication.snapshotTransferCount()));
         variables.put("blipdb_log_size_bytes", Long.toString(observation.logSizeBytes()));
         variables.put("blipdb_archived_seqno", Long.toString(observation.archivedSeqno()));
+        variables.put("blipdb_archive_gap_seqno", Long.toString(observation.archiveGapSeqno()));
         variables.put("blipdb_send_queue_bytes", Long.toString(group.pendingBytes()));
         variables.put("blipdb_waiting_reason", group.waitingReason());
         variables.put("wsrep_cluster_conf_id", Long.toString(group.view().id()));

@@ -24,6 +24,7 @@ import io.blipdb.server.monitor.Timeline;
 import io.blipdb.server.warmup.ActivityCounter;
 import io.blipdb.server.warmup.WarmUp;
 import io.blipdb.sql.follower.Follower;
+import io.blipdb.sql.follower.PasswordCipher;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
 import io.netty.handler.ssl.SslContext;
@@ -161,6 +162,7 @@ public final class Node {
                 runtime.getTopology(),
                 runtime.getLogSizeBytes(),
                 archiver.map(LogArchiver::getArchivedSeqno).orElse(0L),
+                archiver.map(LogArchiver::getLastMissingSeqno).orElse(0L),
                 isDraining);
     }
 
@@ -180,7 +182,8 @@ public final class Node {
                 config.getCredentials().readRootPassword(),
                 resources.getWorkerThreadCount(),
                 config.sql().slowQueryThreshold(),
-                config.dataDirectory());
+                config.dataDirectory(),
+                new PasswordCipher(config.getCredentials()::readEncryptionKey));
     }
 
     private static Function<ChannelService, MySqlServerOptions> loadServerOptions(

@@ -51,8 +51,14 @@ public final class OfflineRecovery {
 
     /** Opens the part of {@code archives} that belongs to the cluster of a backup. */
     public static ArchiveReader openArchive(NodeConfig config, Path backupDirectory, List<Path> archives) {
-        ResumePoint point = ResumePoint.decode(readBackupPosition(backupDirectory), listMembers(config));
-        return new ArchiveReader(archives, point.decodeMembership().clusterId());
+        return new ArchiveReader(
+                archives,
+                readResumePoint(config, backupDirectory).decodeMembership().clusterId());
+    }
+
+    /** Returns the cluster of a backup, and the position after which it needs the log. */
+    public static ResumePoint readResumePoint(NodeConfig config, Path backupDirectory) {
+        return ResumePoint.decode(readBackupPosition(backupDirectory), listMembers(config));
     }
 
     /**

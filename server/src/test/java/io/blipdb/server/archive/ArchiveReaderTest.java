@@ -75,6 +75,48 @@ class ArchiveReaderTest {
                 .hasMessageContaining("no archive of the backup's cluster");
     }
 
+    @Test
+    void pruningKeepsWhatFollowsTheBackupAndEachMembersNewestFile() throws IOException {
+        for (long resumeSeqno = 0; resumeSeqno < 9; resumeSeqno++) {
+            writeEntries(0, 1, 3);
+            writeEntries(0, 4, 6);
+            writeEntries(0, 7, 9);
+            writeEntries(1, 2, 2);
+
+            ArchivePruner.pruneArchive(archive, CLUSTER_ID, resumeSeqno);
+
+            assertThat(readSeqnos(resumeSeqno + 1, 9)).hasSize(9 - (int) resumeSeqno);
+            assertThat(ArchiveLayout.listFiles(List.of(archive), CLUSTER_ID, ArchiveLayout.ENTRIES_SUFFIX))
+                    .hasSize(4 - (int) resumeSeqno / 3);
+        }
+    }
+
+    @Test
+    void pruningKeepsEveryTimeThatTheBackupCanReach() throws IOException {
+        for (long seqno : new long[] {10, 20, 30, 40}) {
+            try (RecordWriter writer =
+                    ArchiveLayout.createFile(archive, CLUSTER_ID, seqno, 0, ArchiveLayout.TIMES_SUFFIX)) {
+                writer.appendRecord(new TimeMark(seqno * 10, seqno, seqno * 10 + 1).encode());
+                writer.syncFile();
+            }
+        }
+
+        ArchivePruner.pruneArchive(archive, CLUSTER_ID, 30);
+
+        assertThat(ArchiveLayout.listFiles(List.of(archive), CLUSTER_ID, ArchiveLayout.TIMES_SUFFIX))
+                .map(ArchiveLayout::parseNumber)
+                .containsExactly(20L, 30L, 40L);
+    }
+
+    @Test
+    void writeToADeletedFileIsNotReportedAsDurable() throws IOException {
+        Path file = archive.resolve("file");
+        try (var writer = new RecordWriter(file)) {
+            Files.delete(file);
+            assertThatThrownBy(writer::syncFile).hasMessageContaining("deleted while it was written");
+        }
+    }
+
     private void writeEntries(int memberId, long firstSeqno, long lastSeqno) throws IOException {
         try (RecordWriter writer =
                 ArchiveLayout.createFile(archive, CLUSTER_ID, firstSeqno, memberId, ArchiveLayout.ENTRIES_SUFFIX)) {

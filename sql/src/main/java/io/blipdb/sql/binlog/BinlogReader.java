@@ -17,13 +17,13 @@ import com.github.shyiko.mysql.binlog.event.deserialization.MariadbGtidEventData
 import com.github.shyiko.mysql.binlog.event.deserialization.NullEventDataDeserializer;
 import com.github.shyiko.mysql.binlog.event.deserialization.RotateEventDataDeserializer;
 import com.github.shyiko.mysql.binlog.event.deserialization.TableMapEventDataDeserializer;
-import com.github.shyiko.mysql.binlog.network.SSLMode;
 import com.github.shyiko.mysql.binlog.network.ServerException;
 import com.google.common.base.Throwables;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
@@ -40,6 +40,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to a source. A thread of its own reads ahead of the consumer, within a bound. */
@@ -49,32 +50,37 @@ public final class BinlogReader implements AutoCloseable {
 
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
+    private static final String NO_TLS_MESSAGE = "MySQL server does not support SSL";
     private static final int MAX_QUEUED_BYTES = 4 << 20;
     private static final int MAX_BATCH_BYTES = 512 << 10;
     private static final int MIN_CHARGED_BYTES = 64;
     private static final int MAX_TABLE_MAP_COUNT = 10_000;
 
-    /** Decoded rows and their writes take many times their size in the log. */
-    private static final int HEAP_BYTES_PER_LOG_BYTE = 64;
+    /** A large event is held in a buffer, and also in a larger copy of that buffer or as values. */
+    private static final int EVENT_COPY_COUNT = 2;
+
+    private record QueuedTransaction(SourceTransaction transaction, long heapBytes) {}
 
     static {
         LIBRARY_LOGGER.setLevel(Level.SEVERE);
     }
 
-    private final BlockingQueue<SourceTransaction> queue = new LinkedBlockingQueue<>();
+    private final BlockingQueue<QueuedTransaction> queue = new LinkedBlockingQueue<>();
     private final Semaphore queueSpace = new Semaphore(MAX_QUEUED_BYTES);
     private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
-    private final Socket socket = new Socket();
+    private final ReaderMemory memory = new ReaderMemory();
+    private final Socket socket = new MeteredSocket(byteCount -> reserveMemory(EVENT_COPY_COUNT * byteCount));
     private final TransactionAssembler assembler;
     private final BinaryLogClient client;
     private volatile boolean isConnected;
     private long eventEndOffset;
+    private long batchHeapBytes;
 
-    private BinlogReader(SourceSettings source, SourcePosition start) {
-        assembler = new TransactionAssembler(start, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_LOG_BYTE);
-        client = new BinaryLogClient(source.host(), source.port(), source.user(), source.password());
+    private BinlogReader(SourceSettings source, String password, SourcePosition start) throws IOException {
+        assembler = new TransactionAssembler(start);
+        client = new BinaryLogClient(source.host(), source.port(), source.user(), password);
         client.setServerId(source.serverId());
-        client.setSSLMode(source.requiresTls() ? SSLMode.REQUIRED : SSLMode.PREFERRED);
+        source.tls().configureClient(client, source.host());
         // The library would reconnect in the middle of a transaction.
         client.setKeepAlive(false);
         client.setHeartbeatInterval(HEARTBEAT_INTERVAL.toMillis());
@@ -91,8 +97,8 @@ public final class BinlogReader implements AutoCloseable {
         }
     }
 
-    public static BinlogReader open(SourceSettings source, SourcePosition start) {
-        var reader = new BinlogReader(source, start);
+    public static BinlogReader open(SourceSettings source, String password, SourcePosition start) throws IOException {
+        var reader = new BinlogReader(source, password, start);
         Thread.ofPlatform().name("source-reader").daemon().start(reader::readEvents);
         return reader;
     }
@@ -115,31 +121,36 @@ public final class BinlogReader implements AutoCloseable {
 
     /**
      * Returns the next transactions, or none after {@code timeout}. One with a definition is returned alone. A failure
-     * is thrown once everything before it has been returned.
+     * is thrown once everything before it has been returned. The previous batch must no longer be in use.
      *
      * @throws IOException if a new connection may succeed
      * @throws SqlException if the log cannot be followed
      */
     public List<SourceTransaction> pollBatch(Duration timeout) throws IOException, InterruptedException {
+        memory.releaseBytes(batchHeapBytes);
+        batchHeapBytes = 0;
         Exception earlierFailure = failure.get();
-        SourceTransaction first = queue.poll(earlierFailure == null ? timeout.toNanos() : 0, TimeUnit.NANOSECONDS);
-        if (first == null) {
+        QueuedTransaction head = queue.poll(earlierFailure == null ? timeout.toNanos() : 0, TimeUnit.NANOSECONDS);
+        if (head == null) {
             if (earlierFailure != null) {
                 Throwables.throwIfInstanceOf(earlierFailure, SqlException.class);
                 throw new IOException(earlierFailure);
             }
             return List.of();
         }
+        SourceTransaction first = head.transaction();
+        batchHeapBytes = head.heapBytes();
         List<SourceTransaction> batch = new ArrayList<>(List.of(first));
         int batchBytes = getChargedBytes(first);
-        for (SourceTransaction next = queue.peek();
+        for (QueuedTransaction next = queue.peek();
                 first.definition() == null
                         && next != null
-                        && next.definition() == null
-                        && batchBytes + getChargedBytes(next) <= MAX_BATCH_BYTES;
+                        && next.transaction().definition() == null
+                        && batchBytes + getChargedBytes(next.transaction()) <= MAX_BATCH_BYTES;
                 next = queue.peek()) {
-            batch.add(queue.remove());
-            batchBytes += getChargedBytes(next);
+            batch.add(queue.remove().transaction());
+            batchHeapBytes += next.heapBytes();
+            batchBytes += getChargedBytes(next.transaction());
         }
         queueSpace.release(batchBytes);
         return batch;
@@ -149,6 +160,7 @@ public final class BinlogReader implements AutoCloseable {
     public void close() {
         reportFailure(new EOFException("The connection was closed"));
         queueSpace.release(MAX_QUEUED_BYTES);
+        memory.close();
     }
 
     private static int getChargedBytes(SourceTransaction transaction) {
@@ -183,7 +195,26 @@ public final class BinlogReader implements AutoCloseable {
         }
     }
 
+    /** Reports a refusal itself, because the library and TLS would wrap or replace the exception. */
+    private void reserveMemory(long sizeBytes) {
+        try {
+            memory.reserveBytes(sizeBytes);
+        } catch (SqlException tooLarge) {
+            reportFailure(createEventError(tooLarge));
+            throw tooLarge;
+        } catch (IOException refusal) {
+            reportFailure(refusal);
+            throw new UncheckedIOException(refusal);
+        }
+    }
+
     private void onConnectionFailure(Exception cause) {
+        if (cause instanceof SSLHandshakeException || NO_TLS_MESSAGE.equals(cause.getMessage())) {
+            reportFailure(
+                    new IOException("TLS failed (%s); check SOURCE_SSL, SOURCE_SSL_CA and SOURCE_SSL_VERIFY_SERVER_CERT"
+                            .formatted(Throwables.getRootCause(cause).getMessage())));
+            return;
+        }
         ErrorCode fatalCode = ErrorCode.SOURCE_FATAL_ERROR_READING_BINLOG;
         reportFailure(
                 cause instanceof ServerException refusal && refusal.getErrorCode() == fatalCode.getNumber()
@@ -201,7 +232,9 @@ public final class BinlogReader implements AutoCloseable {
             SourceTransaction transaction = assembler.addEvent(event);
             if (transaction != null) {
                 queueSpace.acquireUninterruptibly(getChargedBytes(transaction));
-                queue.add(transaction);
+                queue.add(new QueuedTransaction(transaction, memory.finishTransaction()));
+            } else if (assembler.isIdle()) {
+                memory.releaseBytes(memory.finishTransaction());
             }
         } catch (RuntimeException cause) {
             reportFailure(createEventError(cause));
@@ -245,7 +278,8 @@ public final class BinlogReader implements AutoCloseable {
                         ? RowEvent.Kind.INSERT
                         : EventType.isUpdate(type) ? RowEvent.Kind.UPDATE : RowEvent.Kind.DELETE;
                 byType.put(
-                        type, new RowEventDeserializer(tables, kind, type.name().startsWith("EXT_")));
+                        type,
+                        new RowEventDeserializer(tables, kind, type.name().startsWith("EXT_"), this::reserveMemory));
             }
         }
         var headers = new EventHeaderV4Deserializer();

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /**
  * Replaces the library's deserializers, which drop the event's flags and the sign of a TIME, turn zero dates into NULL,
@@ -27,18 +28,30 @@ final class RowEventDeserializer extends AbstractRowsEventDataDeserializer<RowEv
     private static final int NO_FOREIGN_KEY_CHECKS_FLAG = 2;
     private static final Object[] NO_CELLS = {};
 
+    /** The heap of a decoded event with its table map, of a row, and of a cell, without the bytes of strings. */
+    private static final int EVENT_BYTES = 768;
+
+    private static final int ROW_BYTES = 96;
+    private static final int CELL_BYTES = 48;
+
     /** The microseconds of one unit of a fraction, by its size in bytes. */
     private static final int[] MICROS_PER_UNIT = {0, 10_000, 100, 1};
 
     private final Map<Long, TableMapEventData> tablesById;
     private final RowEvent.Kind kind;
     private final boolean hasExtraData;
+    private final LongConsumer memoryReserver;
 
-    RowEventDeserializer(Map<Long, TableMapEventData> tablesById, RowEvent.Kind kind, boolean hasExtraData) {
+    RowEventDeserializer(
+            Map<Long, TableMapEventData> tablesById,
+            RowEvent.Kind kind,
+            boolean hasExtraData,
+            LongConsumer memoryReserver) {
         super(tablesById);
         this.tablesById = tablesById;
         this.kind = kind;
         this.hasExtraData = hasExtraData;
+        this.memoryReserver = memoryReserver;
     }
 
     @Override
@@ -56,8 +69,11 @@ final class RowEventDeserializer extends AbstractRowsEventDataDeserializer<RowEv
         BitSet before = kind == RowEvent.Kind.INSERT ? new BitSet() : input.readBitSet(columnCount, true);
         BitSet after = kind == RowEvent.Kind.DELETE ? new BitSet() : input.readBitSet(columnCount, true);
         List<RowEvent.Change> changes = new ArrayList<>();
+        long rowBytes = ROW_BYTES + (long) CELL_BYTES * (before.cardinality() + after.cardinality());
+        memoryReserver.accept(EVENT_BYTES);
         try {
             do {
+                memoryReserver.accept(rowBytes);
                 changes.add(new RowEvent.Change(
                         before.isEmpty() ? NO_CELLS : deserializeRow(tableId, before, input),
                         after.isEmpty() ? NO_CELLS : deserializeRow(tableId, after, input)));

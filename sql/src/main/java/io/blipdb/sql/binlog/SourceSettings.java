@@ -1,8 +1,12 @@
 package io.blipdb.sql.binlog;
 
-/** How to connect to a source. {@code serverId} identifies this cluster there. */
-public record SourceSettings(String host, int port, String user, String password, boolean requiresTls, long serverId) {
-    /** Omits the password. */
+/**
+ * How to connect to a source. {@code serverId} identifies this cluster there.
+ *
+ * @param encryptedPassword empty if the password is empty
+ */
+public record SourceSettings(
+        String host, int port, String user, String encryptedPassword, SourceTls tls, long serverId) {
     @Override
     public String toString() {
         return user + "@" + host + ":" + port;

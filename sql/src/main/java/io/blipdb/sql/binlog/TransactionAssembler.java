@@ -29,7 +29,6 @@ final class TransactionAssembler {
         OPEN
     }
 
-    private final long maxTransactionBytes;
     private final List<RowEvent> rowEvents = new ArrayList<>();
     private final Map<String, Integer> eventCountsBySavepoint = new HashMap<>();
     private SourcePosition position;
@@ -39,13 +38,16 @@ final class TransactionAssembler {
     private String gtid = "";
     private long sizeBytes;
 
-    TransactionAssembler(SourcePosition start, long maxTransactionBytes) {
+    TransactionAssembler(SourcePosition start) {
         this.position = start;
-        this.maxTransactionBytes = maxTransactionBytes;
     }
 
     static SqlException createPositionError() {
         return new SqlException(ErrorCode.SOURCE_FATAL_ERROR_READING_BINLOG, "The position is inside a transaction");
+    }
+
+    boolean isIdle() {
+        return state == State.IDLE;
     }
 
     String describeEvent(long endOffset) {
@@ -57,9 +59,6 @@ final class TransactionAssembler {
     SourceTransaction addEvent(Event event) {
         EventHeaderV4 header = event.getHeader();
         sizeBytes += header.getEventLength();
-        if (sizeBytes > maxTransactionBytes) {
-            throw new SqlException(ErrorCode.TRANS_CACHE_FULL, maxTransactionBytes);
-        }
         switch (header.getEventType()) {
             case GTID ->
                 beginTransaction(event.<GtidEventData>getData().getMySqlGtid().toString(), State.ANNOUNCED);

@@ -37,6 +37,7 @@ public final class Follower implements AutoCloseable {
             Thread.ofPlatform().name("source-follower").daemon().factory());
     private final TransactionManager manager;
     private final Function<AccountIdentity, ApplierSession> sessionFactory;
+    private final PasswordCipher cipher;
     private final String nodeName;
     private final LongSupplier clusterId;
     private volatile @Nullable RunningApplier running;
@@ -47,10 +48,12 @@ public final class Follower implements AutoCloseable {
     private Follower(
             TransactionManager manager,
             Function<AccountIdentity, ApplierSession> sessionFactory,
+            PasswordCipher cipher,
             String nodeName,
             LongSupplier clusterId) {
         this.manager = manager;
         this.sessionFactory = sessionFactory;
+        this.cipher = cipher;
         this.nodeName = nodeName;
         this.clusterId = clusterId;
     }
@@ -59,9 +62,10 @@ public final class Follower implements AutoCloseable {
     public static Follower start(
             TransactionManager manager,
             Function<AccountIdentity, ApplierSession> sessionFactory,
+            PasswordCipher cipher,
             String nodeName,
             LongSupplier clusterId) {
-        var follower = new Follower(manager, sessionFactory, nodeName, clusterId);
+        var follower = new Follower(manager, sessionFactory, cipher, nodeName, clusterId);
         follower.executor.scheduleWithFixedDelay(
                 follower::pollRecords, 0, POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         return follower;
@@ -151,6 +155,7 @@ public final class Follower implements AutoCloseable {
                     manager,
                     () -> sessionFactory.apply(run.account()),
                     control.source(),
+                    cipher,
                     progress,
                     token,
                     previousError);

@@ -7,6 +7,7 @@ import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.binlog.BinlogReader;
 import io.blipdb.sql.binlog.SourcePosition;
 import io.blipdb.sql.binlog.SourceSettings;
+import io.blipdb.sql.binlog.SourceTls;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ExecutableStatement;
@@ -33,10 +34,12 @@ public final class ReplicaCommand implements ExecutableStatement {
 
     private final ReplicaStatement statement;
     private final TransactionManager manager;
+    private final PasswordCipher cipher;
 
-    public ReplicaCommand(ReplicaStatement statement, PlanningContext planning) {
+    public ReplicaCommand(ReplicaStatement statement, PlanningContext planning, PasswordCipher cipher) {
         planning.requirePrivilege(RequiredPrivilege.ofGlobal(Privilege.SUPER));
         this.statement = statement;
+        this.cipher = cipher;
         this.manager = planning.getTransactionManager();
     }
 
@@ -77,7 +80,7 @@ public final class ReplicaCommand implements ExecutableStatement {
         });
     }
 
-    private static void startReplica(AccountIdentity account, @Nullable Control control, FollowerRecords records) {
+    private void startReplica(AccountIdentity account, @Nullable Control control, FollowerRecords records) {
         SourcePosition position = records.getProgress().position();
         if (control == null
                 || control.source().host().isEmpty()
@@ -88,13 +91,13 @@ public final class ReplicaCommand implements ExecutableStatement {
             throw new SqlException(ErrorCode.BAD_REPLICA, "SOURCE_LOG_FILE or SOURCE_AUTO_POSITION");
         }
         if (control.run() == null) {
+            var _ = cipher.decryptPassword(control.source().encryptedPassword());
             records.putControl(control.withRun(new Run(account, 0, 0)));
             records.deleteHeartbeat();
         }
     }
 
-    private static void changeSource(
-            Map<SourceOption, String> options, @Nullable Control control, FollowerRecords records) {
+    private void changeSource(Map<SourceOption, String> options, @Nullable Control control, FollowerRecords records) {
         requireStopped(control);
         SourceSettings old = control != null
                 ? control.source()
@@ -103,24 +106,47 @@ public final class ReplicaCommand implements ExecutableStatement {
                         DEFAULT_PORT,
                         "",
                         "",
-                        false,
+                        SourceTls.DEFAULT,
                         ThreadLocalRandom.current().nextLong(MIN_SERVER_ID, 2 * MIN_SERVER_ID));
+        String host = options.getOrDefault(SourceOption.HOST, old.host());
+        int port = (int) getNumber(options, SourceOption.PORT, old.port(), 1, MAX_PORT);
+        boolean isSameServer = host.equals(old.host()) && port == old.port();
+        SourceTls tls = changeTls(options, old.tls());
+        String password = options.get(SourceOption.PASSWORD);
+        if (password == null && !old.encryptedPassword().isEmpty() && !(isSameServer && tls.equals(old.tls()))) {
+            // Otherwise an account could have the stored password sent to a server of its own.
+            throw createArgumentError("a change of the host, the port or a TLS option needs SOURCE_PASSWORD");
+        }
         var source = new SourceSettings(
-                options.getOrDefault(SourceOption.HOST, old.host()),
-                (int) getNumber(options, SourceOption.PORT, old.port(), 1, MAX_PORT),
+                host,
+                port,
                 options.getOrDefault(SourceOption.USER, old.user()),
-                options.getOrDefault(SourceOption.PASSWORD, old.password()),
-                getFlag(options, SourceOption.SSL, old.requiresTls()),
+                password == null ? old.encryptedPassword() : cipher.encryptPassword(password),
+                tls,
                 old.serverId());
         records.putControl(new Control(source, null, 0, ""));
 
         Progress progress = records.getProgress();
-        boolean isSameServer = source.host().equals(old.host()) && source.port() == old.port();
         SourcePosition position = changePosition(options, progress.position(), isSameServer);
         boolean isSamePoint = (position.usesGtids() && progress.position().usesGtids())
                 ? position.gtidSet().equals(progress.position().gtidSet())
                 : position.equals(progress.position());
         records.putProgress(new Progress(position, isSamePoint ? progress.definition() : null));
+    }
+
+    /** Setting SOURCE_SSL to its other value also resets the options that depend on it. */
+    private static SourceTls changeTls(Map<SourceOption, String> options, SourceTls old) {
+        boolean isRequired = getFlag(options, SourceOption.SSL, old.isRequired());
+        SourceTls defaults = isRequired == old.isRequired() ? old : new SourceTls(isRequired, "", isRequired);
+        String authorityFile = options.getOrDefault(SourceOption.SSL_CA, defaults.authorityFile());
+        boolean verifiesHostName = getFlag(options, SourceOption.SSL_VERIFY_SERVER_CERT, defaults.verifiesHostName());
+        if (!isRequired && (verifiesHostName || !authorityFile.isEmpty())) {
+            throw createArgumentError("SOURCE_SSL_CA and SOURCE_SSL_VERIFY_SERVER_CERT = 1 need SOURCE_SSL = 1");
+        }
+        if (!authorityFile.isEmpty() && !authorityFile.startsWith("/")) {
+            throw createArgumentError("SOURCE_SSL_CA must be an absolute path");
+        }
+        return new SourceTls(isRequired, authorityFile, verifiesHostName);
     }
 
     /** File positions mean nothing on another server, and no GTIDs are tracked while they are in use. */

@@ -58,8 +58,9 @@ public final class ReplicaStatus {
         values.put("Source_Host", control.source().host());
         values.put("Source_User", control.source().user());
         values.put("Source_Port", control.source().port());
-        values.put("Source_SSL_Allowed", control.source().requiresTls() ? "Yes" : "No");
-        values.put("Source_SSL_Verify_Server_Cert", "No");
+        values.put("Source_SSL_Allowed", control.source().tls().isRequired() ? "Yes" : "No");
+        values.put("Source_SSL_CA_File", control.source().tls().authorityFile());
+        values.put("Source_SSL_Verify_Server_Cert", control.source().tls().verifiesHostName() ? "Yes" : "No");
         values.put("Source_Log_File", position.file());
         values.put("Relay_Source_Log_File", position.file());
         values.put("Read_Source_Log_Pos", position.offset());

@@ -40,6 +40,7 @@ final class SourceApplier implements Runnable {
     private final TransactionManager manager;
     private final Supplier<ApplierSession> sessionFactory;
     private final SourceSettings source;
+    private final PasswordCipher cipher;
     private final Progress start;
     private final long ownerToken;
     private volatile boolean isConnected;
@@ -50,12 +51,14 @@ final class SourceApplier implements Runnable {
             TransactionManager manager,
             Supplier<ApplierSession> sessionFactory,
             SourceSettings source,
+            PasswordCipher cipher,
             Progress start,
             long ownerToken,
             String previousError) {
         this.manager = manager;
         this.sessionFactory = sessionFactory;
         this.source = source;
+        this.cipher = cipher;
         this.start = start;
         this.ownerToken = ownerToken;
         this.connectionError = previousError;
@@ -105,7 +108,8 @@ final class SourceApplier implements Runnable {
 
     private void applyLog() throws IOException, InterruptedException {
         try (ApplierSession session = sessionFactory.get();
-                BinlogReader reader = BinlogReader.open(source, start.position())) {
+                BinlogReader reader = BinlogReader.open(
+                        source, cipher.decryptPassword(source.encryptedPassword()), start.position())) {
             while (true) {
                 List<SourceTransaction> batch = reader.pollBatch(POLL_TIMEOUT);
                 isConnected = reader.isConnected();

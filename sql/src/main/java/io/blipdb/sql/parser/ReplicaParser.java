@@ -35,8 +35,9 @@ final class ReplicaParser {
             options.put(
                     option,
                     switch (option) {
-                        case HOST, USER, PASSWORD, LOG_FILE, GTID_SET -> LiteralParser.parseString(tokens);
-                        case PORT, SSL, LOG_POS, AUTO_POSITION -> Long.toString(LiteralParser.parseLong(tokens));
+                        case HOST, USER, PASSWORD, SSL_CA, LOG_FILE, GTID_SET -> LiteralParser.parseString(tokens);
+                        case PORT, SSL, SSL_VERIFY_SERVER_CERT, LOG_POS, AUTO_POSITION ->
+                            Long.toString(LiteralParser.parseLong(tokens));
                     });
         } while (tokens.accept(","));
         tokens.rejectUnsupported("CHANGE REPLICATION SOURCE ... ", "FOR");

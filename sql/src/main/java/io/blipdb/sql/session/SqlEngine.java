@@ -14,6 +14,7 @@ import io.blipdb.sql.executor.spill.SpillDirectory;
 import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.executor.write.AutoIncrementAllocator;
 import io.blipdb.sql.follower.Follower;
+import io.blipdb.sql.follower.PasswordCipher;
 import io.blipdb.sql.session.digest.DigestTable;
 import io.blipdb.sql.session.lock.NamedLockService;
 import io.blipdb.sql.session.plan.PlanCache;
@@ -53,6 +54,7 @@ public final class SqlEngine implements AutoCloseable {
     private final PeerSessions peerSessions;
     private final CatalogTransactions catalogTransactions;
     private final BinaryLog binaryLog;
+    private final PasswordCipher passwordCipher;
     private final GlobalVariables clusterVariables;
     private final SystemVariables globalVariables;
     private final LongAdder[] counters =
@@ -84,8 +86,9 @@ public final class SqlEngine implements AutoCloseable {
         peerSessions = new PeerSessions(sessions, transactionManager.getPeerMessenger());
         catalogService = new CatalogService(transactionManager, catalogCache, this::getStatementCount);
         workers = new WorkerPool(options.workerThreadCount());
-        planCache = new PlanCache(
-                new StatementPlanner(transactionManager, catalogService, workers::executeOnPlatformThread));
+        passwordCipher = options.passwordCipher();
+        planCache = new PlanCache(new StatementPlanner(
+                transactionManager, catalogService, workers::executeOnPlatformThread, passwordCipher));
         autoIncrementAllocator = new AutoIncrementAllocator(transactionManager);
         namedLocks =
                 new NamedLockService(transactionManager, Keys.getKeyspaceStart(CatalogKeys.NAMED_LOCK_KEYSPACE_ID));
@@ -120,7 +123,11 @@ public final class SqlEngine implements AutoCloseable {
         eventLoop.setKeepAliveTime(1, TimeUnit.MINUTES);
         eventLoop.allowCoreThreadTimeOut(true);
         return Follower.start(
-                transactionManager, account -> new InternalSession(this, eventLoop, account), nodeName, clusterId);
+                transactionManager,
+                account -> new InternalSession(this, eventLoop, account),
+                passwordCipher,
+                nodeName,
+                clusterId);
     }
 
     public SystemVariables getGlobalVariables() {

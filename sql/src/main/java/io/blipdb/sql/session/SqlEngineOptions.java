@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.sql.follower.PasswordCipher;
 import java.nio.file.Path;
 import java.time.Duration;
 
@@ -10,9 +11,25 @@ import java.time.Duration;
  * @param workerThreadCount how many long or disk-bound statements run at once; waiting ones do not count
  * @param slowQueryThreshold the initial {@code long_query_time}
  * @param spillDirectory an existing directory for the rows of statements that do not fit in memory
+ * @param passwordCipher encrypts the password of a replication source
  */
 public record SqlEngineOptions(
-        String nodeName, String rootPassword, int workerThreadCount, Duration slowQueryThreshold, Path spillDirectory) {
+        String nodeName,
+        String rootPassword,
+        int workerThreadCount,
+        Duration slowQueryThreshold,
+        Path spillDirectory,
+        PasswordCipher passwordCipher) {
+    /** For an engine that follows no source with a password. */
+    public SqlEngineOptions(
+            String nodeName,
+            String rootPassword,
+            int workerThreadCount,
+            Duration slowQueryThreshold,
+            Path spillDirectory) {
+        this(nodeName, rootPassword, workerThreadCount, slowQueryThreshold, spillDirectory, PasswordCipher.WITHOUT_KEY);
+    }
+
     @Override
     public String toString() {
         return "SqlEngineOptions[nodeName=%s, workerThreadCount=%d, slowQueryThreshold=%s]"

@@ -4,9 +4,12 @@ import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.formatConfigOption;
 import static io.blipdb.testkit.operations.Operator.runBlipDb;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
+import io.blipdb.testkit.fault.host.LoopVolume;
+import io.blipdb.testkit.fault.host.SystemCommands;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -89,6 +92,60 @@ class PointInTimeRecoveryTest {
                                 .contains("The cluster was restored"));
                 runBlipDb(0, "verify", config);
             }
+        }
+    }
+
+    @Test
+    void fullArchiveIsReportedAndPruningFreesItForALargeWriteset() throws Exception {
+        assumeTrue(SystemCommands.isRoot(), "loop devices need root");
+        Path archive = directory.resolve("archive");
+        Path oldBackup = directory.resolve("old-backup");
+        Path backup = directory.resolve("backup");
+        String query = "SELECT COUNT(*), SUM(CRC32(CONCAT(id, note))) FROM shop.notes";
+        try (var _ = new LoopVolume(directory.resolve("archive.img"), archive, 48 << 20);
+                LocalCluster original = Operator.createCluster(directory.resolve("original"), 1);
+                LocalCluster restored = Operator.createCluster(directory.resolve("restored"), 1)) {
+            LocalNode node = original.getNode("node1");
+            Path configFile = node.getConfig().file();
+            Files.writeString(configFile, "archive_dir = '" + archive + "'\n" + Files.readString(configFile));
+            original.start();
+            executeSql(node, "CREATE DATABASE shop");
+            executeSql(node, "CREATE TABLE shop.notes (id INT PRIMARY KEY, note LONGTEXT)");
+            runBlipDb(0, "backup", "create", formatConfigOption(node), oldBackup);
+            // The restart ends a file that is larger than the writeset below.
+            executeSql(node, "INSERT INTO shop.notes VALUES (0, REPEAT('x', 24000000))");
+            waitUntilArchived(node);
+            node.stop();
+            node.start();
+            node.awaitReady(Duration.ofMinutes(1));
+            executeSql(node, "DELETE FROM shop.notes");
+            waitUntilArchived(node);
+            runBlipDb(0, "backup", "create", formatConfigOption(node), backup);
+            Files.write(
+                    archive.resolve("filler"),
+                    new byte[(int) Files.getFileStore(archive).getUsableSpace()]);
+
+            executeSql(
+                    node,
+                    "INSERT INTO shop.notes WITH RECURSIVE ids (id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM ids WHERE id < 299)"
+                            + " SELECT a.id * 300 + b.id, REPEAT(MD5(a.id + b.id), 4) FROM ids a, ids b");
+            Operator.waitForLogMessage(node, "No space left on device");
+            executeSql(node, "UPDATE shop.notes SET note = 'committed meanwhile' WHERE id = 7");
+            List<String> expectedValues = executeSql(node, query);
+            long seqno = readStatus(node, "wsrep_last_committed");
+            executeSql(node, "DELETE FROM shop.notes WHERE id < 1000");
+            assertThat(readStatus(node, "blipdb_archived_seqno")).isLessThan(seqno);
+            runBlipDb(0, "backup", "prune-archive", formatConfigOption(node), backup);
+            waitUntilArchived(node);
+            assertThat(readStatus(node, "blipdb_archive_gap_seqno")).isZero();
+
+            String config = formatConfigOption(restored.getNode("node1"));
+            assertThat(runBlipDb(
+                            1, "backup", "restore", config, oldBackup, "--archive", archive, "--until-seqno", seqno))
+                    .contains("has a gap");
+            runBlipDb(0, "backup", "restore", config, backup, "--archive", archive, "--until-seqno", seqno);
+            restored.start();
+            assertThat(executeSql(restored.getNode("node1"), query)).isEqualTo(expectedValues);
         }
     }
 

@@ -263,23 +263,33 @@ class SourceReplicationTest {
         assertThat(String.join(" ", executeSql(node, "SHOW REPLICA STATUS"))).doesNotContain(SourceServer.PASSWORD);
 
         executeSql(node, "STOP REPLICA");
-        changeSource(
-                "SOURCE_SSL = 1, SOURCE_PASSWORD = '" + SourceServer.PASSWORD + "', SOURCE_LOG_FILE = 'binlog.999999'");
+        changeSource("SOURCE_SSL = 1, SOURCE_SSL_VERIFY_SERVER_CERT = 0, SOURCE_PASSWORD = '" + SourceServer.PASSWORD
+                + "', SOURCE_LOG_FILE = 'binlog.999999'");
         executeSql(node, "START REPLICA");
         assertThat(waitForError()).contains("Could not find first log file name");
+    }
+
+    @Test
+    void sourceWithoutTlsIsRefusedUnlessAllowed() throws Exception {
+        changeSource("SOURCE_HOST = '127.0.0.1', SOURCE_USER = 'follower', SOURCE_GTID_SET = '', SOURCE_PORT = "
+                + SOURCES.get(Product.MARIADB).getPort());
+        executeSql(node, "START REPLICA");
+        Operator.waitUntil("TLS fails", () -> readStatus("Last_IO_Error").contains("does not support SSL"));
     }
 
     private void startReplication(Product product, boolean usesGtids) throws Exception {
         source = SOURCES.get(product);
         source.executeSql("DROP DATABASE IF EXISTS shop");
         List<String> end = source.readLogEnd();
-        changeSource("SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %d, SOURCE_USER = 'follower', SOURCE_PASSWORD = '%s', %s"
-                .formatted(
-                        source.getPort(),
-                        SourceServer.PASSWORD,
-                        usesGtids
-                                ? "SOURCE_GTID_SET = '" + source.readGtidSet() + "'"
-                                : "SOURCE_LOG_FILE = '" + end.getFirst() + "', SOURCE_LOG_POS = " + end.getLast()));
+        changeSource(
+                "SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %d, SOURCE_SSL = 0, SOURCE_USER = 'follower', SOURCE_PASSWORD = '%s', %s"
+                        .formatted(
+                                source.getPort(),
+                                SourceServer.PASSWORD,
+                                usesGtids
+                                        ? "SOURCE_GTID_SET = '" + source.readGtidSet() + "'"
+                                        : "SOURCE_LOG_FILE = '" + end.getFirst() + "', SOURCE_LOG_POS = "
+                                                + end.getLast()));
         executeSql(node, "SET GLOBAL read_only = ON");
         executeSql(node, "START REPLICA");
         source.executeSql("CREATE DATABASE shop");

@@ -11,6 +11,8 @@ public sealed interface ReplicaStatement extends Statement {
         USER,
         PASSWORD,
         SSL,
+        SSL_CA,
+        SSL_VERIFY_SERVER_CERT,
         LOG_FILE,
         LOG_POS,
         AUTO_POSITION,

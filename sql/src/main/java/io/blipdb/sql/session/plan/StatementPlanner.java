@@ -13,6 +13,7 @@ import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.executor.write.RowEventStatement;
 import io.blipdb.sql.expression.PlanningMemory;
+import io.blipdb.sql.follower.PasswordCipher;
 import io.blipdb.sql.follower.ReplicaCommand;
 import io.blipdb.sql.metadata.ShowPlanner;
 import io.blipdb.sql.parser.tree.AccountStatement;
@@ -48,9 +49,14 @@ public final class StatementPlanner {
     private final TransactionManager transactionManager;
     private final CatalogService catalogService;
     private final Executor platformExecutor;
+    private final PasswordCipher passwordCipher;
 
     public StatementPlanner(
-            TransactionManager transactionManager, CatalogService catalogService, Executor platformExecutor) {
+            TransactionManager transactionManager,
+            CatalogService catalogService,
+            Executor platformExecutor,
+            PasswordCipher passwordCipher) {
+        this.passwordCipher = passwordCipher;
         this.platformExecutor = platformExecutor;
         this.transactionManager = transactionManager;
         this.catalogService = catalogService;
@@ -147,7 +153,7 @@ public final class StatementPlanner {
             case WriteStatement write -> WritePlanner.plan(write, context);
             case SchemaStatement schema -> new TemporaryTablePlanner(context, catalogService).planStatement(schema);
             case AccountStatement account -> catalogService.plan(account, context);
-            case ReplicaStatement replica -> new ReplicaCommand(replica, context);
+            case ReplicaStatement replica -> new ReplicaCommand(replica, context, passwordCipher);
             case Statement.ApplyRows apply -> new RowEventStatement(apply.events(), context);
             case ShowStatement show -> ShowPlanner.plan(show, context);
             case SessionStatement command -> SessionCommandPlanner.planCommand(command, context);
