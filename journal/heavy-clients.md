@@ -1,7 +1,34 @@
 # One heavy client beside short transactions
 
-All timings are single runs on a 32-core machine that had 20 to 200 runnable threads, so only their order of magnitude counts. None shows that
-the on-sale's p99 stays under 250 ms, and two attempts to measure that on an idle machine failed on errors in the script.
+The target is that the on-sale's p99 stays under 250 ms, with no election. Timings outside the next section are single runs on a 32-core machine that had
+20 to 200 runnable threads, so only their order of magnitude counts.
+
+## Measurements
+
+Five nodes with 4 GiB heaps, the on-sale at 8,000 transactions/s and `blipdb bench neighbor`, all on one otherwise idle 32-core VM with one disk.
+Each figure is one run: the p99 and the maximum, in ms, of the writes that arrived while the heavy client ran, for 8 to 23 s. Direct heavy clients
+all use the first node, except the large transactions. No run had an election, a failed request or a wrong answer.
+
+| Beside | Before | Staged writesets, incremental catalog | Final, direct | Final, one router |
+|---|--:|--:|--:|--:|
+| Nothing, for 5 s | 37, 79 | 39, 79 | 29, 59 | 123, 225 |
+| An update of a million rows | 778, 1,098 | 76, 201 | 38, 181 | 82, 189 |
+| Six clients with 96 MB transactions | 195, 465 | **456**, 670 | 46, 132 | 141, 373 |
+| DDL among 10,000 tables | 1,100, 1,652 | 105, 319 | | |
+| 1,000 slow readers | | **4,167**, 6,811 | **962**, 1,478 | **1,615**, 1,982 |
+| 1,000 sessions in `SLEEP` | | 85, 412 | 47, 164 | 64, 113 |
+| 1,000 sessions in `GET_LOCK` | | 112, 225 | | |
+| 200 sorting reports | | 81, 295 | 51, 417 | **398**, 648 |
+
+Empty cells were not measured; one attempt to create the 10,000 tables for the final runs exceeded its 170 s. The final code also has unrelated changes,
+and the host withheld 8, 159, 11 and 64 CPU seconds in the four runs. One router carried the whole on-sale, and was slow without a neighbor too.
+
+The first version of staging was worse than none for large transactions. By reading, a flush between preparation and commit could leave two buffers
+sealed, so that the commit's own flush stopped the applier. The final version prepares only after all drains.
+
+The misses that remain begin when all heavy statements start in the same instant. With direct slow readers the delay lasts two seconds, and then ends
+although they are still reading. The likely cause, not confirmed by a profile, is that each statement does its first 1,000 rows without a slot, and on an
+event loop until its plan has a history. Reports through a router spread over all nodes, and so take half of every node's cores, which overlap on this machine.
 
 ## Large writesets
 
@@ -16,8 +43,8 @@ with five members and with three (one run each). This is not a proof: the limits
 
 The applier decoded the keys of a million-row update seven times. Prefetching took 13% of its samples, the lock check 15%, and the window's
 check and update 19%. One range for each keyspace and kind now answers those. The gain in time was not measured. Before that change the
-on-sale's worst latency was 10.8 s beside the update and 3.4 s beside the six transactions, with one handover. Later commits still wait for
-one decoding pass and the write to the buffer. Removing that needs a layer that is filled in the background, which was not built.
+on-sale's worst latency was 10.8 s beside the update and 3.4 s beside the six transactions, with one handover. Later commits still waited for
+one decoding pass and the write to the buffer, until writesets were [staged](large-writesets.md).
 
 ## Reports
 
@@ -34,7 +61,7 @@ The last two runs had over 100 runnable threads. With about 25, the final code g
 ## Schema changes
 
 Each version of the catalog was read and hashed whole on every node. The certifier now lists the keys that changed, and foreign keys are resolved
-on demand. Copying the maps is still linear.
+on demand.
 
 | With 300 and 3,000 tables, ms | Before | After |
 |---|---|---|
@@ -42,7 +69,19 @@ on demand. Copying the maps is still linear.
 | `LOCK TABLES` and `UNLOCK TABLES` | 20, 69 | 24, 20 |
 | Slowest commit on another node | 33, 145 | 25, 24 |
 
-Continuous DDL among 10,000 tables still gave the on-sale a p99 of 571 ms.
+Copying the maps was still linear, and every statement of a node waited for it: continuous DDL among 10,000 tables gave the on-sale a p99 of 571 ms.
+Cached plans were not the cause, since they already survive changes to other tables. A version now shares persistent maps with its predecessor.
+The DDL statement itself still visits every table, on its own worker; four of them took 91 ms instead of 100.
+
+## Waiting statements
+
+A thousand slow readers were the worst neighbor, and not because of their threads. A result gave up its slot at each flush and took one again only at
+the end of its next budget of 1,000 rows, so nearly all of them computed at once, until each had filled up to 4 MiB of socket buffer. A statement now takes a slot after
+each wait, its work before a wait counts towards its time slice, and `TCP_NOTSENT_LOWAT` limits the kernel to 128 KiB of unsent data for each client.
+
+Workers became virtual threads. With 1,000 slow readers a node has about 150 platform threads. The objection that RocksDB pins a carrier is met by having as many
+carriers as there were workers. The limit on a plan's memory reads the thread's allocation counter, which is -1 on a virtual thread and would have
+switched the limit off without an error, so a worker hands its planning to a platform thread.
 
 ## Purges
 
