@@ -39,6 +39,7 @@ Statements on 100,000 rows in autocommit, on the same cores, beside 12 writers o
 | `REPEATABLE READ` | 707, 1,026 | 649, 560 | 699, 1,089 |
 | `READ COMMITTED` | 609, 1,219 | 732, 587 | 497, 1,083 |
 
-A hot row takes 60 locking increments a second over three direct nodes, and its holder's node is paused for 8 s. The holder got 1213 and the counter was right in all five runs. The p99 of the other
-nodes over 18 s was 63 ms for the sequencer and **1,439 ms** for another member on the 12 cores, and 1,027, 737 and 146 ms on cores with a load average near 100. In the last two runs the first
-second's worst latency was 207 and 213 ms. A turn took 10 to 20 ms on a disk shared with other work, so the row was near saturation, but the cause of the slow runs was not established.
+A hot row takes 60 locking increments a second over three direct nodes, and its holder's node is paused for 8 s. The holder got 1213 and the counter was right in every run. On a fresh cluster on the 12 cores,
+the p99 of the other nodes over 18 s was 69, 37, 67 and 46 ms, and the first second's worst latency about 170 ms. Directly after the large statements it was **1,439 ms**, and then 63 ms.
+On cores with a load average near 100 it was 1,027, 737 and 146 ms.
+In the slow runs a turn took 10 to 20 ms on a disk shared with other work, so the row was near saturation, but their cause was not established.

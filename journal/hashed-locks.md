@@ -32,21 +32,22 @@ prefetched for 16 writesets, or all commands of an entry, at a time. In a tempor
 that took a transaction from 3.28, 3.46 and 3.25 µs to 2.79, 3.09 and 2.85. On three local nodes the table's share, 35% and then 33% of about 210 samples, was too noisy to show it.
 **A lock by key still costs every node several microseconds that a barrier does not.**
 
-Against c513ed0, per second, on three nodes that share 12 cores with the clients. Two alternating pairs of runs of 2 to 4 s, soon after a start, the first with a load average near 100
+Against c513ed0, per second, on three nodes that share 12 cores with the clients. Three alternating pairs of runs of 2 to 4 s, soon after a start, with a load average of 55 to 100
 on the other cores. The builds differ in much more than locks. An autocommit loser no longer needs a barrier after its wait, which helps the chosen seat.
 
 | Workload | c513ed0 | With locks in the log |
 |---|--:|--:|
-| sysbench `oltp_read_write`, 96 threads; a fifth of the attempts get 1213 in both | 1,051 / 2,058 | 781 / 1,689 |
-| `oltp_write_only` | 4,798 / 8,455 | 2,914 / 8,619 |
-| `oltp_update_non_index` | 18,501 / 21,760 | 15,672 / 26,787 |
-| General admission | 5,786 / 11,582 | 4,131 / 11,303 |
-| Best available | 4,026 / 8,051 | 3,425 / 7,870 |
-| Lock and count | 315 / 673 | 192 / 577 |
-| Chosen seat | 22,520 / 32,400 | 19,977 / 39,557 |
-| Foreign key | 12,519 / 13,868 | 10,383 / 15,595 |
+| sysbench `oltp_read_write`, 96 threads; a fifth of the attempts get 1213 in both | 1,051 / 2,058 / 1,826 | 781 / 1,689 / 828 |
+| `oltp_write_only` | 4,798 / 8,455 / 7,320 | 2,914 / 8,619 / 3,703 |
+| `oltp_update_non_index` | 18,501 / 21,760 / 22,640 | 15,672 / 26,787 / 20,754 |
+| General admission | 5,786 / 11,582 / 8,382 | 4,131 / 11,303 / 11,008 |
+| Best available | 4,026 / 8,051 / 6,211 | 3,425 / 7,870 / 7,669 |
+| Lock and count | 315 / 673 / 317 | 192 / 577 / 347 |
+| Chosen seat | 22,520 / 32,400 / 24,652 | 19,977 / 39,557 / 29,231 |
+| Foreign key | 12,519 / 13,868 / 13,646 | 10,383 / 15,595 / 12,907 |
 
-`oltp_read_write` and lock-and-count lose in both pairs, for a reason that was not established.
+The hot-event patterns are within the noise. **`oltp_read_write` loses in all pairs, and `oltp_write_only` in two.** They ran first, while the JIT compiler was busy, and their first
+`UPDATE` waits for an fsync on a shared disk. Neither cause was isolated.
 
 ## What failed
 
