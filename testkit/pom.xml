@@ -13,6 +13,16 @@
     <forkCount>0.1C</forkCount>
     <debezium.version>3.7.1.Final</debezium.version>
   </properties>
+  <dependencyManagement>
+    <dependencies>
+      <!-- For Debezium in the tests. The product's older version starts without the zstd library. -->
+      <dependency>
+        <groupId>io.debezium</groupId>
+        <artifactId>mysql-binlog-connector-java</artifactId>
+        <version>0.41.5</version>
+      </dependency>
+    </dependencies>
+  </dependencyManagement>
   <dependencies>
     <dependency>
       <groupId>io.blipdb</groupId>

@@ -27,6 +27,9 @@ public interface ChangeSink {
     /** Discards all output, because the switch key is absent. */
     void deleteOutput();
 
+    /** Returns whether previous values of the keyspace are worth reading ahead. Other threads call it between commits. */
+    boolean needsPreviousValues(int keyspaceId);
+
     void addCommit(CommittedWrites writes);
 
     /** Reports that every commit up to {@code seqno} was added. It is called every few milliseconds. */

@@ -1,5 +1,15 @@
 package io.blipdb.replication.capture;
 
+import com.google.common.collect.FluentIterable;
+
+import java.util.concurrent.ForkJoinPool;
+
+import java.util.Collections;
+
+import java.util.Iterator;
+
+import io.blipdb.replication.HeapBudget;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -26,15 +36,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class CaptureWorker implements AutoCloseable {
     /** Polling batches the commits, and saves the apply thread a wake-up. */
-    static final Duration ROUND_INTERVAL = Duration.ofMillis(5);
+    static final Duration ROUND_INTERVAL = Duration.ofMillis(10);
 
-    private static final long MAX_BACKLOG_BYTES = Runtime.getRuntime().maxMemory() / 32;
+    private static final long MAX_BACKLOG_BYTES = HeapBudget.PROCESS.getWritesetBytes() / 8;
+    private static final int GROUP_SIZE = 128;
+    private static final int READER_THREAD_COUNT = 8;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
     private final Queue<CaptureTask> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicLong backlogBytes = new AtomicLong();
     private final ChangeSink sink;
     private final DeltaEvaluator evaluator;
+    private final ForkJoinPool readers = new ForkJoinPool(READER_THREAD_COUNT);
     private final Thread thread;
     private volatile boolean isStopped;
     private @Nullable SharedSnapshot base;
@@ -87,6 +100,7 @@ final class CaptureWorker implements AutoCloseable {
             }
         } finally {
             isStopped = true;
+            readers.close();
             replaceBase(null);
             discardTasks();
         }
@@ -120,11 +134,15 @@ final class CaptureWorker implements AutoCloseable {
     }
 
     private void passTasks(List<CaptureTask> round) {
-        var values = new PreviousValues(requireNonNull(base).getContents(), evaluator);
+        var values = new PreviousValues(requireNonNull(base).getContents(), evaluator, sink);
+        Iterator<PreviousValues.Writes> readCommits = Collections.emptyIterator();
         try {
             for (int index = 0; index < round.size(); index++) {
-                if (round.get(index) instanceof CaptureTask.Commit commit) {
-                    values.passCommit(commit, round.subList(index + 1, round.size()), sink);
+                if (round.get(index) instanceof CaptureTask.Commit) {
+                    if (!readCommits.hasNext()) {
+                        readCommits = readAhead(values, round.subList(index, round.size())).iterator();
+                    }
+                    values.passCommit(readCommits.next(), round.subList(index + 1, round.size()));
                 } else if (round.get(index) instanceof CaptureTask.Flush flush) {
                     flush.state().complete(sink.captureState());
                 }
@@ -133,6 +151,14 @@ final class CaptureWorker implements AutoCloseable {
             round.forEach(CaptureWorker::discardTask);
             throw failure;
         }
+    }
+
+    /** A full group means a high rate or a backlog, as from reads that miss the cache, and is read in parallel. */
+    private List<PreviousValues.Writes> readAhead(PreviousValues values, List<CaptureTask> remainingTasks) {
+        List<CaptureTask.Commit> group = FluentIterable.from(remainingTasks).filter(CaptureTask.Commit.class).limit(GROUP_SIZE).toList();
+        return group.size() < GROUP_SIZE
+                ? group.stream().map(values::readAhead).toList()
+                : readers.submit(() -> group.parallelStream().map(values::readAhead).toList()).join();
     }
 
     private void startSink(CaptureTask.Start start) {

@@ -1,5 +1,9 @@
 package io.blipdb.replication.capture;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.blipdb.replication.Keys;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -24,18 +28,31 @@ final class PreviousValues {
     /** Of a larger commit, only the keys that a later one writes are retained, which bounds the heap. */
     private static final int MAX_RETAINED_WRITE_COUNT = 10_000;
 
+    /** Bounds the heap of the values that are read ahead for one commit. */
+    private static final int MAX_READ_AHEAD_BYTES = 16 << 10;
+
+    private static final int MAX_READ_AHEAD_WRITE_COUNT = 256;
+    private static final byte[] ABSENT = {};
+
     private final Map<RowKey, Mutation> laterWrites = new HashMap<>();
     private final StoreSnapshot base;
     private final DeltaEvaluator evaluator;
+    private final ChangeSink sink;
 
-    PreviousValues(StoreSnapshot base, DeltaEvaluator evaluator) {
+    PreviousValues(StoreSnapshot base, DeltaEvaluator evaluator, ChangeSink sink) {
         this.base = base;
         this.evaluator = evaluator;
+        this.sink = sink;
     }
 
-    /** {@code laterTasks} are all that follow {@code commit} before the next snapshot. */
-    void passCommit(CaptureTask.Commit commit, List<CaptureTask> laterTasks, ChangeSink sink) {
-        var writes = new Writes(commit.seqno(), Writeset.decode(commit.payload()));
+    /** Decodes {@code commit}, and reads its keys in the snapshot. Several threads may do that at once. */
+    Writes readAhead(CaptureTask.Commit commit) {
+        return new Writes(commit.seqno(), Writeset.decode(commit.payload()));
+    }
+
+    /** {@code laterTasks} are all that follow {@code writes} before the next snapshot. */
+    void passCommit(Writes writes, List<CaptureTask> laterTasks) {
+        writes.evaluateDeltas();
         sink.addCommit(writes);
         Set<RowKey> neededKeys = writes.getCount() > MAX_RETAINED_WRITE_COUNT ? listKeys(laterTasks) : null;
         for (int index = 0; index < writes.getCount() && !laterTasks.isEmpty(); index++) {
@@ -57,34 +74,44 @@ final class PreviousValues {
         return keys;
     }
 
-    private byte @Nullable [] readValue(byte[] key) {
-        Mutation mutation = laterWrites.get(new RowKey(key));
-        return mutation == null ? base.get(key, false) : copyValue(mutation);
-    }
-
     private static byte @Nullable [] copyValue(Mutation mutation) {
         return mutation instanceof Mutation.Put put ? put.copyValue() : null;
     }
 
     /** The results of the guarded deltas, which are evaluated again, follow the other writes. */
-    private final class Writes implements CommittedWrites {
+    final class Writes implements CommittedWrites {
         private final long seqno;
         private final List<Mutation> mutations;
+        private final List<GuardedDelta> deltas;
         private final List<Mutation> deltaResults = new ArrayList<>();
-        private final List<byte[]> deltaInputs = new ArrayList<>();
+        /** By index; null if the value was not read ahead. */
+        private final byte[] @Nullable [] baseValues;
 
-        Writes(long seqno, Writeset writeset) {
+        private Writes(long seqno, Writeset writeset) {
             this.seqno = seqno;
             mutations = writeset.mutations();
-            for (GuardedDelta delta : writeset.deltas()) {
-                byte[] input = requireNonNull(readValue(delta.key()), "A committed delta has no row");
-                byte[] result = GuardedDelta.applySteps(evaluator, input, delta.steps());
-                deltaInputs.add(input);
+            deltas = writeset.deltas();
+            baseValues = new byte[Math.min(getCount(), MAX_READ_AHEAD_WRITE_COUNT)][];
+            long sizeBytes = 0;
+            for (int index = 0; index < baseValues.length && sizeBytes < MAX_READ_AHEAD_BYTES; index++) {
+                byte[] key = getKey(index);
+                if (sink.needsPreviousValues(Keys.getKeyspaceId(key))) {
+                    byte[] value = requireNonNullElse(base.get(key, false), ABSENT);
+                    sizeBytes += value.length;
+                    baseValues[index] = sizeBytes < MAX_READ_AHEAD_BYTES ? value : null;
+                }
+            }
+        }
+
+        private void evaluateDeltas() {
+            for (int index = 0; index < deltas.size(); index++) {
+                GuardedDelta delta = deltas.get(index);
+                byte[] result = GuardedDelta.applySteps(evaluator, readPreviousValue(mutations.size() + index), delta.steps());
                 deltaResults.add(new Mutation.Put(delta.key(), requireNonNull(result, "A committed delta fails")));
             }
         }
 
-        Mutation getMutation(int index) {
+        private Mutation getMutation(int index) {
             return index < mutations.size() ? mutations.get(index) : deltaResults.get(index - mutations.size());
         }
 
@@ -95,12 +122,12 @@ final class PreviousValues {
 
         @Override
         public int getCount() {
-            return mutations.size() + deltaResults.size();
+            return mutations.size() + deltas.size();
         }
 
         @Override
         public byte[] getKey(int index) {
-            return getMutation(index).key();
+            return index < mutations.size() ? mutations.get(index).key() : deltas.get(index - mutations.size()).key();
         }
 
         @Override
@@ -109,8 +136,15 @@ final class PreviousValues {
         }
 
         @Override
+        @SuppressWarnings("ReferenceEquality")
         public byte @Nullable [] readPreviousValue(int index) {
-            return index < mutations.size() ? readValue(getKey(index)) : deltaInputs.get(index - mutations.size());
+            byte[] key = getKey(index);
+            Mutation laterWrite = laterWrites.get(new RowKey(key));
+            if (laterWrite != null) {
+                return copyValue(laterWrite);
+            }
+            byte[] value = index < baseValues.length ? baseValues[index] : null;
+            return value == null ? base.get(key, false) : value == ABSENT ? null : value;
         }
     }
 }

@@ -44,7 +44,12 @@ final class LogSchema {
         }
     }
 
-    /** Returns null for a keyspace without rows that queries see, such as an index or the target of a table copy. */
+    /** Returns false for a keyspace that holds no rows that queries see, such as an index or the target of a table copy. */
+    boolean hasRows(int keyspaceId) {
+        return tablesByKeyspaceId.containsKey(keyspaceId);
+    }
+
+    /** Returns null unless the keyspace {@link #hasRows}. */
     @Nullable
     TableFormat findFormat(int keyspaceId) {
         Table table = tablesByKeyspaceId.get(keyspaceId);

@@ -66,6 +66,11 @@ public final class LogWriter implements ChangeSink, Closeable {
     }
 
     @Override
+    public boolean needsPreviousValues(int keyspaceId) {
+        return requireNonNull(log).hasRows(keyspaceId);
+    }
+
+    @Override
     public void addCommit(CommittedWrites writes) {
         try {
             requireNonNull(log).addCommit(writes);

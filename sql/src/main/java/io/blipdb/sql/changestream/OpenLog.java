@@ -97,6 +97,10 @@ final class OpenLog implements Closeable {
         return failure;
     }
 
+    boolean hasRows(int keyspaceId) {
+        return schema.hasRows(keyspaceId);
+    }
+
     void addCommit(CommittedWrites writes) throws IOException {
         if (failure != null) {
             return;

@@ -7,7 +7,6 @@ import io.blipdb.replication.Keys;
 import io.blipdb.replication.RowKey;
 import io.blipdb.sql.catalog.IndexEntry;
 import io.blipdb.sql.catalog.IndexLayout;
-import io.blipdb.sql.catalog.SequenceState;
 import io.blipdb.sql.catalog.TableLayout;
 import io.blipdb.sql.changestream.format.EventBuffer;
 import io.blipdb.sql.changestream.format.EventWriter;
@@ -103,7 +102,7 @@ final class TransactionEncoder {
             return;
         }
         // MariaDB changes a sequence only by inserting its row.
-        if (previous == null || (value != null && SequenceState.isSequence(table.getTable()))) {
+        if (previous == null || (value != null && table.isSequence())) {
             insertIndexes.set(index);
         } else if (value == null || passesUniqueValue(table.getTable().getLayout(), index, previous, value)) {
             writeChange(index, RowChange.DELETE, previous, null);

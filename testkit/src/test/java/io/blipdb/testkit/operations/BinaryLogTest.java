@@ -1,5 +1,25 @@
 package io.blipdb.testkit.operations;
 
+import com.github.shyiko.mysql.binlog.event.UpdateRowsEventData;
+
+import com.github.shyiko.mysql.binlog.event.WriteRowsEventData;
+
+import com.github.shyiko.mysql.binlog.event.Event;
+
+import com.github.shyiko.mysql.binlog.BinaryLogClient;
+
+import java.util.concurrent.atomic.AtomicInteger;
+
+import java.util.concurrent.ConcurrentHashMap;
+
+import java.util.concurrent.CompletableFuture;
+
+import java.util.concurrent.TimeUnit;
+
+import java.sql.DriverManager;
+
+import java.io.IOException;
+
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -84,6 +104,14 @@ class BinaryLogTest {
                 UPDATE typed SET j = JSON_OBJECT('long', REPEAT('x', 70000), 'i', -2, 'j', 100000, 'k', FALSE) WHERE id = 4;
                 UPDATE typed SET u1 = u1 - 1, d0 = d0 + 1 WHERE id = 2""");
         assertSameRows(replica, ColumnTypes.QUERY);
+        if (product == Product.MARIADB) {
+            executeScript("""
+                    USE shop; CREATE SEQUENCE numbers CACHE 10; CREATE TABLE hosts (n BIGINT, id UUID PRIMARY KEY, v4 INET4, v6 INET6);
+                    INSERT INTO hosts VALUES (NEXTVAL(numbers), '123e4567-e89b-12d3-a456-426614174000', '10.1.0.0', '2001:db8::');
+                    UPDATE hosts SET n = SETVAL(numbers, 500)""");
+            assertSameRows(replica, "SELECT n, CONCAT(id), CONCAT(v4), CONCAT(v6) FROM shop.hosts");
+            assertSameRows(replica, "SELECT next_not_cached_value FROM shop.numbers");
+        }
         assertSameRows(replica, "SELECT id, u8, d30, c FROM shop.keyless ORDER BY id");
     }
 
@@ -264,6 +292,82 @@ class BinaryLogTest {
             assertThat(output.replaceAll("[#\\s]+", " "))
                     .contains("CREATE DATABASE shop", "UPDATE `shop`.`stock` WHERE @1=1 @2=10 SET @1=1 @2=7");
         }
+    }
+
+    @Test
+    void readingTheLogNeedsPrivilegesAndEndsWhenTheyAreRevoked() throws Exception {
+        executeScript("SET GLOBAL log_bin = ON; CREATE USER reader IDENTIFIED WITH mysql_native_password BY 'secret'");
+        try (Connection reader = DriverManager.getConnection("jdbc:mysql://" + node.getMember().getSqlAddress(), "reader", "secret")) {
+            assertThatThrownBy(() -> executeSql(reader, "SHOW BINARY LOG STATUS")).hasMessageContaining("REPLICATION CLIENT");
+            assertThatThrownBy(() -> executeSql(reader, "SHOW BINARY LOGS")).hasMessageContaining("REPLICATION CLIENT");
+            assertThatThrownBy(() -> executeSql(reader, "SET GLOBAL log_bin = OFF")).hasMessageContaining("SUPER");
+            assertThatThrownBy(() -> executeSql(reader, "SET sql_log_bin = 0")).hasMessageContaining("binary log is on");
+        }
+        assertThat(startConsumer("reader", "secret", _ -> {}).get(1, TimeUnit.MINUTES)).hasMessageContaining("REPLICATION SLAVE");
+
+        executeSql(node, "GRANT REPLICATION SLAVE ON *.* TO reader");
+        var firstEvent = new CompletableFuture<Event>();
+        Future<Exception> end = startConsumer("reader", "secret", firstEvent::complete);
+        firstEvent.get(1, TimeUnit.MINUTES);
+        executeScript("RESET PERSIST; DROP USER reader");
+        assertThat(end.get(1, TimeUnit.MINUTES)).hasMessageContaining("REPLICATION SLAVE");
+        assertThat(executeSql(node, "SELECT @@log_bin")).containsExactly("1");
+    }
+
+    /** The consumer's backlog exceeds every socket buffer, and the bulk update every bound of the log's writer. */
+    @Test
+    void aStalledConsumerStopsNoCommitAndLaterGetsEveryRow() throws Exception {
+        executeScript("SET GLOBAL log_bin = ON; CREATE DATABASE shop; CREATE TABLE shop.notes (id INT PRIMARY KEY, n INT, body TEXT)");
+        var resumption = new CompletableFuture<Boolean>();
+        Map<Object, Object> valuesById = new ConcurrentHashMap<>();
+        var updateCount = new AtomicInteger();
+        Future<Exception> end = startConsumer("follower", SourceServer.PASSWORD, event -> {
+            resumption.join();
+            if (event.getData() instanceof WriteRowsEventData insertion) {
+                insertion.getRows().forEach(row -> valuesById.put(row[0], row[1]));
+            } else if (event.getData() instanceof UpdateRowsEventData update) {
+                update.getRows().stream()
+                        .filter(row -> valuesById.replace(row.getKey()[0], row.getKey()[1], row.getValue()[1]))
+                        .forEach(_ -> updateCount.incrementAndGet());
+            }
+        });
+        try {
+            waitUntil("the consumer connects", () -> executeSql(node, "SHOW STATUS LIKE 'blipdb_binlog_consumers'").contains("1"));
+            executeScript("""
+                    SET cte_max_recursion_depth = 70000;
+                    INSERT INTO shop.notes WITH RECURSIVE ids (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 70000)
+                      SELECT id, id, REPEAT('x', 100) FROM ids;
+                    UPDATE shop.notes SET n = n + 1; UPDATE shop.notes SET n = n * 2 WHERE id = 70000""");
+        } finally {
+            resumption.complete(true);
+        }
+        waitUntil("each before-image matches", () -> updateCount.get() == 70_001);
+        assertThat(valuesById).hasSize(70_000).containsEntry(70_000, 140_002);
+        executeSql(node, "SET GLOBAL log_bin = OFF");
+        assertThat(end.get(1, TimeUnit.MINUTES)).hasMessageContaining("turned off");
+    }
+
+    /** Streams from the current end of the log, and returns the failure that ends the stream. */
+    private Future<Exception> startConsumer(String user, String password, BinaryLogClient.EventListener listener) throws Exception {
+        var client = new BinaryLogClient("127.0.0.1", node.getMember().getSqlAddress().getPort(), user, password);
+        client.setGtidSet(readLogEnd(node).getLast());
+        client.setKeepAlive(false);
+        client.registerEventListener(listener);
+        var end = new CompletableFuture<Exception>();
+        client.registerLifecycleListener(new BinaryLogClient.AbstractLifecycleListener() {
+            @Override
+            public void onCommunicationFailure(BinaryLogClient source, Exception failure) {
+                end.complete(failure);
+            }
+        });
+        Thread.ofPlatform().daemon().start(() -> {
+            try {
+                client.connect();
+            } catch (IOException failure) {
+                end.complete(failure);
+            }
+        });
+        return end;
     }
 
     private SourceServer startReplica(Product product, boolean usesGtids) throws Exception {

@@ -27,10 +27,13 @@ class DisasterRecoveryTest {
     void backupUnderLoadIsRestoredIntoAClusterOfAnotherSize() throws Exception {
         Path backup = directory.resolve("backup");
         List<String> idsBeforeBackup;
+        String originalLogFile;
         try (LocalCluster original = Operator.createCluster(directory.resolve("original"), 1)) {
             original.start();
             LocalNode node = original.getNode("node1");
             try (BookingWriter writer = new BookingWriter(original.getNodes())) {
+                executeSql(node, "SET GLOBAL log_bin = ON");
+                originalLogFile = executeSql(node, "SHOW BINARY LOG STATUS").getFirst();
                 idsBeforeBackup = executeSql(node, "SELECT id FROM shop.bookings");
                 runBlipDb(0, "backup", "create", formatConfigOption(node), backup);
                 assertThat(runBlipDb(1, "backup", "create", formatConfigOption(node), backup))
@@ -51,6 +54,10 @@ class DisasterRecoveryTest {
             assertThat(executeSql(restored.getNode("node1"), "SELECT id FROM shop.bookings"))
                     .containsAll(idsBeforeBackup)
                     .contains("0");
+            assertThat(executeSql(restored.getNode("node1"), "SHOW BINARY LOGS"))
+                    .as("a restored cluster starts a new binary log")
+                    .isNotEmpty()
+                    .doesNotContain(originalLogFile);
             runBlipDb(0, "verify", config);
         }
     }

@@ -1,5 +1,7 @@
 package io.blipdb.testkit.operations;
 
+import java.nio.file.attribute.PosixFilePermissions;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.server.local.FreePorts;
@@ -36,9 +38,16 @@ final class SourceServer implements AutoCloseable {
         this.product = product;
         port = FreePorts.findPort();
         logFile = Files.createDirectories(directory).resolve("server.log");
+        String user = System.getProperty("user.name");
+        if (user.equals("root") && List.of(extraOptions).contains("--wsrep-on")) {
+            // The rsync daemon of a state transfer cannot write as root.
+            user = "mysql";
+            Files.setOwner(directory, directory.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName(user));
+            Files.setPosixFilePermissions(directory.getParent(), PosixFilePermissions.fromString("rwx--x--x"));
+        }
         List<String> options = List.of(
                 "--no-defaults",
-                "--user=" + System.getProperty("user.name"),
+                "--user=" + user,
                 "--datadir=" + directory.resolve("data"),
                 "--innodb-flush-method=nosync",
                 "--innodb-flush-log-at-trx-commit=0");
@@ -73,7 +82,6 @@ final class SourceServer implements AutoCloseable {
                 .flatMap(List::stream)
                 .toList();
         process = startProcess();
-        Operator.waitUntil("the server accepts statements", this::isReady);
         executeSql("CREATE USER IF NOT EXISTS follower IDENTIFIED BY '" + PASSWORD
                 + "'; GRANT REPLICATION SLAVE ON *.* TO follower");
     }
@@ -173,23 +181,18 @@ final class SourceServer implements AutoCloseable {
         process.destroyForcibly().onExit().join();
     }
 
-    /** A Galera node accepts connections before it has joined its cluster. */
-    private boolean isReady() throws SQLException {
-        try (Connection connection = openConnection()) {
-            return !command.contains("--wsrep-on")
-                    || Operator.executeSql(connection, "SHOW STATUS LIKE 'wsrep_local_state_comment'")
-                            .contains("Synced");
-        }
-    }
-
     private Process startProcess() throws Exception {
         Process started = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(logFile.toFile())
                 .start();
+        try {
         Operator.waitUntil(
                 product + " starts",
-                () -> !started.isAlive() || Files.readString(logFile).contains("ready for connections"));
+                () -> !started.isAlive() || Files.readString(logFile).contains(command.contains("--wsrep-on") ? "Synchronized with group, ready for connections" : "ready for connections"));
+        } catch (AssertionError timeout) {
+            started.destroyForcibly().waitFor();
+        }
         if (!started.isAlive()) {
             throw new IllegalStateException(Files.readString(logFile));
         }

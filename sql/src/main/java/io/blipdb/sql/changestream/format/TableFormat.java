@@ -1,5 +1,7 @@
 package io.blipdb.sql.changestream.format;
 
+import io.blipdb.sql.catalog.SequenceState;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.blipdb.sql.catalog.Column;
@@ -18,9 +20,11 @@ public final class TableFormat {
     private final List<ColumnFormat> columns;
     private final byte[] allColumnsBitmap;
     private final byte[] tableMap;
+    private final boolean isSequence;
 
     public TableFormat(Table table, Dialect dialect) {
         this.table = table;
+        isSequence = SequenceState.isSequence(table);
         List<Column> declaredColumns = table.getDeclaredColumns();
         columns = declaredColumns.stream()
                 .map(column -> ColumnFormat.of(column.type(), dialect))
@@ -33,6 +37,10 @@ public final class TableFormat {
     public Table getTable() {
         return table;
     }
+
+    public boolean isSequence() {
+ return isSequence;
+}
 
     public void writeRow(EventBuffer buffer, @Nullable Object[] row) {
         int columnCount = columns.size();
