@@ -1,5 +1,7 @@
 package io.blipdb.sql.binder;
 
+import io.blipdb.sql.function.string.GtidFunctions;
+
 import io.blipdb.sql.function.ControlFlowFunctions;
 import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.function.SessionFunctions;
@@ -51,6 +53,7 @@ final class BuiltInFunctions {
         EncodingFunctions.registerAll(registry);
         RegularExpressionFunctions.registerAll(registry);
         SoundexFunction.registerAll(registry);
+        GtidFunctions.registerAll(registry);
         CompressionFunctions.registerAll(registry);
         DigestFunctions.registerAll(registry);
         EncryptionFunctions.registerAll(registry);

@@ -1,5 +1,7 @@
 package io.blipdb.testkit.operations;
 
+import com.google.common.collect.Lists;
+
 import com.github.shyiko.mysql.binlog.event.UpdateRowsEventData;
 
 import com.github.shyiko.mysql.binlog.event.WriteRowsEventData;
@@ -268,6 +270,20 @@ class BinaryLogTest {
         waitUntil("the files are deleted", () -> listFiles(node).isEmpty());
         executeScript("SET GLOBAL log_bin = ON");
         assertThat(waitForReadError(replica)).contains("the data that precedes the binary log");
+    }
+
+    @Test
+    void gtidFunctionsAnswerAsMySqlDoes() throws Exception {
+        String first = "3E11FA47-71CA-11E1-9E33-C80AA9429562";
+        String second = "1e11fa47-71ca-11e1-9e33-c80aa9429562";
+        List<String> sets = List.of("", first + ":1-20:21:30", first + ":2-19:30, " + second + ":7", second + ":1-9," + first + ":1-40");
+        try (Connection mySql = REPLICAS.get(Product.MYSQL).openConnection(); Connection blipDb = Operator.openConnection(node)) {
+            for (List<String> pair : Lists.cartesianProduct(sets, sets)) {
+                String query = "SELECT GTID_SUBTRACT('%1$s', '%2$s'), GTID_SUBSET('%1$s', '%2$s'), GTID_SUBSET(NULL, '')".formatted(pair.toArray());
+                assertThat(executeSql(blipDb, query)).as(query).isEqualTo(executeSql(mySql, query));
+            }
+            assertThatThrownBy(() -> executeSql(blipDb, "SELECT GTID_SUBSET('" + first + ":0', '')")).hasMessageContaining("Malformed GTID set");
+        }
     }
 
     @Test
