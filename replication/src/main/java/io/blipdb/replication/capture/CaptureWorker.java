@@ -1,28 +1,23 @@
 package io.blipdb.replication.capture;
 
-import com.google.common.collect.FluentIterable;
-
-import java.util.concurrent.ForkJoinPool;
-
-import java.util.Collections;
-
-import java.util.Iterator;
-
-import io.blipdb.replication.HeapBudget;
-
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.FluentIterable;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.replication.ChangeSink;
 import io.blipdb.replication.DeltaEvaluator;
+import io.blipdb.replication.HeapBudget;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.snapshot.SharedSnapshot;
 import io.blipdb.storage.StoreCursor;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
@@ -140,7 +135,8 @@ final class CaptureWorker implements AutoCloseable {
             for (int index = 0; index < round.size(); index++) {
                 if (round.get(index) instanceof CaptureTask.Commit) {
                     if (!readCommits.hasNext()) {
-                        readCommits = readAhead(values, round.subList(index, round.size())).iterator();
+                        readCommits = readAhead(values, round.subList(index, round.size()))
+                                .iterator();
                     }
                     values.passCommit(readCommits.next(), round.subList(index + 1, round.size()));
                 } else if (round.get(index) instanceof CaptureTask.Flush flush) {
@@ -155,10 +151,15 @@ final class CaptureWorker implements AutoCloseable {
 
     /** A full group means a high rate or a backlog, as from reads that miss the cache, and is read in parallel. */
     private List<PreviousValues.Writes> readAhead(PreviousValues values, List<CaptureTask> remainingTasks) {
-        List<CaptureTask.Commit> group = FluentIterable.from(remainingTasks).filter(CaptureTask.Commit.class).limit(GROUP_SIZE).toList();
+        List<CaptureTask.Commit> group = FluentIterable.from(remainingTasks)
+                .filter(CaptureTask.Commit.class)
+                .limit(GROUP_SIZE)
+                .toList();
         return group.size() < GROUP_SIZE
                 ? group.stream().map(values::readAhead).toList()
-                : readers.submit(() -> group.parallelStream().map(values::readAhead).toList()).join();
+                : readers.submit(() ->
+                                group.parallelStream().map(values::readAhead).toList())
+                        .join();
     }
 
     private void startSink(CaptureTask.Start start) {

@@ -1,15 +1,13 @@
 package io.blipdb.replication.capture;
 
-import static java.util.Objects.requireNonNullElse;
-
-import io.blipdb.replication.Keys;
-
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
 import io.blipdb.replication.ChangeSink;
 import io.blipdb.replication.CommittedWrites;
 import io.blipdb.replication.DeltaEvaluator;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.RowKey;
 import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.certification.Writeset;
@@ -106,7 +104,8 @@ final class PreviousValues {
         private void evaluateDeltas() {
             for (int index = 0; index < deltas.size(); index++) {
                 GuardedDelta delta = deltas.get(index);
-                byte[] result = GuardedDelta.applySteps(evaluator, readPreviousValue(mutations.size() + index), delta.steps());
+                byte[] result =
+                        GuardedDelta.applySteps(evaluator, readPreviousValue(mutations.size() + index), delta.steps());
                 deltaResults.add(new Mutation.Put(delta.key(), requireNonNull(result, "A committed delta fails")));
             }
         }
@@ -127,7 +126,9 @@ final class PreviousValues {
 
         @Override
         public byte[] getKey(int index) {
-            return index < mutations.size() ? mutations.get(index).key() : deltas.get(index - mutations.size()).key();
+            return index < mutations.size()
+                    ? mutations.get(index).key()
+                    : deltas.get(index - mutations.size()).key();
         }
 
         @Override

@@ -1,7 +1,5 @@
 package io.blipdb.sql.binder;
 
-import io.blipdb.sql.function.string.GtidFunctions;
-
 import io.blipdb.sql.function.ControlFlowFunctions;
 import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.function.SessionFunctions;
@@ -16,6 +14,7 @@ import io.blipdb.sql.function.string.CompressionFunctions;
 import io.blipdb.sql.function.string.DigestFunctions;
 import io.blipdb.sql.function.string.EncodingFunctions;
 import io.blipdb.sql.function.string.EncryptionFunctions;
+import io.blipdb.sql.function.string.GtidFunctions;
 import io.blipdb.sql.function.string.RegularExpressionFunctions;
 import io.blipdb.sql.function.string.SoundexFunction;
 import io.blipdb.sql.function.string.StringAssembly;

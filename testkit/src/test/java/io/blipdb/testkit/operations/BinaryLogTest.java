@@ -1,49 +1,38 @@
 package io.blipdb.testkit.operations;
 
-import com.google.common.collect.Lists;
-
-import com.github.shyiko.mysql.binlog.event.UpdateRowsEventData;
-
-import com.github.shyiko.mysql.binlog.event.WriteRowsEventData;
-
-import com.github.shyiko.mysql.binlog.event.Event;
-
-import com.github.shyiko.mysql.binlog.BinaryLogClient;
-
-import java.util.concurrent.atomic.AtomicInteger;
-
-import java.util.concurrent.ConcurrentHashMap;
-
-import java.util.concurrent.CompletableFuture;
-
-import java.util.concurrent.TimeUnit;
-
-import java.sql.DriverManager;
-
-import java.io.IOException;
-
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.github.shyiko.mysql.binlog.BinaryLogClient;
+import com.github.shyiko.mysql.binlog.event.Event;
+import com.github.shyiko.mysql.binlog.event.UpdateRowsEventData;
+import com.github.shyiko.mysql.binlog.event.WriteRowsEventData;
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import io.blipdb.storage.Directories;
 import io.blipdb.testkit.operations.SourceServer.Product;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -276,13 +265,18 @@ class BinaryLogTest {
     void gtidFunctionsAnswerAsMySqlDoes() throws Exception {
         String first = "3E11FA47-71CA-11E1-9E33-C80AA9429562";
         String second = "1e11fa47-71ca-11e1-9e33-c80aa9429562";
-        List<String> sets = List.of("", first + ":1-20:21:30", first + ":2-19:30, " + second + ":7", second + ":1-9," + first + ":1-40");
-        try (Connection mySql = REPLICAS.get(Product.MYSQL).openConnection(); Connection blipDb = Operator.openConnection(node)) {
+        List<String> sets = List.of(
+                "", first + ":1-20:21:30", first + ":2-19:30, " + second + ":7", second + ":1-9," + first + ":1-40");
+        try (Connection mySql = REPLICAS.get(Product.MYSQL).openConnection();
+                Connection blipDb = Operator.openConnection(node)) {
             for (List<String> pair : Lists.cartesianProduct(sets, sets)) {
-                String query = "SELECT GTID_SUBTRACT('%1$s', '%2$s'), GTID_SUBSET('%1$s', '%2$s'), GTID_SUBSET(NULL, '')".formatted(pair.toArray());
+                String query =
+                        "SELECT GTID_SUBTRACT('%1$s', '%2$s'), GTID_SUBSET('%1$s', '%2$s'), GTID_SUBSET(NULL, '')"
+                                .formatted(pair.toArray());
                 assertThat(executeSql(blipDb, query)).as(query).isEqualTo(executeSql(mySql, query));
             }
-            assertThatThrownBy(() -> executeSql(blipDb, "SELECT GTID_SUBSET('" + first + ":0', '')")).hasMessageContaining("Malformed GTID set");
+            assertThatThrownBy(() -> executeSql(blipDb, "SELECT GTID_SUBSET('" + first + ":0', '')"))
+                    .hasMessageContaining("Malformed GTID set");
         }
     }
 
@@ -313,13 +307,18 @@ class BinaryLogTest {
     @Test
     void readingTheLogNeedsPrivilegesAndEndsWhenTheyAreRevoked() throws Exception {
         executeScript("SET GLOBAL log_bin = ON; CREATE USER reader IDENTIFIED WITH mysql_native_password BY 'secret'");
-        try (Connection reader = DriverManager.getConnection("jdbc:mysql://" + node.getMember().getSqlAddress(), "reader", "secret")) {
-            assertThatThrownBy(() -> executeSql(reader, "SHOW BINARY LOG STATUS")).hasMessageContaining("REPLICATION CLIENT");
+        try (Connection reader =
+                DriverManager.getConnection("jdbc:mysql://" + node.getMember().getSqlAddress(), "reader", "secret")) {
+            assertThatThrownBy(() -> executeSql(reader, "SHOW BINARY LOG STATUS"))
+                    .hasMessageContaining("REPLICATION CLIENT");
             assertThatThrownBy(() -> executeSql(reader, "SHOW BINARY LOGS")).hasMessageContaining("REPLICATION CLIENT");
-            assertThatThrownBy(() -> executeSql(reader, "SET GLOBAL log_bin = OFF")).hasMessageContaining("SUPER");
-            assertThatThrownBy(() -> executeSql(reader, "SET sql_log_bin = 0")).hasMessageContaining("binary log is on");
+            assertThatThrownBy(() -> executeSql(reader, "SET GLOBAL log_bin = OFF"))
+                    .hasMessageContaining("SUPER");
+            assertThatThrownBy(() -> executeSql(reader, "SET sql_log_bin = 0"))
+                    .hasMessageContaining("binary log is on");
         }
-        assertThat(startConsumer("reader", "secret", _ -> {}).get(1, TimeUnit.MINUTES)).hasMessageContaining("REPLICATION SLAVE");
+        assertThat(startConsumer("reader", "secret", _ -> {}).get(1, TimeUnit.MINUTES))
+                .hasMessageContaining("REPLICATION SLAVE");
 
         executeSql(node, "GRANT REPLICATION SLAVE ON *.* TO reader");
         var firstEvent = new CompletableFuture<Event>();
@@ -333,7 +332,8 @@ class BinaryLogTest {
     /** The consumer's backlog exceeds every socket buffer, and the bulk update every bound of the log's writer. */
     @Test
     void aStalledConsumerStopsNoCommitAndLaterGetsEveryRow() throws Exception {
-        executeScript("SET GLOBAL log_bin = ON; CREATE DATABASE shop; CREATE TABLE shop.notes (id INT PRIMARY KEY, n INT, body TEXT)");
+        executeScript(
+                "SET GLOBAL log_bin = ON; CREATE DATABASE shop; CREATE TABLE shop.notes (id INT PRIMARY KEY, n INT, body TEXT)");
         var resumption = new CompletableFuture<Boolean>();
         Map<Object, Object> valuesById = new ConcurrentHashMap<>();
         var updateCount = new AtomicInteger();
@@ -348,7 +348,10 @@ class BinaryLogTest {
             }
         });
         try {
-            waitUntil("the consumer connects", () -> executeSql(node, "SHOW STATUS LIKE 'blipdb_binlog_consumers'").contains("1"));
+            waitUntil(
+                    "the consumer connects",
+                    () -> executeSql(node, "SHOW STATUS LIKE 'blipdb_binlog_consumers'")
+                            .contains("1"));
             executeScript("""
                     SET cte_max_recursion_depth = 70000;
                     INSERT INTO shop.notes WITH RECURSIVE ids (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 70000)
@@ -364,8 +367,10 @@ class BinaryLogTest {
     }
 
     /** Streams from the current end of the log, and returns the failure that ends the stream. */
-    private Future<Exception> startConsumer(String user, String password, BinaryLogClient.EventListener listener) throws Exception {
-        var client = new BinaryLogClient("127.0.0.1", node.getMember().getSqlAddress().getPort(), user, password);
+    private Future<Exception> startConsumer(String user, String password, BinaryLogClient.EventListener listener)
+            throws Exception {
+        var client = new BinaryLogClient(
+                "127.0.0.1", node.getMember().getSqlAddress().getPort(), user, password);
         client.setGtidSet(readLogEnd(node).getLast());
         client.setKeepAlive(false);
         client.registerEventListener(listener);

@@ -1,7 +1,5 @@
 package io.blipdb.testkit.operations;
 
-
-
 import static io.blipdb.testkit.onsale.NodeCrashTest.waitForCommits;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.waitUntil;
@@ -16,6 +14,7 @@ import io.blipdb.testkit.fault.BlipDbLauncher;
 import io.debezium.embedded.Connect;
 import io.debezium.engine.ChangeEvent;
 import io.debezium.engine.DebeziumEngine;
+import java.io.PrintStream;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -57,14 +56,19 @@ class DebeziumTest {
                         SET GLOBAL max_binlog_size = 1000000, log_bin = ON; CREATE USER capture IDENTIFIED BY 'capture-secret';
                         GRANT SELECT, RELOAD, SHOW DATABASES, REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO capture""");
             }
+            PrintStream output = System.out;
             try (OnSale onSale = OnSale.loadData(
-                    BlipDbLauncher.describeCluster(cluster).target(), new LoadOptions(300, 1, false, 8, 1, 1), Duration.ofMinutes(2), 0, System.out)) {
+                    BlipDbLauncher.describeCluster(cluster).target(),
+                    new LoadOptions(300, 1, false, 8, 1, 1),
+                    Duration.ofMinutes(2),
+                    0,
+                    output)) {
                 LoadGenerator generator = onSale.startLoad(Duration.ZERO);
                 waitForCommits(generator);
                 try (var _ = startEngine(killed, directory)) {
-                waitForChanges();
-                killed.kill();
-                waitForCommits(generator);
+                    waitForChanges();
+                    killed.kill();
+                    waitForCommits(generator);
                 }
 
                 executeSql(survivor, "ALTER TABLE onsale.events ADD note VARCHAR(10) FIRST");
@@ -75,14 +79,20 @@ class DebeziumTest {
                     executeSql(killed, "INSERT INTO onsale.events VALUES ('last', -1, '', '', NOW())");
                     waitUntil("the last row arrives", () -> {
                         assertThat(engineEnd).isNotDone();
-                        return listRows("events").anyMatch(row -> row.getInt32("id") == -1 && "last".equals(row.get("note")));
+                        return listRows("events")
+                                .anyMatch(row -> row.getInt32("id") == -1 && "last".equals(row.get("note")));
                     });
                 }
             }
             assertThat(mismatches).isEmpty();
             for (Map.Entry<String, String> summed : SUMMED_COLUMNS.entrySet()) {
-                long sum = listRows(summed.getKey()).mapToLong(row -> ((Number) row.get(summed.getValue())).longValue()).sum();
-                assertThat(executeSql(survivor, "SELECT COUNT(*), SUM(%s) FROM onsale.%s".formatted(summed.getValue(), summed.getKey())))
+                long sum = listRows(summed.getKey())
+                        .mapToLong(row -> ((Number) row.get(summed.getValue())).longValue())
+                        .sum();
+                assertThat(executeSql(
+                                survivor,
+                                "SELECT COUNT(*), SUM(%s) FROM onsale.%s"
+                                        .formatted(summed.getValue(), summed.getKey())))
                         .containsExactly(Long.toString(listRows(summed.getKey()).count()), Long.toString(sum));
             }
         }
@@ -91,7 +101,8 @@ class DebeziumTest {
     /** An engine continues from the offset that the previous one has stored. */
     private AutoCloseable startEngine(LocalNode node, Path directory) throws Exception {
         var properties = new Properties();
-        properties.load(new StringReader("""
+        properties.load(
+                new StringReader("""
                 name=onsale
                 topic.prefix=blipdb
                 connector.class=io.debezium.connector.mysql.MySqlConnector
@@ -142,7 +153,8 @@ class DebeziumTest {
         String key = event.value().key().toString();
         Struct after = change.getStruct("after");
         Struct previous = after == null ? rows.remove(key) : rows.put(key, after);
-        if (!Objects.toString(previous).equals(Objects.toString(change.getStruct("before"))) && mismatches.size() < 10) {
+        if (!Objects.toString(previous).equals(Objects.toString(change.getStruct("before")))
+                && mismatches.size() < 10) {
             mismatches.add("The copy had " + previous + " before " + change);
         }
         if (!change.getString("op").equals("r")) {

@@ -52,8 +52,12 @@ class GaleraMigrationTest {
         startGalera(directory);
         SourceServer galera1 = galeraNodes.getFirst();
         LocalNode node = cluster.getNode("node1");
-        Target galera = createTarget(galeraNodes.stream().map(server -> HostAndPort.fromParts("127.0.0.1", server.getPort())).toList());
-        Target blipDb = createTarget(cluster.getNodes().stream().map(member -> member.getMember().getSqlAddress()).toList());
+        Target galera = createTarget(galeraNodes.stream()
+                .map(server -> HostAndPort.fromParts("127.0.0.1", server.getPort()))
+                .toList());
+        Target blipDb = createTarget(cluster.getNodes().stream()
+                .map(member -> member.getMember().getSqlAddress())
+                .toList());
         galera1.executeSql(ACCOUNT_SCRIPT);
         startOnSale(galera);
 
@@ -68,8 +72,16 @@ class GaleraMigrationTest {
             Operator.runProcess(
                     0,
                     Operator.createClientCommand(
-                            "mariadb-dump", galera1.getPort(), "", "--single-transaction", "--master-data", "--routines", "--events",
-                            "--result-file=" + dump, "--databases", "onsale"));
+                            "mariadb-dump",
+                            galera1.getPort(),
+                            "",
+                            "--single-transaction",
+                            "--master-data",
+                            "--routines",
+                            "--events",
+                            "--result-file=" + dump,
+                            "--databases",
+                            "onsale"));
             Operator.runProcess(0, Operator.createClientCommand("mariadb", node).redirectInput(dump.toFile()));
             executeSql(admin, "START REPLICA");
             waitForCommits(generator);
@@ -86,7 +98,7 @@ class GaleraMigrationTest {
             List<Connection> snapshots = openSnapshots(blipDb, galera);
             executeSql(admin, "SET GLOBAL read_only = OFF");
             checkWriteStop(writeStop, blipDb);
-assertEqualChecksums(snapshots);
+            assertEqualChecksums(snapshots);
             startOnSale(blipDb);
 
             // The way back.
@@ -94,7 +106,8 @@ assertEqualChecksums(snapshots);
                     admin,
                     "CREATE USER follower IDENTIFIED WITH mysql_native_password BY '%s'; GRANT REPLICATION SLAVE ON *.* TO follower"
                             .formatted(SourceServer.PASSWORD));
-            galera1.changeSource(node, "SOURCE_LOG_FILE = '%s', SOURCE_LOG_POS = %s".formatted(start.get(0), start.get(1)));
+            galera1.changeSource(
+                    node, "SOURCE_LOG_FILE = '%s', SOURCE_LOG_POS = %s".formatted(start.get(0), start.get(1)));
             galera1.executeSql("START REPLICA");
             executeSql(admin, "CREATE INDEX events_by_venue ON onsale.events (venue)");
             waitForCommits(generator);
@@ -107,14 +120,16 @@ assertEqualChecksums(snapshots);
             snapshots = openSnapshots(blipDb, galera);
             setGaleraReadOnly("OFF");
             checkWriteStop(writeStop, galera);
-assertEqualChecksums(snapshots);
+            assertEqualChecksums(snapshots);
         }
 
         startOnSale(galera);
         stopOnSale();
         for (Map.Entry<OnSale, LoadResult> sale : finishedSales.entrySet()) {
             OnSaleResult result = sale.getKey().verifyNodes(sale.getValue(), galera);
-            assertThat(result.getViolationCount()).as("%s", result.findingExamples()).isZero();
+            assertThat(result.getViolationCount())
+                    .as("%s", result.findingExamples())
+                    .isZero();
         }
     }
 
@@ -134,7 +149,7 @@ assertEqualChecksums(snapshots);
                     "--wsrep-cluster-address=gcomm://" + (index == 0 ? "" : "127.0.0.1:" + firstPort),
                     "--wsrep-node-address=127.0.0.1",
                     "--wsrep-sst-method=rsync",
-"--wsrep-sst-receive-address=127.0.0.1:" + FreePorts.findPort(),
+                    "--wsrep-sst-receive-address=127.0.0.1:" + FreePorts.findPort(),
                     "--wsrep-sync-wait=1",
                     "--wsrep-provider-options=gcache.size=16M;gmcast.listen_addr=tcp://127.0.0.1:%d;ist.recv_addr=127.0.0.1:%d"
                             .formatted(index == 0 ? firstPort : FreePorts.findPort(), FreePorts.findPort()));
@@ -142,12 +157,18 @@ assertEqualChecksums(snapshots);
             galeraNodes.add(server);
         }
         try (Connection connection = galeraNodes.getFirst().openConnection()) {
-            assertThat(executeSql(connection, "SHOW STATUS LIKE 'wsrep_cluster_size'")).contains("3");
+            assertThat(executeSql(connection, "SHOW STATUS LIKE 'wsrep_cluster_size'"))
+                    .contains("3");
         }
     }
 
     private void startOnSale(Target target) throws Exception {
-        onSale = OnSale.loadData(target, new LoadOptions(300, 1, false, 8, 1, finishedSales.size() + 1), Duration.ofMinutes(2), 0, System.out);
+        onSale = OnSale.loadData(
+                target,
+                new LoadOptions(300, 1, false, 8, 1, finishedSales.size() + 1),
+                Duration.ofMinutes(2),
+                0,
+                System.out);
         closer.register(onSale::close);
         generator = onSale.startLoad(Duration.ZERO);
         waitForCommits(generator);
@@ -174,12 +195,15 @@ assertEqualChecksums(snapshots);
     }
 
     private static void waitForBlipDb(Connection admin, List<String> position) throws Exception {
-        Operator.waitUntil("BlipDB reaches " + position, () -> SourceServer.hasReached(SourceServer.readReplicaStatus(admin), position));
+        Operator.waitUntil(
+                "BlipDB reaches " + position,
+                () -> SourceServer.hasReached(SourceServer.readReplicaStatus(admin), position));
     }
 
     /** Snapshots let the checksums be computed after the writes have resumed. */
     private static List<Connection> openSnapshots(Target blipDb, Target galera) throws SQLException {
-        List<Connection> snapshots = List.of(blipDb.openConnection(0), galera.openConnection(0), galera.openConnection(1), galera.openConnection(2));
+        List<Connection> snapshots = List.of(
+                blipDb.openConnection(0), galera.openConnection(0), galera.openConnection(1), galera.openConnection(2));
         for (Connection connection : snapshots) {
             executeSql(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT");
         }
@@ -205,7 +229,8 @@ assertEqualChecksums(snapshots);
                                 .formatted(table));
                 checksums.addAll(executeSql(
                         connection,
-                        "SELECT COUNT(*), SUM(CRC32(CONCAT_WS('|', %s))) FROM %s".formatted(String.join(", ", columns), table)));
+                        "SELECT COUNT(*), SUM(CRC32(CONCAT_WS('|', %s))) FROM %s"
+                                .formatted(String.join(", ", columns), table)));
             }
         }
         return checksums;

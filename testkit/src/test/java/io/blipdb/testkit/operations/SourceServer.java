@@ -1,7 +1,5 @@
 package io.blipdb.testkit.operations;
 
-import java.nio.file.attribute.PosixFilePermissions;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.server.local.FreePorts;
@@ -9,6 +7,7 @@ import io.blipdb.server.local.LocalNode;
 import io.blipdb.testkit.fault.host.SystemCommands;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -42,7 +41,9 @@ final class SourceServer implements AutoCloseable {
         if (user.equals("root") && List.of(extraOptions).contains("--wsrep-on")) {
             // The rsync daemon of a state transfer cannot write as root.
             user = "mysql";
-            Files.setOwner(directory, directory.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName(user));
+            Files.setOwner(
+                    directory,
+                    directory.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName(user));
             Files.setPosixFilePermissions(directory.getParent(), PosixFilePermissions.fromString("rwx--x--x"));
         }
         List<String> options = List.of(
@@ -187,9 +188,14 @@ final class SourceServer implements AutoCloseable {
                 .redirectOutput(logFile.toFile())
                 .start();
         try {
-        Operator.waitUntil(
-                product + " starts",
-                () -> !started.isAlive() || Files.readString(logFile).contains(command.contains("--wsrep-on") ? "Synchronized with group, ready for connections" : "ready for connections"));
+            Operator.waitUntil(
+                    product + " starts",
+                    () -> !started.isAlive()
+                            || Files.readString(logFile)
+                                    .contains(
+                                            command.contains("--wsrep-on")
+                                                    ? "Synchronized with group, ready for connections"
+                                                    : "ready for connections"));
         } catch (AssertionError timeout) {
             started.destroyForcibly().waitFor();
         }

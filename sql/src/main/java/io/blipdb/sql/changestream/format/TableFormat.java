@@ -1,10 +1,9 @@
 package io.blipdb.sql.changestream.format;
 
-import io.blipdb.sql.catalog.SequenceState;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.SequenceState;
 import io.blipdb.sql.catalog.Table;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -39,8 +38,8 @@ public final class TableFormat {
     }
 
     public boolean isSequence() {
- return isSequence;
-}
+        return isSequence;
+    }
 
     public void writeRow(EventBuffer buffer, @Nullable Object[] row) {
         int columnCount = columns.size();

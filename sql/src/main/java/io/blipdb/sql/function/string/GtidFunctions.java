@@ -37,7 +37,10 @@ public final class GtidFunctions {
                 "gtid_subset",
                 2,
                 call -> Derivation.of(SqlType.PREDICATE)
-                        .apply(call.asText(0), call.asText(1), (left, right, _) -> subtractSets(left, right).isEmpty() ? 1L : 0L));
+                        .apply(
+                                call.asText(0),
+                                call.asText(1),
+                                (left, right, _) -> subtractSets(left, right).isEmpty() ? 1L : 0L));
     }
 
     private static String subtractSets(String minuend, String subtrahend) {
@@ -48,7 +51,10 @@ public final class GtidFunctions {
             var intervals = new StringBuilder(uuid);
             for (Range<Long> range : numbers.asRanges()) {
                 long last = range.upperEndpoint() - 1;
-                intervals.append(':').append(range.lowerEndpoint()).append(last == range.lowerEndpoint() ? "" : "-" + last);
+                intervals
+                        .append(':')
+                        .append(range.lowerEndpoint())
+                        .append(last == range.lowerEndpoint() ? "" : "-" + last);
             }
             if (!numbers.isEmpty()) {
                 text.add(intervals);
@@ -62,7 +68,9 @@ public final class GtidFunctions {
             throw SqlException.unsupported("GTID sets of more than " + MAX_TEXT_LENGTH + " characters");
         }
         Map<String, RangeSet<Long>> numbersByUuid = new TreeMap<>();
-        for (String element : Splitter.on(',').omitEmptyStrings().split(CharMatcher.whitespace().removeFrom(text))) {
+        for (String element : Splitter.on(',')
+                .omitEmptyStrings()
+                .split(CharMatcher.whitespace().removeFrom(text))) {
             RangeSet<Long> numbers = null;
             for (String part : Splitter.on(':').split(element)) {
                 Matcher matcher = (numbers == null ? UUID_PATTERN : INTERVAL_PATTERN).matcher(part);
