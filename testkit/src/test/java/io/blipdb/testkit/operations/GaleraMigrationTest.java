@@ -66,7 +66,7 @@ class GaleraMigrationTest {
             Operator.executeScript(admin, "SET GLOBAL read_only = ON; " + ACCOUNT_SCRIPT);
             executeSql(
                     admin,
-                    "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %d, SOURCE_USER = 'follower', SOURCE_PASSWORD = '%s'"
+                    "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %d, SOURCE_SSL = 0, SOURCE_USER = 'follower', SOURCE_PASSWORD = '%s'"
                             .formatted(galera1.getPort(), SourceServer.PASSWORD));
             Path dump = directory.resolve("onsale.sql");
             Operator.runProcess(
