@@ -145,7 +145,7 @@ three rounds. Other work loaded the rest of the machine. The figures are the nod
 | Variant | User time | With system time | Resident, GB | Decision |
 |---|---|---|---|---|
 | Unchanged | 734 / 731 / 821 | 1,264 / 1,291 / 1,404 | 1.5 / 1.5 / 1.3 | |
-| Without the lambda compile commands | 725 / 802 / 846 | 1,313 / 1,301 / 1,433 | 1.4 / 1.4 / 1.3 | Removed. The 1 to 4% agrees with the profile above, and the commands name a private method of the JDK. |
+| Without the lambda compile commands | 725 / 802 / 846 | 1,313 / 1,301 / 1,433 | 1.4 / 1.4 / 1.3 | Removed, and then restored: a saturated event loop took 289 µs a transaction without them and 273 with them, at the same time, and the event loops limit the cluster. |
 | Without `HeapFile`, `HeapPrefaulter` and `ClassPreloader`, in steps of 32 MiB | 856 / 830 / 877 | 1,420 / 1,362 / 1,371 | 1.1 / 1.1 / 1.1 | The first two stay: 7 to 17% more user time. |
 
 The last row does not separate the huge pages from the faster growth that prefaulting allows. No supported option replaces `HeapFile`:
