@@ -163,3 +163,13 @@ from a follower to 225; 639. A wait of 1 s gains no more. **So a chain with litt
 Flow control by the receiver replaces the back-pressure of the previous section, and needs no new message: 0.1.0 already honors `acceptingStream`. With one link of 12 MB/s left, the relay's
 queue reached its limit of 16 MiB in all four seeds, and in 3 s the member fell 42,000 to 51,000 entries behind, of 60,000. The queue now peaks at 3.0 to 3.5 MB. `LoadedBlipTest` requires
 80% of the link's speed. The switch wastes the payloads that were in flight, about 4,000 entries once.
+
+### Real processes
+
+Five nodes and the client shared 12 cores of a busy machine at 1,000/s, after 12 s of warm-up, with 1.9 s faults on the sequencer in this order. No link was near its capacity, so this
+could only show a regression. Each fault cost one handover and no failed request. **In this single pair the new code was slower**; one pair does not separate that from the machine's noise.
+
+| Blip p99; commit gap, ms | Outbound cut | One-way cut | Chain | Lossy node | Flapping links |
+|---|---|---|---|---|---|
+| Before | 190; 109 | 19; 54 | 21; 71 | 16; 44 | 23; 46 |
+| After | 488; 101 | 54; 63 | 50; 80 | 24; 55 | 21; 46 |
