@@ -54,10 +54,16 @@ switched every 12 s within one run, with no consumer. CPU is that of one node, f
 |---|---|---|---|
 | One thread, rounds of 5 ms | 4,464 (545), 4,816 (474), 5,705 (435) | 3,966 (663, with a profiler), 5,143 (485), 5,454 (485) | 51, 41, 41 |
 | Read-ahead, rounds of 10 ms | 6,710 (388), 7,011 (361), 6,750 (391), 6,332 (377) | 5,704 (481), 6,429 (427), 6,753 (412) | 32, 28, 29 |
+| The same, with the log on during the warm-up | 6,716 (398), 6,765 (387), 7,326 (347) | 6,670 (401), 6,327 (422), 6,621 (406) | 23, 27, 26 |
 
 The log takes 1,620 bytes a transaction. Of the thread's samples, 36% read previous values and 25% encoded rows. At 41 µs one thread ends
 near 24,000 transactions a second, and far earlier if its reads miss the cache; a full backlog then holds apply back. So groups of 128 commits are
-decoded and read by eight threads. These rates are too low to fill a group, so that gain is not measured. The first "on" phase of both runs includes
-the compilation of the writer, and the machine's load differed between the runs.
+decoded and read by eight threads. The first "on" phase of the first two runs includes the compilation of the writer, and the machine's load
+differed between the runs. On average the last run lost 5.7% of its throughput and used 8.6% more CPU; the second lost 6.0% and used 16% more.
 
-`GaleraMigrationTest` stopped writes for 1.3 s on the way in and 4.2 s on the way back, at 300 transactions a second and a load average of 70.
+Those rates seldom fill a group, so a node was paused for 4 s, three times, on the overloaded cores. While it caught up, the capture thread took 22 to 23 µs a
+transaction and the readers 29 to 31 µs. That puts the limit near 45,000 a second, by calculation. Data beyond the cache and separate machines were not measured.
+After 176,000 transactions, with one node paused and one killed, the three copies were identical.
+
+`GaleraMigrationTest` stopped writes for 1.3 s on the way in and 4.2 s on the way back, at 300 transactions a second and a load average of 70;
+at a load average of 30 it took 0.9 s and 0.2 s.
