@@ -50,5 +50,10 @@ class LoadedBlipTest {
         group.runForMillis(1000);
         assertThat(group.getStatus(memberId).members().get(memberId).durableSeqno())
                 .isGreaterThan(committedSeqno);
+
+        group.runForMillis(2000);
+        assertThat(group.getStatus().committedSeqno()
+                        - group.getStatus(memberId).appliedSeqno())
+                .isLessThan(5000);
     }
 }

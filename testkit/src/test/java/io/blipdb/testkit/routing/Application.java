@@ -90,6 +90,7 @@ final class Application {
     }
 
     private void onConfirmation(Response response) {
+        checkError(response);
         if (response.errorNumber() != 0) {
             reconnect();
             return;

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
  */
 class RoutedSimulationTest {
     private static final long FIRST_SEED = Long.getLong("blipdb.firstSeed", 0);
-    private static final int SEED_COUNT = Integer.getInteger("blipdb.seedCount", 9);
+    private static final int SEED_COUNT = Integer.getInteger("blipdb.seedCount", 18);
 
     private final Multiset<String> counts = TreeMultiset.create();
 
