@@ -1,7 +1,7 @@
 # Loading MariaDB's dumps
 
-Galera users have MariaDB's dumps. Of a schema with 14 tables that uses its features, five loaded. Ten do now; the others have a spatial
-type, a full-text index, system versioning and the date `1980-00-00`. The expected answers in `mariadb-transcript.txt` were recorded from 10.11.19.
+Galera users have MariaDB's dumps. Of a schema with 14 tables that uses its features, five loaded. Eleven do now; the others have a spatial
+type, a full-text index and system versioning. The expected answers in `mariadb-transcript.txt` were recorded from 10.11.19.
 The alternatives below were rejected by reasoning, not built or timed.
 
 | Feature | Chosen | Rejected |
@@ -13,8 +13,11 @@ The alternatives below were rejected by reasoning, not built or timed.
 | A foreign key to a key that is not unique | The child certifies the first matching entry. Deleting any parent already certifies the range of its children. | Certifying all matching entries conflicts with unrelated parents. |
 | mydumper | `FLUSH TABLES WITH READ LOCK` is one shared lock that stands for all tables, so it also stops `CREATE TABLE`. | Accepting it without effect gives each dump thread another snapshot. |
 
-A date with a zero month or day stays error 1235. Rows could hold it, but values are `LocalDate` in every function, and no `LocalDate` sorts
-between 1979-12-31 and 1980-01-01.
+A date with a zero month or day was at first left as error 1235: values are `LocalDate` in every function, and no `LocalDate` sorts
+between 1979-12-31 and 1980-01-01. That overlooked that only `Values.compare`, the sort prefix and the key format order dates. Such a date is now
+a sentinel in the years before -1. Calendar functions already made NULL of any negative year, and the row and key formats already packed the
+fields, so neither changed. A class of its own would have touched every cast to `LocalDate`. A comparison with MariaDB found two wrong answers in
+the first version: `TIMESTAMP(d)` was NULL, and `d = 19800000` missed the row under `NO_ZERO_IN_DATE`.
 
 ## The migration check
 

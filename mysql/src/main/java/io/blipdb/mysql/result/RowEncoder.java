@@ -1,5 +1,7 @@
 package io.blipdb.mysql.result;
 
+import io.blipdb.sql.type.PartialDates;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.blipdb.mysql.packet.FieldType;
@@ -147,9 +149,9 @@ final class RowEncoder implements CellSelection.CellConsumer {
         LocalTime time = value.toLocalTime();
         boolean hasTime = !time.equals(LocalTime.MIDNIGHT);
         writer.writeByte(hasTime ? 4 + getTimeOfDayBytes(time) : 4);
-        writer.writeInteger(value.getYear(), 2);
-        writer.writeByte(value.getMonthValue());
-        writer.writeByte(value.getDayOfMonth());
+        writer.writeInteger(PartialDates.getYear(value.toLocalDate()), 2);
+        writer.writeByte(PartialDates.getMonth(value.toLocalDate()));
+        writer.writeByte(PartialDates.getDay(value.toLocalDate()));
         if (hasTime) {
             writeTimeOfDay(time);
         }

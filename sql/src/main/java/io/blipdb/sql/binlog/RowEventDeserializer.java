@@ -1,5 +1,7 @@
 package io.blipdb.sql.binlog;
 
+import io.blipdb.sql.type.PartialDates;
+
 import com.github.shyiko.mysql.binlog.event.TableMapEventData;
 import com.github.shyiko.mysql.binlog.event.deserialization.AbstractRowsEventDataDeserializer;
 import com.github.shyiko.mysql.binlog.event.deserialization.ColumnType;
@@ -96,10 +98,7 @@ final class RowEventDeserializer extends AbstractRowsEventDataDeserializer<RowEv
             case BIT -> readBigEndian(input, (metadata >> 8) + ((metadata & 0xFF) == 0 ? 0 : 1));
             case STRING -> input.read(input.readInteger(length < 256 ? 1 : 2));
             case VARCHAR -> input.read(input.readInteger(metadata < 256 ? 1 : 2));
-            case DATE -> {
-                int packed = input.readInteger(3);
-                yield packed == 0 ? ZeroDates.DATE : LocalDate.of(packed >> 9, (packed >> 5) & 15, packed & 31);
-            }
+            case DATE -> PartialDates.unpackDate(input.readInteger(3));
             case TIME_V2 -> readTime(metadata, input);
             case DATETIME_V2 -> readDateTime(metadata, input);
             case TIMESTAMP_V2 ->
@@ -129,10 +128,10 @@ final class RowEventDeserializer extends AbstractRowsEventDataDeserializer<RowEv
         }
         int yearMonth = (int) (packed >> 22);
         int fields = (int) packed;
-        return LocalDateTime.of(
-                yearMonth / 13,
-                yearMonth % 13,
-                (fields >> 17) & 31,
+        if (packed >> 17 == 0) {
+            throw new DateTimeException("the zero date has a time of day");
+        }
+        return PartialDates.createDate(yearMonth / 13, yearMonth % 13, (fields >> 17) & 31).atTime(
                 (fields >> 12) & 31,
                 (fields >> 6) & 63,
                 fields & 63,

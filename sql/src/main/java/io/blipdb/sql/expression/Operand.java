@@ -1,5 +1,7 @@
 package io.blipdb.sql.expression;
 
+import io.blipdb.sql.type.PartialDates;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.blipdb.sql.type.Collation;
@@ -68,9 +70,17 @@ public final class Operand<T> {
         return new Operand<>(Coercions.coerceFamily(expression, SqlType.DATETIME));
     }
 
-    /** Converts to a date that exists in the calendar; the zero date becomes NULL. */
+    /** Converts to a date that exists in the calendar; the zero date and partial dates become NULL. */
     public static Operand<LocalDateTime> asDateTime(Expression expression) {
         return asDateTimeOrZero(expression).map((value, _) -> ZeroDates.isZero(value) ? null : value);
+    }
+
+    /** Like {@link #asDateTime}, for an operation that MySQL also computes for a partial date; that is error 1235. */
+    public static Operand<LocalDateTime> asDateTimeUnlessPartial(Expression expression) {
+        return asDateTimeOrZero(expression).map((value, _) -> {
+            PartialDates.refusePartial(value);
+            return ZeroDates.isZero(value) ? null : value;
+        });
     }
 
     public static Operand<Duration> asTime(Expression expression) {

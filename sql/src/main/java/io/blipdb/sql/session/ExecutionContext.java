@@ -440,6 +440,11 @@ final class ExecutionContext implements CommandContext {
     }
 
     @Override
+    public boolean canStorePartialDates() {
+        return getTransactionManager().hasReachedVersion3();
+    }
+
+    @Override
     public TransactionManager getTransactionManager() {
         return session.getEngine().getTransactionManager();
     }

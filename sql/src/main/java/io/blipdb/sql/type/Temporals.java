@@ -37,6 +37,7 @@ public final class Temporals {
     /** Interprets {@code dateTime} in {@code zone}. A time skipped by daylight saving maps to the end of the gap. */
     public static Instant toInstant(LocalDateTime dateTime, ZoneId zone) {
         if (ZeroDates.isZero(dateTime)) {
+            PartialDates.refusePartial(dateTime);
             return ZeroDates.TIMESTAMP;
         }
         ZoneOffsetTransition transition = zone.getRules().getTransition(dateTime);
@@ -65,7 +66,14 @@ public final class Temporals {
 
     public static LocalDateTime roundDateTime(LocalDateTime dateTime, int scale) {
         int micros = getMicroOfSecond(dateTime);
-        return micros == 0 ? dateTime : dateTime.plusNanos((roundMicros(micros, scale) - micros) * NANOS_PER_MICRO);
+        if (micros == 0) {
+            return dateTime;
+        }
+        LocalDateTime rounded = dateTime.plusNanos((roundMicros(micros, scale) - micros) * NANOS_PER_MICRO);
+        if (rounded.getDayOfMonth() != dateTime.getDayOfMonth()) {
+            PartialDates.refusePartial(dateTime);
+        }
+        return rounded;
     }
 
     public static LocalDateTime truncateDateTime(LocalDateTime dateTime, int scale) {

@@ -45,9 +45,9 @@ public final class Values {
                                 Members.toNumber(type, (String) left), Members.toNumber(type, (String) right))
                         : type.collation().compare((String) left, (String) right);
             case BINARY -> Arrays.compareUnsigned((byte[]) left, (byte[]) right);
-            case DATE -> ((LocalDate) left).compareTo((LocalDate) right);
+            case DATE -> PartialDates.compareDates((LocalDate) left, (LocalDate) right);
             case TIME -> ((Duration) left).compareTo((Duration) right);
-            case DATETIME -> ((LocalDateTime) left).compareTo((LocalDateTime) right);
+            case DATETIME -> PartialDates.compareDateTimes((LocalDateTime) left, (LocalDateTime) right);
             case TIMESTAMP -> ((Instant) left).compareTo((Instant) right);
             case JSON -> JsonOrder.compare((JsonValue) left, (JsonValue) right);
         };

@@ -12,6 +12,7 @@ public final class ZeroDates {
 
     private ZeroDates() {}
 
+    /** Also returns true for {@link PartialDates}. */
     public static boolean isZero(Object value) {
         return switch (value) {
             case LocalDate date -> date.getYear() < 0;

@@ -12,7 +12,10 @@ class IrregularDateTest {
     @ValueSource(
             strings = {
                 "INSERT INTO t VALUES ('2024-02-31')",
-                "INSERT INTO t VALUES (20240200)",
+                "INSERT INTO t VALUES ('2024-02-00x')",
+                "INSERT INTO t VALUES ('2024-02-00'); SELECT UNIX_TIMESTAMP(d) FROM t",
+                "INSERT INTO t VALUES ('2024-02-00'); SELECT TIMESTAMP(d) FROM t",
+                "INSERT INTO t VALUES ('2024-02-00 23:59:59.9')",
                 "SELECT CAST('2024-00-00' AS DATE)",
                 "SELECT YEAR('2024-00-00')",
                 "SELECT LAST_DAY('2024-05-00')",

@@ -14,14 +14,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MigrationCheckTest {
     private static final String SOURCE_SCRIPT = """
-            CREATE DATABASE shop; USE shop; SET sql_mode = '';
+            CREATE DATABASE shop; USE shop; SET sql_mode = 'ALLOW_INVALID_DATES';
             CREATE TABLE plain (id INT AUTO_INCREMENT PRIMARY KEY, a FLOAT, b BIT(9), c BLOB, d JSON, e TIMESTAMP(3),
                 f CHAR(3) CHARSET latin1, h ENUM('2', '1'), `i?` DECIMAL(9, 2), j DATE, g INT AS (`i?` + 1));
             INSERT INTO plain VALUES (1, 1e20, 257, X'00FF27', '{"a": [1.5]}', NOW(3), '''é', '1', 1.5, '0000-00-00', DEFAULT);
             INSERT INTO plain VALUES ();
             CREATE TABLE birthday (id INT PRIMARY KEY, day DATE);
             INSERT INTO birthday WITH RECURSIVE ids (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 900)
-                SELECT id, IF(id % 400 = 0, '1980-00-00', '1980-01-01') FROM ids;
+                SELECT id, IF(id % 400 = 0, '1980-02-31', '1980-01-00') FROM ids;
             CREATE TABLE computed (id INT PRIMARY KEY, text CHAR(1), n VARCHAR(5) AS (INSERT(text, 2, 1, 'a')));
             INSERT INTO computed (id, text) VALUES (1, 'é');
             CREATE TABLE legacy (id INT) ENGINE = MyISAM;

@@ -125,8 +125,12 @@ class SourceReplicationTest {
                 CREATE TABLE hosts (n BIGINT, id UUID PRIMARY KEY, v4 INET4, v6 INET6);
                 INSERT INTO hosts VALUES (NEXTVAL(numbers), '123e4567-e89b-12d3-a456-426614174000', '10.1.0.0', '2001:db8::'),
                   (NEXTVAL(numbers), '018f4e2a-7b3c-7d4e-8f50-616263646500', '0.0.0.0', '::1'), (NEXTVAL(numbers), UUID(), NULL, NULL);
-                UPDATE hosts SET n = SETVAL(numbers, 500) WHERE n = 1""");
+                UPDATE hosts SET n = SETVAL(numbers, 500) WHERE n = 1;
+                CREATE TABLE days (d DATE PRIMARY KEY, t DATETIME(2));
+                INSERT INTO days VALUES ('1980-00-00', '1980-05-00 01:02:03.45'), ('2020-00-15', NULL);
+                UPDATE days SET t = d WHERE t IS NULL""");
 
+        assertSameRows("SELECT CONCAT(d), CONCAT(t) FROM shop.days ORDER BY d");
         assertSameRows("SELECT n, CONCAT(id), CONCAT(v4), CONCAT(v6) FROM shop.hosts ORDER BY n");
         assertSameRows("SELECT next_not_cached_value FROM shop.numbers");
         assertThat(Long.parseLong(
@@ -234,7 +238,7 @@ class SourceReplicationTest {
         executeSql(node, "ALTER TABLE shop.t MODIFY n BIGINT");
         assertStopsAt("INSERT INTO shop.t VALUES (20, 20)", "Column shop.t.n is bigint here");
         assertStopsAt(
-                "CREATE TABLE shop.d (d DATE); INSERT INTO shop.d VALUES ('2020-00-15')",
+                "SET sql_mode = 'ALLOW_INVALID_DATES'; CREATE TABLE shop.d (d DATE); INSERT INTO shop.d VALUES ('2020-02-31')",
                 "invalid dates, as in shop.d");
     }
 

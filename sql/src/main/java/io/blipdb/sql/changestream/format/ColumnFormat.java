@@ -1,5 +1,7 @@
 package io.blipdb.sql.changestream.format;
 
+import io.blipdb.sql.type.PartialDates;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.temporal.ChronoField.NANO_OF_SECOND;
 import static java.util.Objects.requireNonNull;
@@ -144,7 +146,7 @@ record ColumnFormat(ColumnType type, long metadata, int metadataBytes, BiConsume
     }
 
     private static long packDate(LocalDate date) {
-        return ZeroDates.isZero(date) ? 0 : (date.getYear() * 16L + date.getMonthValue()) * 32 + date.getDayOfMonth();
+        return Math.max(0, PartialDates.packDate(date));
     }
 
     /** The fields and the fraction form one signed number, which is stored with an offset. */

@@ -1,5 +1,9 @@
 package io.blipdb.sql.changestream.format;
 
+import java.time.LocalDate;
+
+import io.blipdb.sql.type.PartialDates;
+
 import com.google.common.math.LongMath;
 import io.blipdb.sql.type.ZeroDates;
 import java.math.BigDecimal;
@@ -38,9 +42,8 @@ final class PackedFields {
 
     /** Returns the fields of {@code value} down to its seconds. */
     static long packDateTime(LocalDateTime value) {
-        return ZeroDates.isZero(value)
-                ? 0
-                : packDate(value.getYear(), value.getMonthValue(), value.getDayOfMonth())
+        LocalDate date = value.toLocalDate();
+ return packDate(PartialDates.getYear(date), PartialDates.getMonth(date), PartialDates.getDay(date))
                         | packSeconds(value.toLocalTime().toSecondOfDay());
     }
 

@@ -1,5 +1,7 @@
 package io.blipdb.sql.executor.operator;
 
+import io.blipdb.sql.type.PartialDates;
+
 import com.google.common.primitives.Longs;
 import io.blipdb.sql.type.SqlType;
 import java.time.Instant;
@@ -21,8 +23,8 @@ final class SortPrefix {
             case String text
             when !type.hasMembers() -> encodeBytes(type.collation().createLeadingSortKey(text, Long.BYTES));
             case byte[] bytes -> encodeBytes(bytes);
-            case LocalDate date -> encodeNumber((double) date.toEpochDay());
-            case LocalDateTime dateTime -> encodeNumber((double) dateTime.toEpochSecond(ZoneOffset.UTC));
+            case LocalDate date -> encodeNumber(PartialDates.packDate(date));
+            case LocalDateTime dateTime -> encodeNumber(PartialDates.packDate(dateTime.toLocalDate()) * 86_400.0 + dateTime.toLocalTime().toSecondOfDay());
             case Instant instant -> encodeNumber((double) instant.getEpochSecond());
             default -> 0;
         };

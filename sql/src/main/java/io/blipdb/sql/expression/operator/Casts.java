@@ -118,7 +118,7 @@ public final class Casts {
                     .map((year, _) -> year == 0 ? Temporals.expandTwoDigitYear(0) : (long) year);
         }
         return operand.type().isTemporal()
-                ? Operand.asDateTime(operand).map((value, _) -> (long) value.getYear())
+                ? Operand.asDateTimeUnlessPartial(operand).map((value, _) -> (long) value.getYear())
                 : Operand.asLong(operand);
     }
 

@@ -1,5 +1,7 @@
 package io.blipdb.sql.expression.operator;
 
+import io.blipdb.sql.type.PartialDates;
+
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.error.SqlException;
@@ -81,8 +83,7 @@ final class ColumnConstants {
 
     private BigDecimal toYear(Object value, EvaluationContext context) {
         if (source.isTemporal()) {
-            return BigDecimal.valueOf(requireNonNull(TemporalConversions.toDateTime(value, source, context))
-                    .getYear());
+            return BigDecimal.valueOf(PartialDates.getYear(requireNonNull(TemporalConversions.toDateTime(value, source, context)).toLocalDate()));
         }
         BigDecimal number = NumericConversions.toDecimal(value, source, context);
         // The string '0' is the year 2000, unlike the number.
@@ -122,13 +123,17 @@ final class ColumnConstants {
         if (irregular != null
                 && columnType.kind() != TypeKind.TIMESTAMP
                 && (!irregular.hasZeroPart() || irregular.isAllowed(context))) {
-            return irregular.toComparedValue();
+            return irregular.toComparedValue(columnType);
         }
         Object stored = storeValue(value, source, context);
         if (stored != null) {
             return requireNonNull(TemporalConversions.toDateTime(stored, columnType, context));
         }
         SqlType type = columnType.kind() == TypeKind.DATE ? columnType : SqlType.ofDateTime(columnType.scale());
+        LocalDateTime partial = irregular == null || columnType.kind() == TypeKind.TIMESTAMP ? null : irregular.partialValue();
+        if (partial != null && compareToNumber(Conversions.fromDateTime(partial, type, context), type, value, context) == 0) {
+            return partial;
+        }
         long boundMicros = findFirstAbove(
                 0,
                 DATETIME_RANGE_MICROS,
@@ -141,9 +146,12 @@ final class ColumnConstants {
     }
 
     private boolean exceedsNumber(Object temporal, SqlType type, Object number, EvaluationContext context) {
+        return compareToNumber(temporal, type, number, context) > 0;
+    }
+
+    private int compareToNumber(Object temporal, SqlType type, Object number, EvaluationContext context) {
         return NumericConversions.toDecimal(temporal, type, context)
-                        .compareTo(NumericConversions.toDecimal(number, source, context))
-                > 0;
+                        .compareTo(NumericConversions.toDecimal(number, source, context));
     }
 
     /** Returns null if the column cannot hold {@code value}. */

@@ -37,8 +37,7 @@ public final class ComparisonOperands {
                     .withInheritedNullability()
                     .apply(
                             Operand.asBits(operand),
-                            (year, _) -> LocalDateTime.of(year.intValue(), 1, 1, 0, 0)
-                                    .minusNanos(1));
+                            (year, _) -> Objects.requireNonNull(IrregularDate.ofFields(year.intValue(), 0, 0)).toComparedValue(other.type()));
         }
         if (comparisonType.hasDate() && !operand.type().isTemporal()) {
             return convertToDate(operand, other.type(), comparisonType, isStringConstant(operand));
@@ -129,7 +128,7 @@ public final class ComparisonOperands {
                     }
                     IrregularDate irregular = TemporalConversions.parseIrregularDate(value, source, context);
                     if (irregular != null && irregular.isAllowed(context)) {
-                        return Conversions.fromDateTime(irregular.toComparedValue(), comparisonType, context);
+                        return Conversions.fromDateTime(irregular.toComparedValue(comparisonType.kind() == TypeKind.TIMESTAMP ? comparisonType : otherType), comparisonType, context);
                     }
                     String text = Conversions.toUnquotedText(value, source, context);
                     context.reportInvalidData(ErrorCode.INCORRECT_TEMPORAL_VALUE, otherType.getName(), text);

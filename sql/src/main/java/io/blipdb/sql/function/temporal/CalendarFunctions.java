@@ -1,5 +1,7 @@
 package io.blipdb.sql.function.temporal;
 
+import io.blipdb.sql.type.PartialDates;
+
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Derivation;
@@ -35,9 +37,7 @@ public final class CalendarFunctions {
                 call -> Derivation.of(SqlType.DATE)
                         .apply(
                                 TemporalOperands.asDateFields(call.get(0)),
-                                (value, _) -> ZeroDates.isZero(value)
-                                        ? null
-                                        : YearMonth.from(value).atEndOfMonth()));
+                                (value, _) -> findLastDay(value.toLocalDate())));
         registry.define(
                 "datediff",
                 2,
@@ -83,6 +83,11 @@ public final class CalendarFunctions {
                 2,
                 call -> Derivation.of(SqlType.BIGINT)
                         .apply(asMonthNumber(call, 0), asMonthNumber(call, 1), (end, start, _) -> end - start));
+    }
+
+    private static @Nullable LocalDate findLastDay(LocalDate date) {
+        int month = PartialDates.getMonth(date);
+        return month == 0 ? null : YearMonth.of(PartialDates.getYear(date), month).atEndOfMonth();
     }
 
     private static long toDayNumber(LocalDateTime value) {

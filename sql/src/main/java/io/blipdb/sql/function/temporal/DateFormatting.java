@@ -1,5 +1,9 @@
 package io.blipdb.sql.function.temporal;
 
+import java.time.Month;
+
+import io.blipdb.sql.type.PartialDates;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
@@ -125,7 +129,7 @@ public final class DateFormatting {
             String field = DATE_SPECIFIERS.indexOf(specifier) < 0
                     ? formatTimeField(specifier, time.abs())
                     : ZeroDates.isZero(date)
-                            ? formatZeroDateField(specifier)
+                            ? formatZeroDateField(specifier, date, locale)
                             : formatDateField(specifier, date, locale);
             if (field == null) {
                 return null;
@@ -153,12 +157,19 @@ public final class DateFormatting {
         };
     }
 
-    private static @Nullable String formatZeroDateField(char specifier) {
+    /** Formats a field of the zero date or of a partial date. */
+    private static @Nullable String formatZeroDateField(char specifier, LocalDate date, SqlLocale locale) {
+        int month = PartialDates.getMonth(date);
         return switch (specifier) {
-            case 'Y' -> "0000";
-            case 'y', 'm', 'd' -> "00";
-            case 'c', 'e' -> "0";
-            default -> null;
+            case 'Y' -> padNumber(PartialDates.getYear(date), 4);
+            case 'y' -> padNumber(PartialDates.getYear(date) % 100, 2);
+            case 'm', 'c' -> padNumber(month, specifier == 'm' ? 2 : 1);
+            case 'd', 'e' -> padNumber(PartialDates.getDay(date), specifier == 'd' ? 2 : 1);
+            case 'b', 'M' -> month == 0 ? null : locale.getMonthName(Month.of(month), specifier == 'b');
+            default -> {
+                PartialDates.refusePartial(date.atStartOfDay());
+                yield null;
+            }
         };
     }
 

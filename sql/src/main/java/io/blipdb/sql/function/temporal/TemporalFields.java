@@ -1,5 +1,7 @@
 package io.blipdb.sql.function.temporal;
 
+import io.blipdb.sql.type.PartialDates;
+
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
@@ -73,13 +75,13 @@ public final class TemporalFields {
     /** Creates {@code EXTRACT(unit FROM operand)}; the fields of a compound unit are concatenated as digits. */
     public static Expression createExtract(IntervalUnit unit, Expression operand) {
         return switch (unit) {
-            case YEAR -> createDateField(operand, LocalDate::getYear);
-            case YEAR_MONTH -> createDateField(operand, date -> date.getYear() * 100 + date.getMonthValue());
+            case YEAR -> createDateField(operand, PartialDates::getYear);
+            case YEAR_MONTH -> createDateField(operand, date -> PartialDates.getYear(date) * 100 + PartialDates.getMonth(date));
             case QUARTER ->
-                createDateField(operand, date -> Math.ceilDiv(date.getMonthValue(), Interval.MONTHS_PER_QUARTER));
-            case MONTH -> createDateField(operand, LocalDate::getMonthValue);
+                createDateField(operand, date -> Math.ceilDiv(PartialDates.getMonth(date), Interval.MONTHS_PER_QUARTER));
+            case MONTH -> createDateField(operand, PartialDates::getMonth);
             case WEEK -> throw new IllegalArgumentException("unit WEEK must be bound as the function WEEK");
-            case DAY -> createDateField(operand, LocalDate::getDayOfMonth);
+            case DAY -> createDateField(operand, PartialDates::getDay);
             default -> {
                 List<ChronoUnit> fields = Interval.getFields(unit);
                 yield Derivation.of(SqlType.BIGINT)
@@ -95,7 +97,7 @@ public final class TemporalFields {
         return Derivation.of(SqlType.BIGINT)
                 .apply(
                         TemporalOperands.asDateFields(operand),
-                        (value, _) -> ZeroDates.isZero(value) ? 0L : field.applyAsInt(value.toLocalDate()));
+                        (value, _) -> (long) field.applyAsInt(value.toLocalDate()));
     }
 
     /** Creates a field that is NULL for the zero date. */

@@ -1,5 +1,7 @@
 package io.blipdb.sql.function.temporal;
 
+import io.blipdb.sql.type.PartialDates;
+
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.type.Collation;
@@ -57,6 +59,9 @@ final class TemporalOperands {
                     : TemporalParser.isDateTime(Conversions.toUnquotedText(value, source, context));
             TemporalParser.Result<LocalDateTime> parsed =
                     hasDate ? TemporalConversions.parseDateTime(value, source, context) : null;
+            if (parsed != null) {
+                PartialDates.refusePartial(parsed.value());
+            }
             return parsed != null && !parsed.isTruncated()
                     ? parsed.value()
                     : Conversions.convert(value, source, hasDate ? SqlType.DATETIME : SqlType.TIME, context);

@@ -34,7 +34,7 @@ public final class TimeFunctions {
                 2,
                 call -> Derivation.of(SqlType.ofDateTime(getMaxScale(call)))
                         .apply(
-                                call.asDateTime(0),
+                                Operand.asDateTimeUnlessPartial(call.get(0)),
                                 asAmount(call.withDefault(1, Duration.ZERO)),
                                 TimeFunctions::addTime));
         registry.define("addtime", 2, call -> bindAddition(call, asAmount(call)));

@@ -1,5 +1,7 @@
 package io.blipdb.sql.planner.query;
 
+import io.blipdb.sql.type.ZeroDates;
+
 import com.google.common.base.Joiner;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.sql.account.AccountName;
@@ -158,7 +160,7 @@ class BlockScope implements Scope {
         }
         if (node instanceof ExpressionNode.IsNull test && matchesZeroDate(test)) {
             return Logic.createIsNull(
-                    Operand.asDateTime(bindExpression(test.operand())).expression());
+                    Operand.asDateTimeOrZero(bindExpression(test.operand())).map((value, _) -> value.equals(ZeroDates.DATETIME) ? null : value).expression());
         }
         if (node instanceof ExpressionNode.FunctionCall call && call.name().equalsIgnoreCase("current_user")) {
             AccountName definer = environment.findDefiner();

@@ -1,5 +1,7 @@
 package io.blipdb.sql.type.codec;
 
+import io.blipdb.sql.type.PartialDates;
+
 import io.blipdb.sql.type.Members;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
@@ -39,7 +41,7 @@ final class PackedValues {
             case DECIMAL -> ((BigDecimal) value).scaleByPowerOfTen(type.scale()).longValueExact();
             case DOUBLE -> flipNegativeMagnitude(Double.doubleToRawLongBits((Double) value));
             case STRING -> Members.toNumber(type, (String) value);
-            case DATE -> packDate((LocalDate) value);
+            case DATE -> PartialDates.packDate((LocalDate) value);
             case TIME -> Temporals.toMicros((Duration) value);
             case DATETIME -> packDateTime((LocalDateTime) value);
             case TIMESTAMP -> Temporals.toMicros((Instant) value);
@@ -53,7 +55,7 @@ final class PackedValues {
             case DECIMAL -> BigDecimal.valueOf(packed, type.scale());
             case DOUBLE -> Double.longBitsToDouble(flipNegativeMagnitude(packed));
             case STRING -> Members.fromNumber(type, packed);
-            case DATE -> unpackDate((int) packed);
+            case DATE -> PartialDates.unpackDate((int) packed);
             case TIME -> Temporals.toTime(packed);
             case DATETIME -> unpackDateTime(packed);
             case TIMESTAMP -> Temporals.toInstant(packed);
@@ -66,18 +68,9 @@ final class PackedValues {
         return bits < 0 ? bits ^ Long.MAX_VALUE : bits;
     }
 
-    /** Bit fields decode with shifts, where a day count would need divisions. */
-    private static long packDate(LocalDate date) {
-        return ((long) date.getYear() << 9) | ((long) date.getMonthValue() << 5) | date.getDayOfMonth();
-    }
-
-    private static LocalDate unpackDate(int packed) {
-        return LocalDate.of(packed >> 9, (packed >> 5) & 15, packed & 31);
-    }
-
     private static long packDateTime(LocalDateTime value) {
         int clock = (value.getHour() << 12) | (value.getMinute() << 6) | value.getSecond();
-        return (packDate(value.toLocalDate()) << TIME_OF_DAY_BITS)
+        return ((long) PartialDates.packDate(value.toLocalDate()) << TIME_OF_DAY_BITS)
                 | ((long) clock << MICRO_BITS)
                 | Temporals.getMicroOfSecond(value);
     }
@@ -85,7 +78,7 @@ final class PackedValues {
     private static LocalDateTime unpackDateTime(long packed) {
         int clock = (int) (packed >> MICRO_BITS);
         int micros = (int) packed & ((1 << MICRO_BITS) - 1);
-        return unpackDate((int) (packed >> TIME_OF_DAY_BITS))
+        return PartialDates.unpackDate((int) (packed >> TIME_OF_DAY_BITS))
                 .atTime((clock >> 12) & 31, (clock >> 6) & 63, clock & 63, micros * Temporals.NANOS_PER_MICRO);
     }
 }

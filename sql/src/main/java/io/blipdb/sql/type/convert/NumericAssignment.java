@@ -1,5 +1,7 @@
 package io.blipdb.sql.type.convert;
 
+import io.blipdb.sql.type.PartialDates;
+
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.sql.error.ErrorCode;
@@ -44,11 +46,7 @@ final class NumericAssignment {
         if (assigned.source().isTemporal()) {
             return checkYear(
                     assigned,
-                    Math.max(
-                            0,
-                            requireNonNull(TemporalConversions.toDateTime(
-                                            assigned.value(), assigned.source(), assigned.context()))
-                                    .getYear()));
+                    PartialDates.getYear(requireNonNull(TemporalConversions.toDateTime(assigned.value(), assigned.source(), assigned.context())).toLocalDate()));
         }
         boolean isNegative = assigned.value() instanceof BigDecimal number && number.signum() < 0;
         RoundingMode rounding =

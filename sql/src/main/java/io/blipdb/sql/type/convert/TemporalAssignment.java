@@ -1,5 +1,9 @@
 package io.blipdb.sql.type.convert;
 
+import org.jspecify.annotations.Nullable;
+
+import io.blipdb.sql.type.PartialDates;
+
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.Temporals;
@@ -31,7 +35,7 @@ final class TemporalAssignment {
         TemporalParser.Result<LocalDateTime> parsed =
                 TemporalConversions.parseDateTime(assigned.value(), assigned.source(), assigned.context());
         if (parsed == null && target.kind() != TypeKind.TIMESTAMP) {
-            TemporalConversions.refuseIrregularDate(assigned.value(), assigned.source(), assigned.context());
+            parsed = parsePartialDate(assigned);
         }
         if (parsed == null || parsed.isTruncated()) {
             reportInvalid(
@@ -45,7 +49,8 @@ final class TemporalAssignment {
         }
         LocalDateTime rounded = Temporals.roundDateTime(parsed.value(), target.scale());
         if (rounded.getYear() > Temporals.MAX_YEAR
-                || TemporalConversions.isForbiddenZero(rounded, assigned.context())) {
+                || TemporalConversions.isForbiddenZero(rounded, assigned.context())
+ || (target.kind() == TypeKind.TIMESTAMP && PartialDates.isPartial(rounded.toLocalDate()))) {
             reportInvalid(assigned, ErrorCode.WARN_DATA_OUT_OF_RANGE);
             return Values.getImplicitDefault(target);
         }
@@ -56,6 +61,19 @@ final class TemporalAssignment {
             assigned.addTruncationNote();
         }
         return Conversions.fromDateTime(rounded, target, assigned.context());
+    }
+
+    /** Returns null for an invalid value, and throws error 1235 for one that only MySQL can store. */
+    private static TemporalParser.@Nullable Result<LocalDateTime> parsePartialDate(AssignedValue assigned) {
+        IrregularDate date = TemporalConversions.parseIrregularDate(assigned.value(), assigned.source(), assigned.context());
+        if (date == null || !date.isAllowed(assigned.context())) {
+            return null;
+        }
+        LocalDateTime value = date.partialValue();
+        if (value == null || !assigned.context().canStorePartialDates()) {
+            throw date.createError();
+        }
+        return new TemporalParser.Result<>(value, true, assigned.target().scale(), false);
     }
 
     static Duration toTime(AssignedValue assigned) {

@@ -1,5 +1,7 @@
 package io.blipdb.sql.type.convert;
 
+import io.blipdb.sql.type.PartialDates;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Comparators;
@@ -106,7 +108,7 @@ public final class TemporalConversions {
     }
 
     /** Throws error 1235 if MySQL would accept {@code value}, so that NULL or the zero date would be a wrong result. */
-    static void refuseIrregularDate(Object value, SqlType source, ConversionContext context) {
+    private static void refuseIrregularDate(Object value, SqlType source, ConversionContext context) {
         IrregularDate date = parseIrregularDate(value, source, context);
         if (date != null && date.isAllowed(context)) {
             throw date.createError();
@@ -145,7 +147,7 @@ public final class TemporalConversions {
     }
 
     public static boolean isForbiddenZero(LocalDateTime value, ConversionContext context) {
-        return ZeroDates.isZero(value) && context.hasSqlMode("NO_ZERO_DATE");
+        return ZeroDates.isZero(value) && context.hasSqlMode(PartialDates.isPartial(value.toLocalDate()) ? "NO_ZERO_IN_DATE" : "NO_ZERO_DATE");
     }
 
     /** Rounds a temporal {@code value} to whole seconds, and returns any other value unchanged. */

@@ -1,5 +1,7 @@
 package io.blipdb.sql.type.convert;
 
+import io.blipdb.sql.type.PartialDates;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
@@ -89,13 +91,11 @@ public final class TextFormat {
 
     private static StringBuilder formatDate(LocalDate date) {
         StringBuilder text = new StringBuilder(MAX_TEMPORAL_LENGTH);
-        if (ZeroDates.isZero(date)) {
-            return text.append("0000-00-00");
-        }
-        appendTwoDigits(text, date.getYear() / 100);
-        appendTwoDigits(text, date.getYear() % 100).append('-');
-        appendTwoDigits(text, date.getMonthValue()).append('-');
-        return appendTwoDigits(text, date.getDayOfMonth());
+        int year = PartialDates.getYear(date);
+        appendTwoDigits(text, year / 100);
+        appendTwoDigits(text, year % 100).append('-');
+        appendTwoDigits(text, PartialDates.getMonth(date)).append('-');
+        return appendTwoDigits(text, PartialDates.getDay(date));
     }
 
     private static String formatDateTime(LocalDateTime value, int scale) {

@@ -98,11 +98,4 @@ class WriteStatementTest {
                 .map(sql -> application.getErrorNumber(sql))
                 .containsOnly(1142);
     }
-
-    @Test
-    void partialDateIsRefusedWhereMySqlWouldStoreIt() {
-        connection.execute("SET sql_mode = ''; CREATE TABLE person (born DATE)");
-        assertThat(connection.getErrorNumber("INSERT INTO person VALUES ('1990-00-00')"))
-                .isEqualTo(1235);
-    }
 }
