@@ -1,7 +1,7 @@
 # Loading MariaDB's dumps
 
-Galera users have MariaDB's dumps. Of a schema with 14 tables that uses its features, five loaded. Eleven do now; the others have a spatial
-type, a full-text index and system versioning. The expected answers in `mariadb-transcript.txt` were recorded from 10.11.19.
+Galera users have MariaDB's dumps. Of a schema with 14 tables that uses its features, five loaded. Twelve do now; the others have
+a full-text index and system versioning. The expected answers in `mariadb-transcript.txt` were recorded from 10.11.19.
 The alternatives below were rejected by reasoning, not built or timed.
 
 | Feature | Chosen | Rejected |
@@ -11,6 +11,7 @@ The alternatives below were rejected by reasoning, not built or timed.
 | Sequences | A table with one row, as in MariaDB; each value is a commit. The catalog format is unchanged, and dumps restore it. | Blocks per node would be faster, but `SETVAL` would have to revoke them, and values would go backwards between nodes. |
 | `LASTVAL` | A hidden user variable, which is already undone, replayed and moved with its session. | A second kind of session state. |
 | A foreign key to a key that is not unique | The child certifies the first matching entry. Deleting any parent already certifies the range of its children. | Certifying all matching entries conflicts with unrelated parents. |
+| `SELECT` on columns | A query's one requirement per table also names the columns that the plan reads, which are looked at only if the table privilege is missing. | A requirement per column would be checked at every execution, for every account. |
 | mydumper | `FLUSH TABLES WITH READ LOCK` is one shared lock that stands for all tables, so it also stops `CREATE TABLE`. | Accepting it without effect gives each dump thread another snapshot. |
 
 A date with a zero month or day was at first left as error 1235: values are `LocalDate` in every function, and no `LocalDate` sorts

@@ -31,7 +31,8 @@ public enum FieldType {
     LONG_BLOB(251),
     BLOB(252),
     VAR_STRING(253),
-    STRING(254);
+    STRING(254),
+    GEOMETRY(255);
 
     private static final @Nullable FieldType[] BY_CODE = new FieldType[256];
 

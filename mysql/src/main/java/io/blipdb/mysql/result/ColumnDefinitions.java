@@ -98,6 +98,7 @@ record ColumnDefinitions(CharacterSet characterSet, byte[] packets, SqlType[] ty
             case DATETIME -> FieldType.DATETIME;
             case TIMESTAMP -> FieldType.TIMESTAMP;
             case JSON -> FieldType.JSON;
+            case POINT -> FieldType.GEOMETRY;
         };
     }
 
@@ -106,7 +107,7 @@ record ColumnDefinitions(CharacterSet characterSet, byte[] packets, SqlType[] ty
         int kindFlags = switch (type.kind()) {
             case ENUM -> ENUM_FLAG;
             case SET -> SET_FLAG;
-            case TEXT, BLOB, JSON -> BLOB_FLAG;
+            case TEXT, BLOB, JSON, POINT -> BLOB_FLAG;
             default -> 0;
         };
         // MySQL flags computed numbers as binary, but not numeric table columns.

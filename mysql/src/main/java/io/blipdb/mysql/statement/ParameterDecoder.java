@@ -44,7 +44,7 @@ final class ParameterDecoder {
     /** Drivers also send binary data under the string types, so bytes that are not valid text stay bytes. */
     static Object decodeString(byte[] bytes, FieldType type, CharacterSet characterSet) {
         boolean isText = switch (type) {
-            case TINY_BLOB, BLOB, MEDIUM_BLOB, LONG_BLOB, BIT -> false;
+            case TINY_BLOB, BLOB, MEDIUM_BLOB, LONG_BLOB, BIT, GEOMETRY -> false;
             default ->
                 characterSet == CharacterSet.LATIN1
                         || (characterSet != CharacterSet.BINARY && Utf8.isWellFormed(bytes));

@@ -24,6 +24,14 @@ public final class AccessControl {
         }
         AccountName name = account.name();
         String privilegeName = required.commandName();
+        if (required.columns() != null && !account.listColumnScopes(scope).isEmpty()) {
+            for (String column : required.columns()) {
+                if (!account.hasPrivilege(required.privilege(), scope.withColumn(column))) {
+                    throw new SqlException(ErrorCode.COLUMNACCESS_DENIED_ERROR, privilegeName, name.user(), name.host(), column, scope.table());
+                }
+            }
+            return;
+        }
         throw switch (scope.getLevel()) {
             case GLOBAL -> new SqlException(ErrorCode.SPECIFIC_ACCESS_DENIED_ERROR, privilegeName);
             case DATABASE -> createDatabaseAccessError(account, scope.database());

@@ -104,6 +104,14 @@ public record Account(
                 .anyMatch(grant -> hasPrivilegeOfLevel(grant, Privilege.Level.TABLE));
     }
 
+    /** Returns the scopes of the account's grants on single columns of {@code table}. */
+    public List<PrivilegeScope> listColumnScopes(PrivilegeScope table) {
+        return grants.stream()
+                .map(Grant::scope)
+                .filter(scope -> scope.column() != null && scope.withColumn(null).equals(table))
+                .toList();
+    }
+
     /** Returns the privileges that were granted on exactly {@code scope}. */
     public Set<Privilege> getGrantedPrivileges(PrivilegeScope scope) {
         return grants.stream()

@@ -1,14 +1,24 @@
 package io.blipdb.sql.account;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
 import org.jspecify.annotations.Nullable;
 
-/** The object of a privilege: {@code *.*}, {@code database.*} or {@code database.table}. Null denotes {@code *}. */
+/** The object of a privilege: {@code *.*}, {@code database.*}, {@code database.table} or one of its columns. Null denotes {@code *}. */
 public record PrivilegeScope(
-        @Nullable String database, @Nullable String table) {
+        @Nullable String database, @Nullable String table, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String column) {
     public static final PrivilegeScope GLOBAL = new PrivilegeScope(null, null);
+
+    public PrivilegeScope(@Nullable String database, @Nullable String table) {
+        this(database, table, null);
+    }
+
+    public PrivilegeScope withColumn(@Nullable String newColumn) {
+        return new PrivilegeScope(database, table, newColumn);
+    }
 
     public Privilege.Level getLevel() {
         if (database == null) {
@@ -22,7 +32,8 @@ public record PrivilegeScope(
         return database == null
                 || (object.database != null
                         && matchesDatabase(object.database)
-                        && (table == null || table.equals(object.table)));
+                        && (table == null || table.equals(object.table))
+ && (column == null || column.equalsIgnoreCase(object.column)));
     }
 
     /**

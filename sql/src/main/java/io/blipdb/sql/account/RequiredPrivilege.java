@@ -1,5 +1,7 @@
 package io.blipdb.sql.account;
 
+import org.jspecify.annotations.Nullable;
+
 import java.util.List;
 
 /**
@@ -7,11 +9,12 @@ import java.util.List;
  *
  * @param alternatives privileges of which any one suffices instead of {@code privilege}
  * @param commandName what error 1142 says is denied
+ * @param columns all that the statement reads of the table, if privileges on columns suffice
  */
 public record RequiredPrivilege(
-        Privilege privilege, PrivilegeScope scope, List<Privilege> alternatives, String commandName) {
+        Privilege privilege, PrivilegeScope scope, List<Privilege> alternatives, String commandName, @Nullable List<String> columns) {
     public RequiredPrivilege(Privilege privilege, PrivilegeScope scope) {
-        this(privilege, scope, List.of(), privilege.getSqlName());
+        this(privilege, scope, List.of(), privilege.getSqlName(), null);
     }
 
     /** Returns what FOR UPDATE needs besides SELECT, since it blocks the table's writers. */
@@ -20,7 +23,11 @@ public record RequiredPrivilege(
                 Privilege.UPDATE,
                 new PrivilegeScope(database, table),
                 List.of(Privilege.DELETE, Privilege.LOCK_TABLES),
-                "SELECT with locking clause");
+                "SELECT with locking clause", null);
+    }
+
+    public static RequiredPrivilege ofColumnRead(String database, String table, List<String> columns) {
+        return new RequiredPrivilege(Privilege.SELECT, new PrivilegeScope(database, table), List.of(), Privilege.SELECT.getSqlName(), columns);
     }
 
     public static RequiredPrivilege ofGlobal(Privilege privilege) {

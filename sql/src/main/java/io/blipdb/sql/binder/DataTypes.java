@@ -106,6 +106,7 @@ public final class DataTypes {
             case TIME, DATETIME, TIMESTAMP -> SqlType.of(getKind(), 0, getPrecision(SqlType.MAX_TEMPORAL_SCALE));
             case YEAR -> SqlType.YEAR;
             case JSON -> SqlType.JSON;
+            case POINT -> SqlType.POINT;
         };
     }
 

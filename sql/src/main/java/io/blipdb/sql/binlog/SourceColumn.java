@@ -65,7 +65,7 @@ public final class SourceColumn {
                         : JsonReader.parseDocument(
                                 CharacterSet.UTF8MB4.decode((byte[]) cell),
                                 (problem, _) -> createError("has invalid JSON: " + problem));
-            case NULL, BIGINT, BIT, DOUBLE, VARBINARY, BLOB, DATE, TIME, DATETIME, TIMESTAMP -> cell;
+            case NULL, BIGINT, BIT, DOUBLE, VARBINARY, BLOB, POINT, DATE, TIME, DATETIME, TIMESTAMP -> cell;
         };
     }
 
@@ -89,6 +89,7 @@ public final class SourceColumn {
             case CHAR, BINARY -> sourceType == ColumnType.STRING && metadata == lengthBytes;
             case VARCHAR, VARBINARY -> sourceType == ColumnType.VARCHAR && metadata == lengthBytes;
             case TEXT, BLOB -> sourceType == ColumnType.BLOB && (1L << (metadata * Byte.SIZE)) - 1 == type.length();
+            case POINT -> sourceType == ColumnType.GEOMETRY;
             case ENUM -> sourceType == ColumnType.ENUM;
             case SET -> sourceType == ColumnType.SET;
             case DATE -> sourceType == ColumnType.DATE;

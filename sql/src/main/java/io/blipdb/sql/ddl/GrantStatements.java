@@ -1,5 +1,9 @@
 package io.blipdb.sql.ddl;
 
+import io.blipdb.sql.catalog.Table;
+
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import io.blipdb.sql.account.AccessControl;
@@ -34,7 +38,7 @@ final class GrantStatements {
         if (statement.withGrantOption()) {
             privileges.add(Privilege.GRANT_OPTION);
         }
-        AccessControl.checkGrantable(context.getAccount(), privileges, scope);
+        checkGrantable(context, privileges, statement.selectColumns(), scope);
         context.executeEdit(editor -> {
             if (scope.database() != null
                     && scope.table() != null
@@ -44,6 +48,9 @@ final class GrantStatements {
             }
             for (AccountStatement.UserSpecification user : statement.users()) {
                 Account account = prepareGrantee(editor, context, user, statement.options());
+                for (String column : statement.selectColumns()) {
+                    account = account.withPrivileges(resolveColumn(editor, scope, column), Set.of(Privilege.SELECT));
+                }
                 editor.putAccount(
                         account.withPrivileges(scope, Sets.union(account.getGrantedPrivileges(scope), privileges)));
             }
@@ -58,13 +65,24 @@ final class GrantStatements {
         PrivilegeScope scope = resolveScope(statement.level(), context);
         Set<Privilege> privileges = parsePrivileges(statement.privileges(), scope.getLevel());
         boolean revokesAll = statement.privileges().contains("ALL");
-        AccessControl.checkGrantable(context.getAccount(), privileges, scope);
+        checkGrantable(context, privileges, statement.selectColumns(), scope);
         context.executeEdit(editor -> {
             for (UserName user : statement.users()) {
                 Account account = getGrantee(editor, context, user, ErrorCode.NONEXISTING_GRANT);
                 Set<Privilege> granted = account.getGrantedPrivileges(scope);
+                List<PrivilegeScope> columnScopes = account.listColumnScopes(scope);
+                Set<Privilege> held = columnScopes.isEmpty() ? granted : Sets.union(granted, Set.of(Privilege.SELECT));
+                // As in MySQL, revoking SELECT on a table also revokes it on the columns.
+                for (PrivilegeScope columnScope : columnScopes) {
+                    if (privileges.contains(Privilege.SELECT)
+                            || statement.selectColumns().stream().anyMatch(column -> column.equalsIgnoreCase(columnScope.column()))) {
+                        account = account.withPrivileges(columnScope, Set.of());
+                    }
+                }
+                boolean hasColumns = statement.selectColumns().stream()
+                        .allMatch(column -> columnScopes.stream().map(PrivilegeScope::column).anyMatch(column::equalsIgnoreCase));
                 if (scope.database() != null
-                        && (granted.isEmpty() || !(revokesAll || granted.containsAll(privileges)))) {
+                        && (held.isEmpty() || !hasColumns || !(revokesAll || held.containsAll(privileges)))) {
                     throw scope.table() == null
                             ? new SqlException(ErrorCode.NONEXISTING_GRANT, user.user(), user.host())
                             : new SqlException(
@@ -76,6 +94,28 @@ final class GrantStatements {
                                 : account.withPrivileges(scope, Sets.difference(granted, privileges)));
             }
         });
+    }
+
+    private static void checkGrantable(
+            DefinitionContext context, Set<Privilege> privileges, List<String> selectColumns, PrivilegeScope scope) {
+        if (!selectColumns.isEmpty() && scope.table() == null) {
+            throw new SqlException(ErrorCode.ILLEGAL_GRANT_FOR_TABLE);
+        }
+        AccessControl.checkGrantable(
+                context.getAccount(), selectColumns.isEmpty() ? privileges : Sets.union(privileges, Set.of(Privilege.SELECT)), scope);
+    }
+
+    private static PrivilegeScope resolveColumn(CatalogEditor editor, PrivilegeScope table, String name) {
+        var tableName = new QualifiedName(requireNonNull(table.database()), requireNonNull(table.table()));
+        Table definition = editor.findTable(tableName);
+        if (definition == null) {
+            throw SqlException.unsupported("privileges on the columns of a view or of a missing table");
+        }
+        return definition.getDeclaredColumns().stream()
+                .filter(column -> column.name().equalsIgnoreCase(name))
+                .map(column -> table.withColumn(column.name()))
+                .findFirst()
+                .orElseThrow(() -> new SqlException(ErrorCode.BAD_FIELD_ERROR, name, table.table()));
     }
 
     private static void revokeAllPrivileges(List<UserName> users, DefinitionContext context) {

@@ -39,7 +39,7 @@ final class AccountRows {
         boolean seesAll = reader.hasPrivilege(READ_ACCOUNTS.privilege(), READ_ACCOUNTS.scope());
         for (Account account : seesAll ? source.catalog().getAccounts().getAll() : List.of(reader)) {
             getGrantsWithUsage(account).stream()
-                    .filter(grant -> grant.scope().getLevel() == level)
+                    .filter(grant -> grant.scope().getLevel() == level && grant.scope().column() == null)
                     .forEach(grant -> addGrant(account.name().toString(), grant, rows));
         }
     }
@@ -51,6 +51,7 @@ final class AccountRows {
             boolean abbreviated =
                     scope.database() != null && grant.privileges().containsAll(Privilege.getAll(scope.getLevel()));
             rows.addRow("GRANT " + (abbreviated ? "ALL PRIVILEGES" : String.join(", ", getPrivilegeNames(grant)))
+                    + (scope.column() == null ? "" : " (" + quoteScopePart(scope.column()) + ")")
                     + " ON " + quoteScopePart(scope.database()) + "." + quoteScopePart(scope.table())
                     + " TO " + SqlQuoting.quoteAccount(account.name())
                     + (grant.privileges().contains(Privilege.GRANT_OPTION) ? " WITH GRANT OPTION" : ""));

@@ -58,7 +58,8 @@ final class AccountParser {
         if (RoleParser.isAtRoleList(tokens)) {
             return RoleParser.parseGrant(tokens);
         }
-        List<String> privileges = tokens.parseList(AccountParser::parsePrivilege);
+        List<String> selectColumns = new ArrayList<>();
+ List<String> privileges = tokens.parseList(_ -> parsePrivilege(tokens, selectColumns));
         PrivilegeLevel level = parseLevel(tokens);
         tokens.expect("TO");
         List<UserSpecification> users = tokens.parseList(_ -> parseSpecification(tokens, false));
@@ -72,7 +73,7 @@ final class AccountParser {
         }
         tokens.rejectUnsupported("GRANT ... ", "AS");
         return new Grant(
-                privileges, level, users, new AccountOptions(requireTls, maxConnectionCount, null), withGrantOption);
+                privileges, selectColumns, level, users, new AccountOptions(requireTls, maxConnectionCount, null), withGrantOption);
     }
 
     static AccountStatement parseRevoke(TokenCursor tokens) {
@@ -82,13 +83,14 @@ final class AccountParser {
         if (tokens.acceptSequence("IF", "EXISTS")) {
             throw SqlException.unsupported("REVOKE IF EXISTS");
         }
-        List<String> privileges = tokens.parseList(AccountParser::parsePrivilege);
+        List<String> selectColumns = new ArrayList<>();
+ List<String> privileges = tokens.parseList(_ -> parsePrivilege(tokens, selectColumns));
         boolean everyLevel = tokens.isAt("FROM") && privileges.equals(List.of("ALL", "GRANT OPTION"));
         PrivilegeLevel level = everyLevel ? null : parseLevel(tokens);
         tokens.expect("FROM");
         List<UserName> users = tokens.parseList(AccountParser::parseUserName);
         tokens.rejectUnsupported("REVOKE ... ", "IGNORE");
-        return new Revoke(privileges, level, users);
+        return new Revoke(privileges, selectColumns, level, users);
     }
 
     static UserName parseUserName(TokenCursor tokens) {
@@ -206,7 +208,7 @@ final class AccountParser {
                 || tokens.acceptSequence("PASSWORD", "REQUIRE", "CURRENT", "DEFAULT");
     }
 
-    private static String parsePrivilege(TokenCursor tokens) {
+    private static String parsePrivilege(TokenCursor tokens, List<String> selectColumns) {
         tokens.rejectUnsupported("the privilege ", "PROXY");
         if (tokens.acceptSequence("ALL", "PRIVILEGES")) {
             return "ALL";
@@ -220,7 +222,11 @@ final class AccountParser {
             throw tokens.createError("expected a privilege");
         }
         if (tokens.isAt("(")) {
-            throw SqlException.unsupported("column privileges");
+            if (!words.equals(List.of("SELECT"))) {
+                throw SqlException.unsupported("column privileges other than SELECT");
+            }
+            selectColumns.addAll(NameParser.parseIdentifierList(tokens));
+            return "USAGE";
         }
         return String.join(" ", words);
     }

@@ -53,7 +53,7 @@ final class DataTypeParser {
             case ENUM, SET ->
                 parseEncoding(
                         tokens, name, null, tokens.parseParenthesizedList(LiteralParser::parseEncodedString), false);
-            case TINYBLOB, MEDIUMBLOB, LONGBLOB, DATE, JSON, UUID, INET4, INET6 -> DataType.of(name, null);
+            case TINYBLOB, MEDIUMBLOB, LONGBLOB, DATE, JSON, POINT, UUID, INET4, INET6 -> DataType.of(name, null);
         };
     }
 
@@ -61,7 +61,6 @@ final class DataTypeParser {
         tokens.rejectUnsupported(
                 "the spatial type ",
                 "GEOMETRY",
-                "POINT",
                 "LINESTRING",
                 "POLYGON",
                 "MULTIPOINT",

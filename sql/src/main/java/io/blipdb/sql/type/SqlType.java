@@ -55,6 +55,7 @@ public record SqlType(
     public static final SqlType DATETIME = ofDateTime(0);
     public static final SqlType TIMESTAMP = ofTimestamp(0);
     public static final SqlType JSON = of(TypeKind.JSON, LONG_LOB_BYTES, 0);
+    public static final SqlType POINT = of(TypeKind.POINT, Points.SIZE_BYTES, 0);
     public static final SqlType TEXT = ofText(LOB_BYTES, Collation.DEFAULT);
     public static final SqlType LONGTEXT = ofText(LONG_LOB_BYTES, Collation.DEFAULT);
     public static final SqlType JSON_TEXT = ofText(LONG_LOB_BYTES, Collation.UTF8MB4_BIN);

@@ -27,7 +27,9 @@ public enum TypeKind {
     TIME(TypeFamily.TIME),
     DATETIME(TypeFamily.DATETIME),
     TIMESTAMP(TypeFamily.TIMESTAMP),
-    JSON(TypeFamily.JSON);
+    JSON(TypeFamily.JSON),
+    /** See {@link Points}. */
+    POINT(TypeFamily.BINARY);
 
     private final TypeFamily family;
 

@@ -58,7 +58,7 @@ class MigrationCheckTest {
                             "FAILS trigger `shop`.`audit`",
                             "FAILS event `shop`.`nightly`",
                             "FAILS account `support`@`%`",
-                            "FAILS 2 row(s) of `shop`.`birthday`",
+                            "DIFFERS 2 row(s) of `shop`.`birthday`",
                             "FAILS setting sql_mode",
                             "DIFFERS table `shop`.`legacy`",
                             "DIFFERS 1 row(s) of `shop`.`computed`",

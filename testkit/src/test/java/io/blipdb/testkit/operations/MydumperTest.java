@@ -16,21 +16,22 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MydumperTest {
     private static final String SCRIPT = """
-            CREATE DATABASE shop; USE shop;
+            CREATE USER root@'%'; GRANT ALL ON *.* TO root@'%'; CREATE DATABASE shop; USE shop;
             CREATE TABLE customer (id INT AUTO_INCREMENT PRIMARY KEY, name VARCHAR(40) COLLATE utf8mb4_uca1400_ai_ci,
                 town VARCHAR(20) CHARSET latin1, photo BLOB, preferences JSON, seen TIMESTAMP(3) NULL, token UUID,
-                address INET6, kind ENUM('a', 'A') CHARSET binary, twice INT AS (LENGTH(name) * 2), CHECK (name <> ''));
+                address INET6, born DATE, home POINT,
+                kind ENUM('a', 'A') CHARSET binary, twice INT AS (LENGTH(name) * 2), CHECK (name <> ''));
             CREATE TABLE booking (id INT PRIMARY KEY, customer_id INT, total DECIMAL(10, 2),
                 FOREIGN KEY (customer_id) REFERENCES customer (id));
             CREATE VIEW revenue AS SELECT customer_id, SUM(total) AS total FROM booking GROUP BY customer_id;
             INSERT INTO customer VALUES (1, 'Zoë ''😀"', 'Köln', X'00FF275C0A', '{"a": "é"}', '2026-05-01 01:02:03.456',
-                UUID(), '::1', 'A', DEFAULT);
+                UUID(), '::1', '1980-00-00', POINT(1.5, -2), 'A', DEFAULT);
             INSERT INTO customer () VALUES ();
             INSERT INTO booking SELECT seq, 1 + seq % 2, seq / 4 FROM seq_1_to_2000""";
 
     private static final List<String> QUERIES = List.of(
             "SELECT id, name, town, HEX(photo), preferences, UNIX_TIMESTAMP(seen), CONCAT(token), CONCAT(address),"
-                    + " HEX(kind), twice FROM shop.customer ORDER BY id",
+                    + " CONCAT(born), HEX(home), HEX(kind), twice FROM shop.customer ORDER BY id",
             "SELECT * FROM shop.booking ORDER BY id",
             "SELECT * FROM shop.revenue ORDER BY customer_id");
 

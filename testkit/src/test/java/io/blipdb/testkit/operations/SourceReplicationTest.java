@@ -126,11 +126,11 @@ class SourceReplicationTest {
                 INSERT INTO hosts VALUES (NEXTVAL(numbers), '123e4567-e89b-12d3-a456-426614174000', '10.1.0.0', '2001:db8::'),
                   (NEXTVAL(numbers), '018f4e2a-7b3c-7d4e-8f50-616263646500', '0.0.0.0', '::1'), (NEXTVAL(numbers), UUID(), NULL, NULL);
                 UPDATE hosts SET n = SETVAL(numbers, 500) WHERE n = 1;
-                CREATE TABLE days (d DATE PRIMARY KEY, t DATETIME(2));
-                INSERT INTO days VALUES ('1980-00-00', '1980-05-00 01:02:03.45'), ('2020-00-15', NULL);
+                CREATE TABLE days (d DATE PRIMARY KEY, t DATETIME(2), p POINT);
+                INSERT INTO days VALUES ('1980-00-00', '1980-05-00 01:02:03.45', POINT(1, 2)), ('2020-00-15', NULL, NULL);
                 UPDATE days SET t = d WHERE t IS NULL""");
 
-        assertSameRows("SELECT CONCAT(d), CONCAT(t) FROM shop.days ORDER BY d");
+        assertSameRows("SELECT CONCAT(d), CONCAT(t), HEX(p) FROM shop.days ORDER BY d");
         assertSameRows("SELECT n, CONCAT(id), CONCAT(v4), CONCAT(v6) FROM shop.hosts ORDER BY n");
         assertSameRows("SELECT next_not_cached_value FROM shop.numbers");
         assertThat(Long.parseLong(

@@ -80,6 +80,7 @@ record ColumnFormat(ColumnType type, long metadata, int metadataBytes, BiConsume
             case VARCHAR, VARBINARY ->
                 ofString(ColumnType.VARCHAR, lengthBytes, 2, lengthBytes > 0xFF ? 2 : 1, encoder);
             case TEXT, BLOB -> ofLargeObject(ColumnType.BLOB, Long.bitCount(type.length()) / Byte.SIZE, encoder);
+            case POINT -> ofLargeObject(ColumnType.GEOMETRY, Integer.BYTES, encoder);
             case ENUM -> ofMembers(type, ColumnType.ENUM, type.members().size() > 0xFF ? 2 : 1);
             case SET ->
                 ofMembers(

@@ -1,5 +1,9 @@
 package io.blipdb.sql.ddl.edit;
 
+import io.blipdb.sql.type.TypeKind;
+
+import io.blipdb.sql.type.SqlType;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -201,6 +205,10 @@ public final class CatalogEditor {
     }
 
     public void putAccount(Account account) {
+        // Release 0.1.0 would take such a grant for one on the whole table.
+        if (!hasReachedVersion3 && account.grants().stream().anyMatch(grant -> grant.scope().column() != null)) {
+            throw SqlException.unsupported("column privileges before cluster version 3");
+        }
         storeInitialRoot();
         accounts.put(account.name(), account);
         storeAccount(account);
@@ -235,10 +243,17 @@ public final class CatalogEditor {
         checkReadableByAllMembers(definition.collation());
         definition
                 .columns()
-                .forEach(column -> checkReadableByAllMembers(column.type().collation()));
+                .forEach(column -> checkReadableByAllMembers(column.type()));
         if (definition.pendingChange() != null) {
             checkReadableByAllMembers(definition.pendingChange().target());
         }
+    }
+
+    private void checkReadableByAllMembers(SqlType type) {
+        if (type.kind() == TypeKind.POINT && !hasReachedVersion3) {
+            throw SqlException.unsupported("POINT before cluster version 3");
+        }
+        checkReadableByAllMembers(type.collation());
     }
 
     private void checkReadableByAllMembers(Collation collation) {

@@ -57,9 +57,10 @@ public sealed interface AccountStatement extends Statement {
             @Nullable String database,
             @Nullable String table) {}
 
-    /** Each privilege is unvalidated upper-case words such as CREATE VIEW or GRANT OPTION; ALL PRIVILEGES is ALL. As in MariaDB, it may also set the passwords and options of its accounts. */
+    /** Each privilege is unvalidated upper-case words such as CREATE VIEW or GRANT OPTION; ALL PRIVILEGES is ALL, and SELECT on columns is USAGE. As in MariaDB, it may also set the passwords and options of its accounts. */
     record Grant(
             List<String> privileges,
+            List<String> selectColumns,
             PrivilegeLevel level,
             List<UserSpecification> users,
             AccountOptions options,
@@ -67,7 +68,7 @@ public sealed interface AccountStatement extends Statement {
             implements AccountStatement {}
 
     /** A null {@code level} is {@code REVOKE ALL, GRANT OPTION}, which applies to every level. */
-    record Revoke(List<String> privileges, @Nullable PrivilegeLevel level, List<UserName> users)
+    record Revoke(List<String> privileges, List<String> selectColumns, @Nullable PrivilegeLevel level, List<UserName> users)
             implements AccountStatement {}
 
     record GrantRoles(List<UserName> roles, List<UserName> users, boolean adminOption) implements AccountStatement {}

@@ -50,6 +50,7 @@ public record DataType(
         TIMESTAMP,
         YEAR,
         JSON,
+        POINT,
         UUID,
         INET4,
         INET6

@@ -1,5 +1,7 @@
 package io.blipdb.sql.planner.optimizer;
 
+import java.util.function.Supplier;
+
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Accounts;
@@ -63,6 +65,11 @@ public interface PlanningContext extends BindingContext, WriterPlanningContext {
 
     default void requireTablePrivilege(Privilege privilege, QualifiedName object, List<View> views) {
         requireTablePrivilege(RequiredPrivilege.ofTable(privilege, object.database(), object.name()), object, views);
+    }
+
+    /** Requires SELECT on {@code table} or on its {@code readColumns}, which are known once planning has ended. */
+    default void requireColumnPrivileges(QualifiedName table, Supplier<List<String>> readColumns) {
+        requireTablePrivilege(Privilege.SELECT, table, List.of());
     }
 
     /** Records that the statement reads the table or view whose definition is stored under {@code descriptorKey}. */

@@ -114,6 +114,10 @@ public final class StoredRelation implements Relation {
         columnTests.add(new ColumnTest(position, conjunct));
     }
 
+    public List<String> listReadColumnNames() {
+        return readColumns.stream().mapToObj(position -> table.getColumns().get(position).name()).toList();
+    }
+
     /** Returns the read columns, without those that only conjuncts use for which {@code isEnforced} holds. */
     BitSet findDecodedColumns(Predicate<Conjunct> isEnforced) {
         BitSet decoded = (BitSet) valueColumns.clone();

@@ -1,5 +1,7 @@
 package io.blipdb.sql.planner.query;
 
+import io.blipdb.sql.planner.optimizer.StoredRelation;
+
 import io.blipdb.sql.type.ZeroDates;
 
 import com.google.common.base.Joiner;
@@ -285,6 +287,15 @@ class BlockScope implements Scope {
         if (table != null) {
             environment.requireSelectPrivilege(
                     table.getQualifiedName(), getState().getContext());
+        }
+    }
+
+    /** Like {@link #requireSelectPrivilege}, but outside views, privileges on the columns that are read suffice. */
+    final void requireColumnPrivileges(SourceTable source) {
+        if (source.getRelation() instanceof StoredRelation stored && !stored.getTable().isTemporary() && environment.views().isEmpty()) {
+            getState().getContext().requireColumnPrivileges(stored.getTable().getQualifiedName(), stored::listReadColumnNames);
+        } else {
+            requireSelectPrivilege(source);
         }
     }
 

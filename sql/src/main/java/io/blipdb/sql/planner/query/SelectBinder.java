@@ -43,7 +43,7 @@ final class SelectBinder {
     Relation bindSelect(QueryBody.Select select, Query query) {
         FromBinder from = new FromBinder(scope, block, select.locking());
         from.addReferences(select.from());
-        from.getTables().forEach(scope::requireSelectPrivilege);
+        from.getTables().forEach(scope::requireColumnPrivileges);
         if (select.straightJoin()) {
             from.fixJoinOrder();
         }

@@ -1,5 +1,7 @@
 package io.blipdb.sql.session.plan;
 
+import java.util.function.Supplier;
+
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.account.RequiredPrivilege;
@@ -33,7 +35,7 @@ final class SessionPlanningContext implements PlanningContext {
     private final PlanningSettings settings;
     private final List<SqlType> parameterTypes;
     private final PlanRequest request;
-    private final Set<RequiredPrivilege> requiredPrivileges = new LinkedHashSet<>();
+    private final List<Supplier<RequiredPrivilege>> requiredPrivileges = new ArrayList<>();
     private final List<byte[]> descriptorKeys = new ArrayList<>();
     private final Set<TableUse> tableUses = new LinkedHashSet<>();
     private final Set<QualifiedName> tableNames = new LinkedHashSet<>();
@@ -53,7 +55,7 @@ final class SessionPlanningContext implements PlanningContext {
     }
 
     List<RequiredPrivilege> getRequiredPrivileges() {
-        return List.copyOf(requiredPrivileges);
+        return requiredPrivileges.stream().map(Supplier::get).distinct().toList();
     }
 
     boolean hasLockingRead() {
@@ -114,7 +116,12 @@ final class SessionPlanningContext implements PlanningContext {
 
     @Override
     public void requirePrivilege(RequiredPrivilege privilege) {
-        requiredPrivileges.add(privilege);
+        requiredPrivileges.add(() -> privilege);
+    }
+
+    @Override
+    public void requireColumnPrivileges(QualifiedName table, Supplier<List<String>> readColumns) {
+        requiredPrivileges.add(() -> RequiredPrivilege.ofColumnRead(table.database(), table.name(), readColumns.get()));
     }
 
     @Override

@@ -35,6 +35,7 @@ public record ColumnAssigner(String columnName, SqlType type) {
                         : StringAssignment.toCanonicalText(assigned, format);
             }
             case BINARY, VARBINARY, BLOB -> StringAssignment.toBytes(assigned);
+            case POINT -> StringAssignment.toPoint(assigned);
             case ENUM -> StringAssignment.toEnumMember(assigned);
             case SET -> StringAssignment.toSetMembers(assigned);
             case JSON -> StringAssignment.toDocument(assigned);

@@ -1,5 +1,7 @@
 package io.blipdb.sql.type.convert;
 
+import io.blipdb.sql.type.Points;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
@@ -66,6 +68,15 @@ final class StringAssignment {
                     ErrorCode.TRUNCATED_WRONG_VALUE, assigned.target().getName(), assigned.getText());
         }
         return text;
+    }
+
+    /** An invalid value is an error in every SQL mode. */
+    static byte[] toPoint(AssignedValue assigned) {
+        byte[] bytes = Conversions.toBytes(assigned.value(), assigned.source(), assigned.context());
+        if (!Points.isPoint(bytes)) {
+            throw new SqlException(ErrorCode.CANT_CREATE_GEOMETRY_OBJECT);
+        }
+        return bytes;
     }
 
     static byte[] toBytes(AssignedValue assigned) {
